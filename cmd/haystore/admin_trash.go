@@ -130,44 +130,6 @@ output: each run makes new copies.`,
 	})
 }
 
-// listDeletes returns what the gateways that answer have logged. The error names the others.
-func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDeletesRequest) (ids []string, failures error) {
-	status, err := s.client.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var calls errgroup.Group
-	var mutex sync.Mutex
-	calls.SetLimit(trashParallelism)
-	for _, site := range s.sites {
-		if problem := status.Sites[site].Error; problem != "" {
-			return nil, errors.Join(fmt.Errorf("site %s: %s", site, problem), calls.Wait())
-		}
-		for _, node := range slices.DeleteFunc(status.Sites[site].Nodes, func(node admin.Node) bool { return node.URL == "" }) {
-			calls.Go(func() error {
-				listed, err := s.client.ListDeletes(ctx, site, node.Name, filter)
-				mutex.Lock()
-				defer mutex.Unlock()
-				for _, id := range listed.AlreadyDeletedIDs {
-					fmt.Fprintf(s.progress, "%s: skipped, because its first delete precedes --since\n", id)
-				}
-				if ids = append(ids, listed.IDs...); err != nil {
-					failures = errors.Join(failures, fmt.Errorf("some deletes through %s are not included: %w", node.Name, err))
-				}
-				return nil
-			})
-		}
-	}
-	_ = calls.Wait() // the calls report through failures
-	for _, site := range s.sites {
-		for _, name := range status.Sites[site].UnregisteredNodes {
-			failures = errors.Join(failures, fmt.Errorf("any deletes through %s are not included: it has not registered with the rebuilt directory of site %s. "+
-				"Start it, or if it is gone, run \"admin confirm-destroyed\" (\"admin remove-node\" if a restore skipped it)", name, site))
-		}
-	}
-	return ids, failures
-}
-
 // recoverObjects finishes the requests in flight after an interrupt, so that every new ID is printed.
 func (s *adminSession) recoverObjects(ctx context.Context, ids []string) error {
 	var calls errgroup.Group

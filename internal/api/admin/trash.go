@@ -67,7 +67,7 @@ func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 		return nil, err
 	}
 	page, err := rpc.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, protocol.ListDeletes, request)
-	if err != nil || len(page.IDs) == 0 || status.Versions.Committed < cluster.Version3 {
+	if err != nil || len(page.IDs) == 0 || r.URL.Query().Get("with_repeats") == "true" || status.Versions.Committed < cluster.Version3 {
 		return page, err
 	}
 	return separateRepeatedDeletes(r.Context(), directory, page, time.UnixMilli(request.SinceUnixMilli))
@@ -173,10 +173,19 @@ func (c *Client) RecoverObjects(ctx context.Context, ids []string) (outcomes []p
 }
 
 // ListDeletes merges all pages of one gateway's delete log. After an error it returns part of them.
-func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (merged protocol.ListDeletesResponse, _ error) {
+func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (protocol.ListDeletesResponse, error) {
+	return c.searchDeleteLog(ctx, site, node, "", filter)
+}
+
+// ListDeletesWithRepeats is ListDeletes without the directory's search for earlier tombstones.
+func (c *Client) ListDeletesWithRepeats(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (protocol.ListDeletesResponse, error) {
+	return c.searchDeleteLog(ctx, site, node, "?with_repeats=true", filter)
+}
+
+func (c *Client) searchDeleteLog(ctx context.Context, site cluster.Site, node, query string, filter protocol.ListDeletesRequest) (merged protocol.ListDeletesResponse, _ error) {
 	var problem error
 	for {
-		page, err := sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches", filter)
+		page, err := sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches"+query, filter)
 		merged.IDs, merged.AlreadyDeletedIDs = append(merged.IDs, page.IDs...), append(merged.AlreadyDeletedIDs, page.AlreadyDeletedIDs...)
 		if page.Problem != "" {
 			problem = errors.New(page.Problem)

@@ -12,7 +12,6 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestNewDiskReplacesNoneWhileAPathIsUnmounted(t *testing.T) {
@@ -56,15 +55,20 @@ func TestDisksAndCopyLinksSurviveARebuildUntilTheCopiesExpire(t *testing.T) {
 	require.Empty(t, listLinks(siteB))
 }
 
-func TestMergedTombstoneKeepsTheTimeOfItsFirstDelete(t *testing.T) {
+func TestMergedTombstoneStaysWithinItsFoldInterval(t *testing.T) {
 	const deleteCount = 1000
 	machine, _ := statetest.NewPair(t)
-	since := machine.Now.Add(deleteCount / 2 * time.Minute)
+	firstUnix := machine.Now.Unix()
 	for sequence := range cluster.Sequence(deleteCount) {
 		machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: sequence}}))
 		machine.Now = machine.Now.Add(time.Minute)
 	}
-	_, later, err := machine.GetTrash(0, since.Unix(), machine.Now.Unix())
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "recover-restores-earlier-delete", func(t require.TestingT) { require.EqualValues(t, deleteCount/2, later.GetCardinality()) })
+	for sequence := range int64(deleteCount) {
+		deleteUnix := firstUnix + 60*sequence
+		startUnix, endUnix := state.GetFoldInterval(deleteUnix, machine.Now.Unix())
+		_, inInterval, err := machine.GetTrash(0, deleteUnix, endUnix-1)
+		require.NoError(t, err)
+		require.True(t, inInterval.Contains(uint32(sequence)))
+		require.GreaterOrEqual(t, firstUnix+60*int64(inInterval.Minimum()), startUnix)
+	}
 }

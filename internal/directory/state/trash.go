@@ -29,8 +29,23 @@ func getDeleteUnix(key []byte) int64 {
 // The intervals nest, so any number of folds makes a delete look at most a third younger, and never older.
 func canFoldTogether(firstUnix, laterUnix, nowUnix int64) bool {
 	age := nowUnix - max(firstUnix, laterUnix)
-	intervalBits := max(bits.Len64(uint64(max(age, 0)))-2, 0)
+	intervalBits := getFoldIntervalBits(age)
 	return age > int64(MaxTrashRetention/time.Second) || firstUnix>>intervalBits == laterUnix>>intervalBits
+}
+
+func getFoldIntervalBits(ageSeconds int64) int {
+	return max(bits.Len64(uint64(max(ageSeconds, 0)))-2, 0)
+}
+
+// GetFoldInterval bounds the times of the entries that may share a fold with one of deleteUnix by nowUnix. endUnix is exclusive.
+func GetFoldInterval(deleteUnix, nowUnix int64) (startUnix, endUnix int64) {
+	intervalBits := getFoldIntervalBits(nowUnix - deleteUnix)
+	startUnix = deleteUnix >> intervalBits << intervalBits
+	endUnix = startUnix + 1<<intervalBits
+	if undatedUnix := nowUnix - int64(MaxTrashRetention/time.Second); deleteUnix < undatedUnix {
+		return 0, max(endUnix, undatedUnix)
+	}
+	return startUnix, endUnix
 }
 
 // GetTrash returns a volume's tombstones, and those among them that were first committed from sinceUnix to latestUnix.

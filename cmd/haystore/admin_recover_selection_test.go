@@ -1,0 +1,124 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+type loggedDelete struct {
+	sequence           int
+	gateway, tokenName string
+	time               time.Time
+}
+
+// deleteLogFixture serves the delete logs of the gateways a-0 and b-0, with the merged tombstones of a real state.
+type deleteLogFixture struct {
+	t           *testing.T
+	machine     *statetest.Machine
+	deletes     []loggedDelete
+	downGateway string
+}
+
+func newDeleteLogFixture(t *testing.T) *deleteLogFixture {
+	machine, _ := statetest.NewPair(t)
+	return &deleteLogFixture{t: t, machine: machine}
+}
+
+func (f *deleteLogFixture) deleteObject(entry loggedDelete) {
+	f.machine.Now, f.deletes = entry.time, append(f.deletes, entry)
+	f.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: cluster.Sequence(entry.sequence)}}))
+}
+
+func (f *deleteLogFixture) serveSearch(w http.ResponseWriter, r *http.Request) {
+	if r.PathValue("name") == f.downGateway {
+		http.Error(w, "injected failure", http.StatusConflict)
+		return
+	}
+	var request protocol.ListDeletesRequest
+	var page protocol.ListDeletesResponse
+	assert.NoError(f.t, json.NewDecoder(r.Body).Decode(&request))
+	_, later, err := f.machine.GetTrash(0, request.SinceUnixMilli/1000, time.Now().Unix())
+	assert.NoError(f.t, err)
+	for _, entry := range f.deletes {
+		isInRange := entry.time.UnixMilli() >= request.SinceUnixMilli && entry.time.UnixMilli() < request.BeforeUnixMilli
+		switch id := fmt.Sprint(entry.sequence); {
+		case !isInRange || entry.gateway != r.PathValue("name") || request.TokenName != "" && request.TokenName != entry.tokenName:
+		case later.ContainsInt(entry.sequence):
+			page.IDs = append(page.IDs, id)
+		default:
+			page.AlreadyDeletedIDs = append(page.AlreadyDeletedIDs, id)
+		}
+	}
+	assert.NoError(f.t, json.NewEncoder(w).Encode(page))
+}
+
+func (f *deleteLogFixture) selectObjects(since time.Time, flags ...string) (ids []string, progress string, _ error) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/v1/admin/sites/{site}/nodes/{name}/delete-searches", f.serveSearch)
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"sites": [{"name": "a", "nodes": [{"name": "a-0", "url": "a"}]}, {"name": "b", "nodes": [{"name": "b-0", "url": "b"}]}]}`)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	arguments := []string{"admin", "recover", "--dry-run", "--since", since.Format(time.RFC3339), "--url", server.URL}
+	output, progress, err := startClientFixture(f.t).runCommand("", append(arguments, flags...)...)
+	return strings.Fields(output), progress, err
+}
+
+func TestRecoverySkipsEarlierDeletesWhoseTombstonesWereMerged(t *testing.T) {
+	const deleteCount, earlierCount = 1000, 100
+	for _, downGateway := range []string{"", "b-0"} {
+		t.Run("down="+downGateway, func(t *testing.T) {
+			f := newDeleteLogFixture(t)
+			// since is in the middle of each aligned interval of 1,024 s or more.
+			since := time.Unix(time.Now().Add(-deleteCount*time.Minute).Unix()&^1023+512, 0)
+			var expected []string
+			for sequence := range deleteCount {
+				entry := loggedDelete{sequence, "b-0", "app", since.Add(time.Duration(sequence-earlierCount) * time.Minute)}
+				if sequence >= earlierCount {
+					entry.gateway, entry.tokenName, expected = "a-0", "job", append(expected, fmt.Sprint(sequence))
+				}
+				f.deleteObject(entry)
+			}
+			for sequence := range earlierCount {
+				f.deleteObject(loggedDelete{sequence, "a-0", "job", time.Now().Add(-time.Second)})
+			}
+			f.downGateway = downGateway
+			selected, progress, err := f.selectObjects(since)
+			require.Equal(t, downGateway != "", err != nil, "error: %v", err)
+			require.Subset(t, expected, selected)
+			require.Equal(t, deleteCount, len(selected)+strings.Count(progress, "skipped"))
+			if downGateway == "" {
+				require.Len(t, selected, len(expected))
+			} else {
+				require.Greater(t, len(selected), len(expected)/2)
+			}
+		})
+	}
+}
+
+func TestRecoveryByTokenSkipsAnObjectThatAnotherTokenDeletedToo(t *testing.T) {
+	f, now := newDeleteLogFixture(t), time.Now()
+	f.deleteObject(loggedDelete{0, "b-0", "app", now.Add(-2 * time.Minute)})
+	f.deleteObject(loggedDelete{1, "a-0", "app", now.Add(-2 * time.Minute)})
+	for _, sequence := range []int{0, 1, 2, 2} {
+		f.deleteObject(loggedDelete{sequence, "a-0", "job", now.Add(-time.Minute)})
+	}
+	selected, progress, err := f.selectObjects(now.Add(-time.Hour), "--deleted-by", "job")
+	require.NoError(t, err)
+	require.Equal(t, []string{"2"}, selected)
+	require.Equal(t, 2, strings.Count(progress, "skipped"))
+}
