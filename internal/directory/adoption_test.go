@@ -34,7 +34,7 @@ func (s *testSite) newMemberClients() (own, peer *rpc.DirectoryClient) {
 }
 
 // saveBackup returns a function that replaces both directories by the backup, and skips every store.
-func (s *testSite) saveBackup() (restoreBackup func()) {
+func (s *testSite) saveBackup(skippedGateways ...string) (restoreBackup func()) {
 	own, peer := s.newMemberClients()
 	var file bytes.Buffer
 	_, err := backup.Save(s.t.Context(), own, peer, &file)
@@ -43,7 +43,7 @@ func (s *testSite) saveBackup() (restoreBackup func()) {
 		s.stopDirectory()
 		s.sites[peer.Site].stopDirectory()
 		s.sites[peer.Site].bootstrapDirectory()
-		_, err := backup.Restore(s.t.Context(), backup.RestoreOptions{Lost: own, Target: peer, File: bytes.NewReader(file.Bytes()), SkippedStores: []string{"a-0", "a-1", "b-0", "b-1"}})
+		_, err := backup.Restore(s.t.Context(), backup.RestoreOptions{Lost: own, Target: peer, File: bytes.NewReader(file.Bytes()), SkippedStores: append(skippedGateways, "a-0", "a-1", "b-0", "b-1")})
 		require.NoError(s.t, err)
 		s.bootstrapDirectory()
 	}

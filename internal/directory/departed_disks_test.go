@@ -75,22 +75,22 @@ func TestErasureWaitsForANodeThatIsRemovedAfterARollback(t *testing.T) {
 
 func TestStatusNamesANodeThatIsAbsentSinceARebuild(t *testing.T) {
 	site, volume, holder := startWithStoppedHolder(t)
-	diskless := site.nodes[1].newHeartbeat()
-	diskless.Node.Name, diskless.Node.Endpoint.Address, diskless.Node.Disks, diskless.Disks = "diskless", "127.0.0.1:0", nil, nil
-	diskless.Node.Process = cluster.NewRandomID[cluster.ProcessID]()
-	mustCall(site, protocol.Heartbeat, diskless)
-	require.Len(t, mustCall(site, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: diskless.Node.Name}).Nodes, 1)
+	const diskless = "diskless"
+	site.registerWithoutDisks(diskless)
+	site.deleteRange(volume, 0, 1)
 	site.stopDirectory()
 	site.bootstrapDirectory()
 	site.awaitVolume(volume, "replicated")
 	site.awaitStatus("only the stopped store is unregistered", func(status protocol.SiteStatus) bool {
-		stores := slices.DeleteFunc(status.UnregisteredNodes, func(name string) bool { return name == diskless.Node.Name })
+		stores := slices.DeleteFunc(status.UnregisteredNodes, func(name string) bool { return name == diskless })
 		return slices.Equal(stores, []string{holder})
 	})
 	mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: holder})
 	names := mustCall(site, protocol.GetSiteStatus, protocol.SiteStatusRequest{}).UnregisteredNodes
 	require.NotContains(t, names, holder)
-	knownbug.ExpectFailure(t, "recover-omits-gateway-after-rebuild", func(t require.TestingT) { require.Contains(t, names, diskless.Node.Name) })
+	require.Contains(t, names, diskless)
+	mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: diskless})
+	require.Empty(t, site.getStatus().UnregisteredNodes)
 }
 
 func TestErasureSearchesTheVolumesOfAnUnknownWriter(t *testing.T) {

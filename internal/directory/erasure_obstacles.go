@@ -33,12 +33,37 @@ func (l *leader) findErasureObstacle(view state.View, volume *state.Volume) (obs
 	unregistered, unregisteredErr := l.listUnregisteredDisks(view, volume)
 	departed, departedErr := view.SelectDepartedDisks(site, append(former, unregistered...))
 	for _, disk := range departed {
-		if !disk.IsDestroyed {
+		switch {
+		case disk.IsDestroyed || disk.IsGatewayDisk() && l.isNodeKnown(disk.Node):
+		case disk.IsGatewayDisk():
+			return fmt.Sprintf("gateway %s may have yet to delete a duplicate: start it, or if it is gone, run \"admin confirm-destroyed %[1]s --only-site %s\"", disk.Node, site), nil
+		default:
 			return fmt.Sprintf("disk %s of node %s has left the cluster, and may have a copy: attach it again, or destroy it and run \"admin confirm-destroyed %[2]s --only-site %s\"",
 				disk.ID, disk.Node, site), nil
 		}
 	}
-	return "", errors.Join(err, formerErr, unregisteredErr, departedErr)
+	if l.mayPredateDirectory(volume) {
+		obstacle = l.findMissingDisk()
+	}
+	return obstacle, errors.Join(err, formerErr, unregisteredErr, departedErr)
+}
+
+func (l *leader) isNodeKnown(name string) (isKnown bool) {
+	l.state.ReadTopology(func(topology *replicated.Topology) { _, isKnown = topology.Nodes[name] })
+	return isKnown
+}
+
+// findMissingDisk describes a disk that no node has, or returns "". It may never have reported its shards to this directory.
+func (l *leader) findMissingDisk() (obstacle string) {
+	l.state.ReadTopology(func(topology *replicated.Topology) {
+		for _, disk := range topology.Disks {
+			if disk.Detached && !disk.Abandoned {
+				obstacle = fmt.Sprintf("disk %s of node %s may have a copy, and is missing: mount it, or run \"admin remove-disk\"", disk.ID, disk.Node)
+				return
+			}
+		}
+	})
+	return obstacle
 }
 
 func (l *leader) findTopologyObstacle(topology *replicated.Topology, volume *state.Volume) string {

@@ -1,28 +1,33 @@
 package directory_test
 
 import (
-	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
-// Such a disk is awaited until it is removed, so the operator has to see it.
-func TestStatusListsAMissingDiskWithoutShards(t *testing.T) {
-	t.Parallel()
-	site, _ := startCluster(t, newTestConfig(), 1, 2)
-	node := site.nodes[0]
-	awaitDisk := func(isExpected func(protocol.DiskStatus) bool) {
-		site.awaitStatus("the disk is listed", func(status protocol.SiteStatus) bool { return slices.ContainsFunc(status.Nodes[0].Disks, isExpected) })
-	}
-	node.stop()
-	first := node.disk
-	node.replaceDisk()
-	second := node.disk
-	node.startProcess()
-	site.awaitStatus("the second disk is registered", func(status protocol.SiteStatus) bool { return slices.Contains(status.Nodes[0].Node.Disks, second) })
-	node.stop()
-	node.editLocked(func() { node.disk = first })
-	node.startProcess()
-	awaitDisk(func(disk protocol.DiskStatus) bool { return disk.Disk == second && disk.Missing })
+func TestErasureWaitsForADiskThatIsMissingSinceARollback(t *testing.T) {
+	site, _ := startUpgradedCluster(t, 1)
+	rollBack := site.copyDisks(site.members)
+	volume, holder := site.nodes[0].writeVolume().ID, site.nodes[1]
+	site.awaitVolume(volume, "replicated")
+	site.awaitMarks()
+	holder.stop()
+	rollBack()
+	site.startMembers(site.members)
+	site.addNode()
+	site.registerWithoutDisks(holder.node.Name)
+	site.awaitVolume(volume, "replicated")
+	var located protocol.LocateDeletedResponse
+	waittest.WaitUntil(t, "the directory has settled", func() bool {
+		located = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume})
+		return !located.HasOtherFiles || strings.Contains(located.Obstacle, holder.disk.String())
+	})
+	require.Contains(t, located.Obstacle, "is missing")
+	mustCall(site, protocol.RemoveDisk, protocol.DiskRequest{Node: holder.node.Name, Disk: holder.disk.String()})
+	site.requirePendingUntilDestroyed(volume, holder.node.Name)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -57,6 +58,17 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 		}
 		r.loggedDeletes[needle.Volume].Add(uint32(needle.Sequence))
 	}
+}
+
+// importDisklessGateways adds the records that a backup lacks for its own site, because only the other site keeps them.
+func (r *restore) importDisklessGateways(ctx context.Context) error {
+	var syncRecords metadata.SyncRecords
+	for _, gateway := range r.header.Gateways {
+		if r.header.ClusterVersion >= cluster.Version3 && !containsNode(r.header.Stores, gateway.getID()) {
+			syncRecords.KnownDisks = append(syncRecords.KnownDisks, metadata.NewGatewayDisk(gateway.Endpoint.Site, gateway.Name))
+		}
+	}
+	return r.importer.pushSyncRecords(ctx, syncRecords)
 }
 
 func (r *restore) importLoggedDeletes(ctx context.Context) error {

@@ -117,6 +117,9 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importLoggedDeletes(ctx); err != nil {
 		return totals, err
 	}
+	if err := r.importDisklessGateways(ctx); err != nil {
+		return totals, err
+	}
 	skippedStores := slices.DeleteFunc(r.skipped, func(id metadata.SkippedStore) bool {
 		return containsNode(readStores, id) || containsNode(gateways, id) && !containsNode(stores, id)
 	})

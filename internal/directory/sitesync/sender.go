@@ -45,6 +45,7 @@ type Sender struct {
 	logger               *slog.Logger
 	signal               wakeup.Signal
 	peerPlacementProblem atomic.Value
+	hasNodeChanges       atomic.Bool
 }
 
 // NewSender returns a sender, which assumes that the link is up for the first LinkTimeout.
@@ -61,7 +62,12 @@ func (s *Sender) AwaitConfirmation(ctx context.Context, end uint64) error {
 }
 
 // HandleChanges wakes the sender for new outbox entries.
-func (s *Sender) HandleChanges(state.Changes) { s.signal.Notify() }
+func (s *Sender) HandleChanges(changes state.Changes) {
+	if len(changes.Nodes) > 0 {
+		s.hasNodeChanges.Store(true)
+	}
+	s.signal.Notify()
+}
 
 // HandleRestore does nothing, because a leader installs no snapshot.
 func (s *Sender) HandleRestore() {}
@@ -193,7 +199,7 @@ type push struct {
 // startPushes sends new outbox entries at once, and a probe when there are none. Entries that arrive while the
 // pipeline is full share a request.
 func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer metadata.PeerIdentity, pushes chan<- *push) error {
-	next := s.GetStatus().ConfirmedEnd
+	next, announcer := s.GetStatus().ConfirmedEnd, gatewayAnnouncer{Sender: s}
 	for sentAt := (time.Time{}); ctx.Err() == nil; {
 		var syncRecords metadata.SyncRecords
 		if s.local.GetMeta().OutboxEnd > next {
@@ -208,6 +214,7 @@ func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer me
 			s.signal.Wait(ctx, delay)
 			continue
 		}
+		syncRecords.KnownDisks = append(syncRecords.KnownDisks, announcer.listNewDisks()...)
 		sentAt = time.Now()
 		started, startedAt := &push{end: next, done: make(chan struct{})}, sentAt
 		group.Go(func() error {
