@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: Most wall clocks of site {{ $labels.site }} have stepped, so its gateways refuse requests for expiring objects.
           description: Correct the clocks. If they are right, stop all five directory members of the site, and then start them.
+      - alert: HaystoreClocksUnconfirmed
+        expr: max by (site) (haystore_directory_clock_gap_seconds) > 0 unless max by (site) (haystore_directory_clock_gap_seconds offset 6h) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Site {{ $labels.site }} has started with clocks that are {{ $value | humanizeDuration }} later than when it stopped.
+          description: If it was stopped for less, correct the clocks within 72 hours, or objects are erased early. Otherwise do nothing; this alert ends after 6 hours.
       - alert: HaystoreRackViolations
         expr: max by (site) (haystore_directory_rack_violations) > 0
         for: 12h

@@ -70,6 +70,18 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HaystoreClocksStepped",site="a"}', value: 1}]
+  - name: a gap in a site's time is reported for six hours
+    interval: 1m
+    input_series:
+      - {series: 'haystore_directory_clock_gap_seconds{site="a"}', values: 7200x400}
+      - {series: 'haystore_directory_clock_gap_seconds{site="b"}', values: 0x400}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="HaystoreClocksUnconfirmed",site="a"}', value: 1}]
+      - expr: ALERTS{alertname="HaystoreClocksUnconfirmed"}
+        eval_time: 370m
+        exp_samples: []
   - name: corruption that a scrub repairs is reported
     interval: 1m
     input_series:

@@ -31,6 +31,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/statecheck"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
+	sysvfs "github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -41,6 +42,8 @@ type Options struct {
 	// FS holds DataDirectory. It defaults to that of the operating system.
 	FS            vfs.FS
 	DataDirectory string
+	// FileSystem holds the files of DataDirectory that are outside the database.
+	FileSystem sysvfs.FS
 	// Name is one of Config.MemberNames, if those are set.
 	Name string
 	// Endpoint is this member's internal address.
@@ -71,8 +74,9 @@ type Directory struct {
 	// checker compares the members' states.
 	checker *statecheck.Checker
 	// siteTime and peerTime follow the clocks of this site's machines, and of the other site's.
-	siteTime fleet.SteadyClock
-	peerTime fleet.PolledClock
+	siteTime    fleet.SteadyClock
+	peerTime    fleet.PolledClock
+	elapsedTime *fleet.ElapsedClock
 	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
 	nodeHandoverAt time.Time
 	// leader is set while this member leads.
@@ -116,7 +120,8 @@ func Open(options Options) (*Directory, error) {
 	}
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
 	d.siteTime.Local, d.siteTime.Peer = options.Clock, &d.peerTime
-	local.Clock, local.GetClockCorrection = options.Clock, d.siteTime.GetCorrection
+	d.elapsedTime = fleet.OpenElapsedClock(&d.siteTime, options.FileSystem, options.DataDirectory, options.Logger)
+	local.Clock, local.GetClockCorrection = options.Clock, d.elapsedTime.GetCorrection
 	d.metrics = newMetrics(d)
 	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)
 	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
@@ -160,6 +165,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.TakeDownNeedles, (*leader).takeDownNeedles)
 	handleAsLeader(d, server, protocol.GetSiteTime, (*leader).getSiteTime)
 	rpc.Handle(server, protocol.GetSteadyTime, d.getSteadyTime)
+	handleAsLeader(d, server, protocol.GetElapsedTime, (*leader).getElapsedTime)
 	handleAsLeader(d, server, protocol.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, protocol.LocateDeleted, (*leader).locateDeleted)
 	handleAsLeader(d, server, protocol.FindEarlierDeletes, (*leader).findEarlierDeletes)
@@ -206,6 +212,8 @@ func (d *Directory) Run(ctx context.Context) error {
 	loops.Go(func() { cancel(guard.Run(ctx)) })
 	loops.Go(func() { d.siteTime.Run(ctx, d.options.Directory) })
 	loops.Go(func() { d.peerTime.Run(ctx, d.options.PeerDirectory) })
+	loops.Go(func() { d.elapsedTime.FollowLeaders(ctx, d.options.Directory, d.options.PeerDirectory) })
+	loops.Go(func() { d.elapsedTime.SavePeriodically(ctx) })
 	loops.Go(func() { d.feed.publishBatches(ctx) })
 	loops.Go(func() {
 		for ctx.Err() == nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus/consensustest"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
@@ -161,7 +162,7 @@ func (s *testSite) bootstrapDirectory() {
 	}
 	for index, member := range s.members {
 		member.options = directory.Options{
-			Config: config, DataDirectory: s.t.TempDir(), Name: config.MemberNames[index],
+			Config: config, FileSystem: vfs.OS{}, DataDirectory: s.t.TempDir(), Name: config.MemberNames[index],
 			Endpoint: cluster.Endpoint{Site: s.site, Address: s.addresses[index]}, Members: s.addresses, Logger: slog.New(slog.DiscardHandler),
 		}
 		require.NoError(s.t, directory.Bootstrap(member.options))

@@ -84,6 +84,7 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 		sink.sendGauge("oldest_unerased_delete_age_seconds", "Age of the oldest delete whose bytes are still in this site.", l.GetOldestGarbageAge(time.Now()).Seconds())
 		sink.sendGauge("part_collection_blocked_seconds", "Longest time for which the search for one writer's abandoned parts has failed.", l.collector.GetBlockedDuration().Seconds())
 		sink.sendGauge("clock_step_seconds", "How far most wall clocks have stepped ahead of the site's time.", l.getClockStep().Seconds())
+		sink.sendGauge("clock_gap_seconds", "How much of the site's time no member has counted. Erasure is late by that.", l.elapsedTime.GetGap().Seconds())
 		sink.sendGauge("erase_deadline_seconds", "The setting erase_deadline.", d.options.Config.EraseDeadline.Get().Seconds())
 		status := l.describeSite(protocol.SiteStatusRequest{OmitHealthyDisks: true})
 		if status.MassFailure { // the scheduler then counts the shards of silent nodes as available

@@ -13,9 +13,15 @@ func (l *leader) getSiteUnixMilli() int64 {
 	return l.siteTime.FilterMedian(l.Clock.GetMedian(time.Now()))
 }
 
-// getExpiryUnixMilli returns the earliest of the wall clocks' median and both sites' times, or zero if one is unknown.
+// getExpiryUnixMilli returns the earliest of the wall clocks' median, both sites' times and the elapsed time, or zero
+// if one is unknown.
 func (l *leader) getExpiryUnixMilli() int64 {
-	return min(l.Clock.GetUnixMilli(time.Now()), l.getSiteUnixMilli(), l.peerTime.GetUnixMilli(time.Now()))
+	return min(l.Clock.GetUnixMilli(time.Now()), l.getSiteUnixMilli(), l.peerTime.GetUnixMilli(time.Now()), l.elapsedTime.GetUnixMilli())
+}
+
+func (l *leader) getElapsedTime(context.Context, protocol.Empty) (int64, error) {
+	l.elapsedTime.InitializeTime()
+	return l.elapsedTime.GetUnixMilli(), nil
 }
 
 // getClockStep returns how far the median of the wall clocks is ahead of the site's time.

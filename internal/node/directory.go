@@ -51,7 +51,7 @@ func withDirectoryProcess(environment Environment, config DirectoryConfig, logge
 	return use(p, directory.Options{
 		Config: config.Directory, DataDirectory: config.DataDirectory, Name: config.Name, Endpoint: p.endpoint,
 		Members: config.DirectoryMembers, Client: p.client, Directory: p.directory, PeerDirectory: p.peerDirectory,
-		Clock: p.Clock, FS: p.DatabaseFS, Logger: p.logger, Registerer: p.registry,
+		Clock: p.Clock, FS: p.DatabaseFS, FileSystem: p.FS, Logger: p.logger, Registerer: p.registry,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -44,13 +45,39 @@ func TestStepOfAllClocksEndsNoExpiryAndNoTrash(t *testing.T) {
 	}
 }
 
+// restartWithClockOffset stops every process before it starts the first.
+func restartWithClockOffset(c *harness.Cluster, offset time.Duration) {
+	c.KillProcesses(c.ListProcesses()...)
+	setClockOffset(c, offset, c.ListProcesses()...)
+	c.StartProcesses(c.ListProcesses()...)
+}
+
+func TestClusterThatStartsWithAllClocksAheadErasesNothing(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2, Settings: []string{"directory.trash_retention=1h"}})
+	url := c.Sites[0].Nodes[0].URL
+	expiring, deleted := c.UploadWithTTL(url, 1000, 3600), c.UploadObject(url, 20_000)
+	c.DeleteObject(url, deleted)
+	c.GetShell().RunCommand("admin", "seal", "--all", "--wait")
+	time.Sleep(clockObservationTime)
+
+	restartWithClockOffset(c, 48*time.Hour)
+	c.GetShell().WaitUntilHealthy()
+	time.Sleep(clockObservationTime)
+	c.GetShell().RunCommand("admin", "scrub", "--all", "--wait") // both leaders examine the volumes
+	time.Sleep(clockObservationTime)
+
+	restartWithClockOffset(c, 0)
+	for _, upload := range []history.Event{expiring, deleted} {
+		assert.GreaterOrEqual(t, len(locateContent(t, upload, c.ListNodes()...)), 2*cluster.ReplicasPerSite, "object %s", upload.ID)
+	}
+	c.WaitUntilReadStatus(url, expiring, http.StatusOK)
+}
+
 func TestClusterThatStartsWithAllClocksAheadHidesNoObject(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2})
 	url := c.Sites[0].Nodes[0].URL
 	upload := c.UploadWithTTL(url, 1000, 3600)
-	c.KillProcesses(c.ListProcesses()...)
-	setClockOffset(c, 48*time.Hour, c.ListProcesses()...)
-	c.StartProcesses(c.ListProcesses()...)
+	restartWithClockOffset(c, 48*time.Hour)
 	isHidden := isReportedNotFound(c, url, upload, harness.ConvergenceTimeout)
 	knownbug.ExpectFailure(t, "wrong-clocks-destroy-unexpired", func(t require.TestingT) { require.False(t, isHidden) })
 }

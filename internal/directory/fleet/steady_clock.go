@@ -125,11 +125,12 @@ func (c *SteadyClock) GetUnixMilli() int64 {
 // zero if neither is known, and within protocol.ClockTolerance.
 func (c *SteadyClock) GetCorrection(wallTime time.Time) (earlier, later time.Duration) {
 	site, peer := c.GetUnixMilli(), c.Peer.GetUnixMilli(time.Now())
-	getOffset := func(unixMilli int64) time.Duration {
-		if offset := time.UnixMilli(unixMilli).Sub(wallTime); unixMilli != 0 && offset.Abs() > protocol.ClockTolerance {
-			return offset
-		}
-		return 0
+	return getClockOffset(cmp.Or(min(site, peer), site, peer), wallTime), getClockOffset(max(site, peer), wallTime)
+}
+
+func getClockOffset(unixMilli int64, wallTime time.Time) time.Duration {
+	if offset := time.UnixMilli(unixMilli).Sub(wallTime); unixMilli != 0 && offset.Abs() > protocol.ClockTolerance {
+		return offset
 	}
-	return getOffset(cmp.Or(min(site, peer), site, peer)), getOffset(max(site, peer))
+	return 0
 }

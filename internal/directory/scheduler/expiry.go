@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// maxVoteRetryDelay bounds the wait of an expiring volume while a time is unknown.
+// maxVoteRetryDelay bounds the wait of an expiring volume while a time is unknown or lags.
 const maxVoteRetryDelay = 10 * time.Minute
 
 // getExpiryVoteTime returns when this site should vote for the volume's expiry, or zero for never. It goes by both
@@ -14,11 +14,14 @@ func (s *Scheduler) getExpiryVoteTime(assessed *assessment) time.Time {
 	if expiresUnix == 0 || assessed.Volume.HasExpiryVote(s.options.Site) {
 		return time.Time{}
 	}
+	// The leader's own clock only paces the retries.
+	expiresAt := time.Unix(int64(expiresUnix), 0)
+	distance := expiresAt.Sub(assessed.Now)
+	retryDelay := min(max(distance.Abs()/8, commandRetryDelay), maxVoteRetryDelay)
 	siteUnixMilli := s.options.GetExpiryUnixMilli()
 	if siteUnixMilli == 0 {
-		// The leader's own clock only paces the retries.
-		distance := time.Unix(int64(expiresUnix), 0).Sub(assessed.Now).Abs()
-		return assessed.Now.Add(min(max(distance/8, commandRetryDelay), maxVoteRetryDelay))
+		return assessed.Now.Add(retryDelay)
 	}
-	return assessed.Now.Add(time.Unix(int64(expiresUnix), 0).Sub(time.UnixMilli(siteUnixMilli)))
+	// A time that lags may catch up.
+	return assessed.Now.Add(min(expiresAt.Sub(time.UnixMilli(siteUnixMilli)), max(distance, retryDelay)))
 }

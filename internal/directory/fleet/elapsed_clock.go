@@ -1,0 +1,160 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	elapsedTimeFileName     = "time"
+	elapsedTimeFormat       = "haystore time 1 %d"
+	elapsedTimeSaveInterval = 10 * time.Second
+	// maxIgnoredGap lets a quick restart of all members delay no erasure.
+	maxIgnoredGap = time.Minute
+	// gapAcceptanceDelay is the time that operators have to correct the clocks.
+	gapAcceptanceDelay = 72 * time.Hour
+)
+
+// ElapsedClock is the part of the site's time that some member's monotonic clock has counted. It stands still while
+// all members of both sites are stopped, because wrong clocks at their start would look the same. Erasure goes by it. It
+// is safe for concurrent use.
+type ElapsedClock struct {
+	site       *SteadyClock
+	fileSystem vfs.FS
+	path       string
+	logger     *slog.Logger
+
+	mutex sync.Mutex
+	// sample is nil until the file, a leader or InitializeTime has given a time.
+	sample *clock.Sample
+	// gapSeenAt is zero unless the site's time is over maxIgnoredGap ahead.
+	gapSeenAt    time.Time
+	hasAskedPeer bool
+}
+
+// OpenElapsedClock continues from the time that was last saved in dataDirectory.
+func OpenElapsedClock(site *SteadyClock, fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *ElapsedClock {
+	c := &ElapsedClock{site: site, fileSystem: fileSystem, path: filepath.Join(dataDirectory, elapsedTimeFileName), logger: logger}
+	unixMilli, err := c.loadUnixMilli()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("the saved time is ignored, and a leader's is used", "error", err)
+	}
+	c.advanceTo(unixMilli)
+	return c
+}
+
+func encodeElapsedTime(unixMilli int64) []byte {
+	line := fmt.Appendf(nil, elapsedTimeFormat, unixMilli)
+	return fmt.Appendf(line, " %08x\n", needle.UpdateChecksum(0, line))
+}
+
+func (c *ElapsedClock) loadUnixMilli() (unixMilli int64, _ error) {
+	contents, err := vfs.ReadFile(c.fileSystem, c.path)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := fmt.Sscanf(string(contents), elapsedTimeFormat, &unixMilli); err != nil || string(contents) != string(encodeElapsedTime(unixMilli)) {
+		return 0, errors.New(c.path + " is damaged, or of another version")
+	}
+	return unixMilli, nil
+}
+
+// FollowLeaders takes the leaders' later times while this member has a gap or no time, until ctx ends.
+func (c *ElapsedClock) FollowLeaders(ctx context.Context, directory, peerDirectory *rpc.DirectoryClient) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.HeartbeatInterval) {
+		if c.GetUnixMilli() == 0 || c.GetGap() > 0 {
+			c.takePeerTime(pollUnixMilli(ctx, peerDirectory, protocol.GetElapsedTime, clockPollTimeout))
+			c.advanceTo(pollUnixMilli(ctx, directory, protocol.GetElapsedTime, clockPollTimeout))
+		}
+	}
+}
+
+// SavePeriodically writes the time until ctx ends. A failure only lengthens the next gap.
+func (c *ElapsedClock) SavePeriodically(ctx context.Context) {
+	for ctx.Err() == nil {
+		delay := protocol.HeartbeatInterval
+		if unixMilli := c.GetUnixMilli(); unixMilli != 0 {
+			delay = elapsedTimeSaveInterval
+			if err := vfs.WriteFileAtomically(c.fileSystem, c.path, encodeElapsedTime(unixMilli)); err != nil {
+				c.logger.Warn("the time was not saved", "error", err)
+			}
+		}
+		wakeup.Sleep(ctx, delay)
+	}
+}
+
+func (c *ElapsedClock) takePeerTime(unixMilli int64) {
+	c.advanceTo(unixMilli)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasAskedPeer = true
+}
+
+func (c *ElapsedClock) advanceTo(unixMilli int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if reading := time.UnixMilli(unixMilli); unixMilli != 0 && (c.sample == nil || reading.After(c.sample.GetTime())) {
+		c.sample = c.site.Local.NewSample(reading)
+	}
+}
+
+// InitializeTime starts a leader's clock at the site's time, if neither its file nor the other site had one.
+func (c *ElapsedClock) InitializeTime() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if siteUnixMilli := c.site.GetUnixMilli(); c.sample == nil && c.hasAskedPeer && siteUnixMilli != 0 {
+		c.sample = c.site.Local.NewSample(time.UnixMilli(siteUnixMilli))
+	}
+}
+
+// GetUnixMilli returns zero if the time is unknown.
+func (c *ElapsedClock) GetUnixMilli() int64 {
+	unixMilli, _ := c.readTime()
+	return unixMilli
+}
+
+// GetGap returns how far the site's time is ahead, or zero if either time is unknown.
+func (c *ElapsedClock) GetGap() time.Duration {
+	_, gap := c.readTime()
+	return gap
+}
+
+func (c *ElapsedClock) readTime() (unixMilli int64, gap time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sample == nil {
+		return 0, 0
+	}
+	if siteUnixMilli := c.site.GetUnixMilli(); siteUnixMilli != 0 {
+		siteTime := time.UnixMilli(siteUnixMilli)
+		if c.gapSeenAt.IsZero() {
+			c.gapSeenAt = time.Now()
+		}
+		if gap = c.sample.GetStep(siteTime); gap <= maxIgnoredGap || time.Since(c.gapSeenAt) >= gapAcceptanceDelay {
+			c.sample, c.gapSeenAt, gap = c.site.Local.NewSample(siteTime), time.Time{}, 0
+		}
+	}
+	return c.sample.GetTime().UnixMilli(), gap
+}
+
+// GetCorrection is SteadyClock.GetCorrection with an earlier time that does not exceed this clock's.
+func (c *ElapsedClock) GetCorrection(wallTime time.Time) (earlier, later time.Duration) {
+	earlier, later = c.site.GetCorrection(wallTime)
+	if unixMilli := c.GetUnixMilli(); unixMilli != 0 {
+		earlier = min(earlier, getClockOffset(unixMilli, wallTime))
+	}
+	return earlier, later
+}

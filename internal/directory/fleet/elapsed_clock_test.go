@@ -1,0 +1,75 @@
+package fleet
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+// openElapsedClockWithOffset starts a leader whose site's time is ahead by siteOffset, and whose peer has no time.
+func openElapsedClockWithOffset(fileSystem vfs.FS, siteOffset time.Duration) *ElapsedClock {
+	site := &SteadyClock{Peer: &PolledClock{}}
+	site.inheritTime(time.Now().Add(siteOffset).UnixMilli())
+	elapsed := OpenElapsedClock(site, fileSystem, "/", slog.New(slog.DiscardHandler))
+	elapsed.takePeerTime(0)
+	elapsed.InitializeTime()
+	return elapsed
+}
+
+func runElapsedClock(t *testing.T, elapsed *ElapsedClock, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), duration+time.Millisecond)
+	defer cancel()
+	elapsed.SavePeriodically(ctx)
+}
+
+func TestElapsedTimeOmitsAGapUntilItIsConfirmedOrAccepted(t *testing.T) {
+	const gap = 480 * time.Hour
+	for name, endGap := range map[string]func(*testing.T, vfs.FS, *ElapsedClock) *ElapsedClock{
+		"a leader has counted it": func(_ *testing.T, _ vfs.FS, elapsed *ElapsedClock) *ElapsedClock {
+			elapsed.takePeerTime(time.Now().Add(gap).UnixMilli())
+			return elapsed
+		},
+		"the clocks are corrected": func(_ *testing.T, fileSystem vfs.FS, _ *ElapsedClock) *ElapsedClock {
+			return openElapsedClockWithOffset(fileSystem, maxIgnoredGap/2)
+		},
+		"the acceptance delay passes": func(t *testing.T, _ vfs.FS, elapsed *ElapsedClock) *ElapsedClock {
+			time.Sleep(gapAcceptanceDelay - 2*time.Hour)
+			require.Positive(t, elapsed.GetGap())
+			time.Sleep(time.Hour)
+			return elapsed
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := vfs.NewMemory()
+			elapsed := openElapsedClockWithOffset(fileSystem, 0)
+			runElapsedClock(t, elapsed, time.Hour)
+			for range 2 { // a second restart confirms nothing
+				elapsed = openElapsedClockWithOffset(fileSystem, gap)
+				runElapsedClock(t, elapsed, time.Hour)
+				require.Equal(t, gap, elapsed.GetGap().Round(time.Second), name)
+				earlier, later := elapsed.GetCorrection(time.Now().Add(gap))
+				require.Equal(t, []time.Duration{-gap, 0}, []time.Duration{earlier.Round(time.Second), later}, name)
+			}
+			elapsed = endGap(t, fileSystem, elapsed)
+			require.Zero(t, elapsed.GetGap(), name)
+			require.Equal(t, elapsed.site.GetUnixMilli(), elapsed.GetUnixMilli(), name)
+		})
+	}
+}
+
+func TestDamagedElapsedTimeIsIgnored(t *testing.T) {
+	fileSystem, intact := vfs.NewMemory(), encodeElapsedTime(1_800_000_000_000)
+	require.Equal(t, "haystore time 1 1800000000000 03a33338\n", string(intact))
+	for bitIndex := range 8 * len(intact) {
+		damaged := []byte(string(intact))
+		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+		require.NoError(t, vfs.WriteFile(fileSystem, "/"+elapsedTimeFileName, damaged))
+		require.Zero(t, OpenElapsedClock(&SteadyClock{}, fileSystem, "/", slog.New(slog.DiscardHandler)).GetUnixMilli())
+	}
+}
