@@ -38,14 +38,26 @@ Without --reserve the answer holds only while nothing else is stopped.`,
 }
 
 func (s *adminSession) checkRestart(ctx context.Context, site cluster.Site, selection admin.Selection, reservation time.Duration, waits bool) error {
-	return s.waitForCondition(ctx, waits, func() (string, error) {
+	var refusal error
+	err := s.waitForCondition(ctx, waits, func() (string, error) {
 		check, err := s.client.CheckRestart(ctx, site, selection, reservation)
 		if err != nil || check.Safe {
 			return "", err
 		}
-		return fmt.Sprintf("%s is not safe to restart: %s", selection, strings.Join(check.Reasons, "; ")), nil
+		obstacle := fmt.Sprintf("%s is not safe to restart: %s", selection, strings.Join(check.Reasons, "; "))
+		if check.RequiresSequentialRestart {
+			refusal = sequentialRestartError{unmetConditionError(obstacle)}
+			return "", nil
+		}
+		return obstacle, nil
 	})
+	return cmp.Or(err, refusal)
 }
+
+// sequentialRestartError refuses a rack whose nodes can stop only one at a time.
+type sequentialRestartError struct{ error }
+
+func (e sequentialRestartError) Unwrap() error { return e.error }
 
 func newUnreserveCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{Use: "unreserve {NODE | --rack RACK}", Short: "Cancel the reservation of a restart"}
@@ -66,7 +78,8 @@ func newRestartCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restart {--all | --rack RACK} --only-site SITE -- PROGRAM [ARGUMENT...]",
 		Short: "Restart the nodes of a rack, or of a site rack by rack",
-		Long: `Restart the nodes of a rack, or of a site rack by rack. Nodes without a rack label go one at a time.
+		Long: `Restart the nodes of a rack, or of a site rack by rack. Nodes go one at a time without a rack label, in a site with fewer
+than three racks, and before cluster version 3.
 
 For each rack it waits for a reservation, runs PROGRAM for all the rack's nodes at once, and waits until they are back. In each
 ARGUMENT, {node} and {machine} stand for the node's name and machine. It skips nodes that are down, and stops at the first failure.`,
@@ -102,7 +115,10 @@ func (r rollingRestart) restartSite(ctx context.Context) error {
 }
 
 func (r rollingRestart) restartNodes(ctx context.Context, selection admin.Selection) error {
-	if err := r.checkRestart(ctx, r.site, selection, r.timeout, true); err != nil {
+	err := r.checkRestart(ctx, r.site, selection, r.timeout, true)
+	if _, isSequential := errors.AsType[sequentialRestartError](err); isSequential {
+		return r.restartSequentially(ctx, selection)
+	} else if err != nil {
 		return err
 	}
 	startedAt := time.Now()
@@ -129,6 +145,16 @@ func (r rollingRestart) restartNodes(ctx context.Context, selection admin.Select
 		return "", err
 	})
 	return r.reportResult(err, "%s is restarted, after %s", selection, time.Since(startedAt).Round(100*time.Millisecond))
+}
+
+func (r rollingRestart) restartSequentially(ctx context.Context, selection admin.Selection) error {
+	nodes, err := r.listNodes(ctx, r.site)
+	for _, node := range nodes {
+		if err == nil && isSelected(selection, node) {
+			err = r.restartNodes(ctx, admin.Selection{Name: node.Name})
+		}
+	}
+	return err
 }
 
 // listRunningNodes returns the selected nodes by name. It releases those that are down, whose reservations no restart would end.

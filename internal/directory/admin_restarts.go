@@ -37,6 +37,7 @@ func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestart
 	switch {
 	case err == nil && len(response.Reasons) == 0:
 		response.Reasons, err = l.reserveNodes(ctx, nodes, request.Reservation)
+		response.RequiresSequentialRestart = len(response.Reasons) > 0 && l.registers.RequiresSequentialRestart(nodes)
 	case err == nil || request.Rack != "":
 	case !isMember:
 		err = l.newUnknownNameError("node or directory member", request.Name)

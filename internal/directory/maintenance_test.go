@@ -53,7 +53,7 @@ func TestRackWithBothReplicasIsUnsafeToRestart(t *testing.T) {
 	}
 	waittest.WaitUntil(t, "the check names the volume", func() bool {
 		check, _ := callSite(site, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: "rack"})
-		return len(check.Reasons) == 1 && strings.Contains(check.Reasons[0], volume.ID.String())
+		return len(check.Reasons) == 2 && strings.Contains(check.Reasons[0], "one at a time") && strings.Contains(check.Reasons[1], volume.ID.String())
 	})
 	_, err := callSite(site, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: "unknown"})
 	require.Equal(t, errcode.Invalid, errcode.GetCode(err))

@@ -267,6 +267,8 @@ type CheckRestartResponse struct {
 	Safe bool `cbor:"Safe"`
 	// Reasons explains the first few obstacles.
 	Reasons []string `cbor:"Reasons"`
+	// RequiresSequentialRestart is set if no wait lets the rack's nodes stop together.
+	RequiresSequentialRestart bool `cbor:"RequiresSequentialRestart,omitempty"`
 }
 
 // PageRequest asks for volumes from Start on, in the order of their IDs. Limit is at most, and by default, 1,000.

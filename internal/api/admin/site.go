@@ -41,6 +41,8 @@ type Operation struct {
 type RestartCheck struct {
 	Safe    bool     `json:"safe"`
 	Reasons []string `json:"reasons,omitempty"`
+	// RequiresSequentialRestart is set if no wait lets the rack's nodes stop together.
+	RequiresSequentialRestart bool `json:"sequential,omitempty"`
 }
 
 // AuditPage lists volumes that lack shards in one site. Next is empty on the last page.

@@ -3,15 +3,47 @@ package registerlayout
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
+
+var errSharedRegisters = errors.New("keys, signed paths and tus uploads need three racks and cluster version 3 to keep a quorum without a rack: restart its nodes one at a time")
+
+// RequiresSequentialRestart reports whether two of a rack's nodes may share a register even after the next revision.
+func (c *Coordinator) RequiresSequentialRestart(rackNodes []string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.layout == nil {
+		return len(rackNodes) > 1 && c.state.GetMeta().ClusterVersion < cluster.Version3
+	}
+	return len(rackNodes) > 1 && mayShareRegister(PlanLayout(c.layout, c.listNodesLocked(), 0), rackNodes)
+}
+
+// mayShareRegister reports whether two of a rack's nodes may hold one register in the current epoch, which is 0 for a nil layout.
+func mayShareRegister(layout *metadata.RegisterLayout, rackNodes []string) bool {
+	if layout == nil {
+		return len(rackNodes) > 1
+	}
+	members := listMembers(layout, layout.GetEpoch())
+	return countRacks(members) < minMemberCount &&
+		len(slices.DeleteFunc(members, func(member *metadata.RegisterMember) bool { return !slices.Contains(rackNodes, member.Name) })) > 1
+}
+
+func countRacks(members []*metadata.RegisterMember) int {
+	racks := map[string]bool{}
+	for _, member := range members {
+		racks[member.Rack] = true
+	}
+	return len(racks)
+}
 
 // CheckRestart returns an error if stopping the named nodes could leave a register without a quorum. A node may
 // have stopped since its last report, so an approval waits for new reports, for at most reportTimeout.
@@ -69,24 +101,21 @@ func findLeavingNodes(layout *metadata.RegisterLayout, nodes map[string]Node) ma
 
 // checkQuorums looks for a member that does not vote, and may share a register with one of stopping.
 func checkQuorums(layout *metadata.RegisterLayout, stopping []string, isVoting map[string]bool) error {
-	if layout == nil {
+	if mayShareRegister(layout, stopping) && slices.ContainsFunc(stopping, func(name string) bool { return isVoting[name] }) {
+		return errSharedRegisters
+	} else if layout == nil {
 		return nil
 	}
 	for _, epoch := range layout.Epochs {
-		members, racks := listMembers(layout, epoch), map[string]bool{}
-		for _, member := range members {
-			racks[member.Rack] = true
-		}
-		isRackAware := epoch > 0 && len(racks) >= minMemberCount
+		members := listMembers(layout, epoch)
+		isRackAware := epoch > 0 && countRacks(members) >= minMemberCount
 		members = slices.DeleteFunc(members, func(member *metadata.RegisterMember) bool { return member.TransferredEpoch > epoch })
 		for _, stopped := range members {
 			if stopped.IsLost || !isVoting[stopped.Name] || !slices.Contains(stopping, stopped.Name) {
 				continue
 			}
 			for _, other := range members {
-				// With fewer than three racks, no wait makes a rack's restart harmless in the current epoch.
-				isStopping := slices.Contains(stopping, other.Name)
-				isUnavailable := other.IsLost || !isVoting[other.Name] && !isStopping || isStopping && epoch != layout.GetEpoch()
+				isUnavailable := other.IsLost || !isVoting[other.Name] || slices.Contains(stopping, other.Name)
 				if other != stopped && isUnavailable && (!isRackAware || other.Rack != stopped.Rack) {
 					return fmt.Errorf("keys, signed paths and tus uploads on %s and %s would have no quorum", stopped.Name, other.Name)
 				}

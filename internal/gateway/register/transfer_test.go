@@ -160,14 +160,3 @@ func TestLayoutSeparatesRacksAndKeepsTheHoldersOfVersion2InEpoch0(t *testing.T) 
 		}
 	})
 }
-
-func TestRegistersKeepAQuorumWithoutOneOfTwoRacks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSite(t, 0)
-		s.nodes["1"].Rack = s.nodes["0"].Rack
-		s.settleLayout()
-		s.nodes["0"].isSilent.Store(true)
-		s.nodes["1"].isSilent.Store(true)
-		knownbug.ExpectFailure(t, "rack-restart-loses-register-quorum", func(t require.TestingT) { s.requireValues(t, 1, "first", "first") })
-	})
-}
