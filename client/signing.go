@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -43,7 +42,8 @@ func SignReadURL(secret string, id ID, expires time.Time) (string, error) {
 // secret is as for SignReadURL. It makes no request.
 func SignUploadURL(secret string, limits UploadLimits, expires time.Time) (string, error) {
 	signed := signedurl.Upload{
-		MaxSize: limits.MaxSize, ExpiresUnix: expires.Unix(), ObjectTTLSeconds: roundUpToSeconds(limits.ObjectTTL), Nonce: rand.Text(), ContentType: limits.ContentType,
+		MaxSize: limits.MaxSize, ExpiresUnix: expires.Unix(), ObjectTTLSeconds: roundUpToSeconds(limits.ObjectTTL),
+		Nonce: signedurl.GenerateNonce(time.Now()), ContentType: limits.ContentType,
 	}
 	if err := checkURLExpiry(expires); err != nil {
 		return "", err

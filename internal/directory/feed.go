@@ -107,11 +107,12 @@ func (f *routeFeed) awaitsInventories() (isWaiting bool) {
 	return isWaiting
 }
 
-func (f *routeFeed) followRoutes(ctx context.Context, request protocol.FollowRoutesRequest) (protocol.FollowRoutesResponse, error) {
+func (f *routeFeed) followRoutes(ctx context.Context, request protocol.FollowRoutesRequest) (page protocol.FollowRoutesResponse, _ error) {
 	meta, err := f.state.GetUsableMeta()
 	if err != nil {
 		return protocol.FollowRoutesResponse{}, err
 	}
+	defer func() { page.RebuiltUnix = meta.RebuiltUnix }()
 	cursor := request.Cursor
 	if cursor.Incarnation != meta.Incarnation {
 		if cursor.Incarnation != 0 && f.awaitsInventories() {

@@ -232,6 +232,8 @@ type FollowRoutesResponse struct {
 	Routes []cluster.Route       `cbor:"Routes"`
 	// Dropped has volumes that will never need a route again.
 	Dropped []metadata.VolumeSet `cbor:"Dropped,omitempty"`
+	// RebuiltUnix is when the directory replaced an earlier one, or zero.
+	RebuiltUnix int64 `cbor:"RebuiltUnix,omitempty"`
 }
 
 // LookupNeedleResponse is read from the member's applied state, so it needs no quorum: a tombstone is final,

@@ -58,6 +58,8 @@ type RegisterHolders struct {
 	Epoch     uint64             `cbor:"Epoch,omitempty"`
 	// Quorums starts with the holders in Epoch, which accept values. The others may have an earlier value.
 	Quorums []RegisterQuorum `cbor:"Quorums,omitempty"`
+	// LossUnix, unless zero, means that the holders may lack any change from before that time.
+	LossUnix int64 `cbor:"LossUnix,omitempty"`
 }
 
 // RegisterQuorum is any Size of Holders.

@@ -52,26 +52,32 @@ func (s *RegisterSet) postObject(url string, slot [2]string) (location string) {
 	return s.sendRequest(http.MethodPost, url+slot[0], "content", "Idempotency-Key", slot[1]).Get("Location")
 }
 
-// sendRequest takes headers as alternating names and values, and repeats the request while it gets 503.
+// sendRequest repeats sendAttempt while it gets 503.
 func (s *RegisterSet) sendRequest(method, url, body string, headers ...string) (header http.Header) {
-	t := s.cluster.T
-	WaitUntil(t, method+" "+url+" succeeds", func() error {
-		request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-		require.NoError(t, err)
-		for pair := range slices.Chunk(append(headers, "Authorization", "Bearer "+s.cluster.GetDescription().Token), 2) {
-			request.Header.Set(pair[0], pair[1])
+	WaitUntil(s.cluster.T, method+" "+url+" succeeds", func() error {
+		var status int
+		if status, header = s.sendAttempt(method, url, body, headers...); status == http.StatusServiceUnavailable {
+			return errors.New(http.StatusText(status))
 		}
-		request.Close = true // the gateway may restart before the next request
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		if header = response.Header; response.StatusCode == http.StatusServiceUnavailable {
-			return errors.New(response.Status)
-		}
-		require.Less(t, response.StatusCode, http.StatusMultipleChoices, "%s %s", method, url)
+		require.Less(s.cluster.T, status, http.StatusMultipleChoices, "%s %s", method, url)
 		return nil
 	})
 	return header
+}
+
+// sendAttempt takes headers as alternating names and values.
+func (s *RegisterSet) sendAttempt(method, url, body string, headers ...string) (status int, _ http.Header) {
+	t := s.cluster.T
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	require.NoError(t, err)
+	for pair := range slices.Chunk(append(headers, "Authorization", "Bearer "+s.cluster.GetDescription().Token), 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	request.Close = true // the gateway may restart before the next request
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode, response.Header
 }
 
 // WaitForRegisterHolders waits until count nodes of site hold its registers, and no transfer among them is pending.

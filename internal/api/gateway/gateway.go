@@ -133,7 +133,8 @@ func New(options Options) (*Gateway, error) {
 	g.objects = objects.New(objects.Options{
 		Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory), LookupInSite: g.routes.LookupInSite,
 		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client, FindKey: g.routes.FindKey, ListNodes: g.routes.ListNodes,
-		HasAllNodes: g.routes.HasAllNodes, Registers: options.Registers, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
+		HasAllNodes: g.routes.HasAllNodes, GetRebuiltUnix: g.routes.GetRebuiltUnix,
+		Registers: options.Registers, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
 	g.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)

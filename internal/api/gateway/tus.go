@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/resumable"
 )
 
@@ -48,6 +49,8 @@ func classifyUploadError(err error) *apiError {
 	switch {
 	case errors.Is(err, objects.ErrOtherContent), errors.Is(err, objects.ErrSlotUsed):
 		return errUploadURLUsed
+	case errors.Is(err, register.ErrMayBeLost):
+		return &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "the state of this signed path or resumable upload may have been lost with its nodes; use a new one"}
 	case errors.Is(err, resumable.ErrNotFound):
 		return &apiError{fasthttp.StatusNotFound, "not_found", err.Error()}
 	case errors.Is(err, resumable.ErrComplete), errors.Is(err, resumable.ErrOverlap):
@@ -170,7 +173,8 @@ func parseUploadCreation(request *fasthttp.RequestCtx, terms uploadTerms) (initi
 	}
 	initial = resumable.State{Length: length, ObjectTTL: terms.ttl, Metadata: string(header.Peek(headerUploadMetadata))}
 	if terms.isSigned {
-		initial.Slot = objects.Slot{Name: terms.slot.Name, Lifetime: terms.slot.Lifetime + resumable.Lifetime}
+		initial.Slot = terms.slot
+		initial.Slot.Lifetime += resumable.Lifetime
 	}
 	if initial.MediaType, err = parseMetadataType(initial.Metadata); err == nil {
 		initial.MediaType, err = terms.selectMediaType(initial.MediaType)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"crypto/rand"
 	"math"
 	"strings"
 	"time"
@@ -41,7 +40,8 @@ func (g *Gateway) serveUploadURL(request *fasthttp.RequestCtx, _ []byte) error {
 		return err
 	}
 	signed := signedurl.Upload{
-		MaxSize: maxSize, ExpiresUnix: expires, ObjectTTLSeconds: int64(objectTTL / time.Second), Nonce: rand.Text(), ContentType: string(query.Peek("content_type")),
+		MaxSize: maxSize, ExpiresUnix: expires, ObjectTTLSeconds: int64(objectTTL / time.Second),
+		Nonce: signedurl.GenerateNonce(g.options.Clock.GetWallTime()), ContentType: string(query.Peek("content_type")),
 	}
 	if err := signed.Validate(); err != nil {
 		return newBadRequest("invalid_content_type", "%v", err)
@@ -103,9 +103,13 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 		return terms, newBadRequest("invalid_ttl", "an upload URL must expire within %s, and its object within %s", signedurl.MaxLifetime, objects.MaxTTL)
 	}
 	key := objects.DeriveRegisterKey("upload URL", signed.GetSignedText())
+	slot := objects.Slot{Name: deriveSlotName(key), Lifetime: remaining + idempotencyLifetime, IssuedUnix: signed.GetIssuedUnix()}
+	if slot.IssuedUnix == 0 {
+		slot.IssuedUnix, slot.UndatedExpiresUnix = signed.ExpiresUnix-int64(maxAcceptedURLLifetime/time.Second), signed.ExpiresUnix
+	}
 	return uploadTerms{
 		maxSize: min(terms.maxSize, signed.MaxSize), ttl: time.Duration(signed.ObjectTTLSeconds) * time.Second, mediaType: signed.ContentType,
-		slot:     objects.Slot{Name: deriveSlotName(key), Lifetime: remaining + idempotencyLifetime},
+		slot:     slot,
 		isSigned: true,
 	}, nil
 }

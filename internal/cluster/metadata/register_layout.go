@@ -1,13 +1,17 @@
 package metadata
 
-import "github.com/mipic/haystore/internal/cluster"
+import (
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
 
 // RegisterLayout says which nodes of a site hold registers. Each change of that set begins an epoch. Epoch 0 stands
 // for the placement of cluster version 2.
 type RegisterLayout struct {
 	// Revision grows with every change. An epoch is named by its first revision.
 	Revision uint64 `cbor:"Revision"`
-	// Epochs ascends and ends with the current one. The others may have values that are not yet transferred.
+	// Epochs ascends and ends with the current one. The others may have values that are not yet transferred, or lost.
 	Epochs  []uint64         `cbor:"Epochs"`
 	Members []RegisterMember `cbor:"Members"`
 }
@@ -57,4 +61,35 @@ func CountUntransferred(members []*RegisterMember, epoch uint64) (pendingCount, 
 		}
 	}
 	return pendingCount, lostCount
+}
+
+// IsSiteLoss reports whether the member stands for all logs of a site that was rebuilt at EndEpoch. It is in no epoch.
+func (m *RegisterMember) IsSiteLoss() bool { return m.IsLost && m.FirstEpoch == m.EndEpoch }
+
+// GetLossUnixMilli returns a time after every change of epoch that is lost with majority of members, or zero if none can be.
+func GetLossUnixMilli(members []*RegisterMember, epoch uint64, majority int) (lossUnixMilli uint64) {
+	if _, lostCount := CountUntransferred(members, epoch); lostCount < majority {
+		return 0
+	}
+	for _, member := range members {
+		if member.IsLost && member.TransferredEpoch <= epoch {
+			lossUnixMilli = max(lossUnixMilli, member.EndEpoch)
+		}
+	}
+	return lossUnixMilli
+}
+
+// CountActive returns the numbers of epochs and members, without those that only record a loss.
+func (l *RegisterLayout) CountActive() (epochCount, memberCount int) {
+	epochs := slices.DeleteFunc(slices.Clone(l.Epochs), func(epoch uint64) bool {
+		return !slices.ContainsFunc(l.Members, func(member RegisterMember) bool {
+			return member.IsInEpoch(epoch) && !member.IsLost && member.TransferredEpoch <= epoch
+		})
+	})
+	for _, member := range l.Members {
+		if slices.ContainsFunc(epochs, member.IsInEpoch) {
+			memberCount++
+		}
+	}
+	return len(epochs), memberCount
 }

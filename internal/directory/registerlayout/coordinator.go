@@ -137,7 +137,13 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 		}
 		minRevision = max(minRevision, reportedRevision+1)
 	}
-	return c.layout, PlanLayout(c.layout, nodes, minRevision)
+	next = PlanLayout(c.layout, nodes, minRevision)
+	if meta := c.state.GetMeta(); c.layout == nil && !meta.IsImported() {
+		return nil, nil
+	} else if c.layout == nil && next != nil && meta.RebuiltUnix > 0 {
+		RecordSiteLoss(next, meta.RebuiltUnix)
+	}
+	return c.layout, next
 }
 
 // getSilenceLocked returns for how long of this term a node has reported no working log.
@@ -159,8 +165,9 @@ func (c *Coordinator) listNodesLocked() map[string]Node {
 	if c.layout == nil || len(c.reports) == 0 {
 		return nodes
 	}
-	unknown := slices.DeleteFunc(slices.Clone(c.layout.Members), func(member metadata.RegisterMember) bool { return nodes[member.Name].Name != "" })
-	if waited := time.Since(c.joinedAt); waited > maxRegistrationTimeout || waited > registrationTimeout && 2*len(unknown) < len(c.layout.Members) {
+	members := slices.DeleteFunc(slices.Clone(c.layout.Members), func(member metadata.RegisterMember) bool { return member.IsLost })
+	unknown := slices.DeleteFunc(slices.Clone(members), func(member metadata.RegisterMember) bool { return nodes[member.Name].Name != "" })
+	if waited := time.Since(c.joinedAt); waited > maxRegistrationTimeout || waited > registrationTimeout && 2*len(unknown) < len(members) {
 		for _, member := range unknown {
 			nodes[member.Name] = Node{IsRemoved: true}
 		}

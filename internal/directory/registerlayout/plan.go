@@ -63,12 +63,18 @@ func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnix
 	if hasChanged {
 		next.Epochs = append(next.Epochs, revision)
 	}
-	retireEpochs(next)
+	retireEpochs(next, revision)
 	if len(isMember) == 0 || reflect.DeepEqual(next, current) {
 		return current
 	}
 	next.Revision = revision
 	return next
+}
+
+// RecordSiteLoss marks the first layout of a directory that was rebuilt at rebuiltUnix, since no node has kept a log.
+func RecordSiteLoss(first *metadata.RegisterLayout, rebuiltUnix int64) {
+	unixMilli := uint64(time.Unix(rebuiltUnix, 0).UnixMilli())
+	first.Members = append(first.Members, metadata.RegisterMember{FirstEpoch: unixMilli, EndEpoch: unixMilli, IsLost: true})
 }
 
 func newMember(node Node, firstEpoch uint64) metadata.RegisterMember {
@@ -140,16 +146,23 @@ func listMembers(layout *metadata.RegisterLayout, epoch uint64) (members []*meta
 	return members
 }
 
-// retireEpochs drops the earlier epochs whose holders no register needs, and the members of only those.
-func retireEpochs(layout *metadata.RegisterLayout) {
+// retireEpochs drops the earlier epochs whose holders no register needs, and the members of only those. It keeps
+// the record of a loss for maxRegisterLifetime.
+func retireEpochs(layout *metadata.RegisterLayout, nowUnixMilli uint64) {
+	isRecent := func(lossUnixMilli uint64) bool {
+		return lossUnixMilli != 0 && nowUnixMilli < lossUnixMilli+uint64(maxRegisterLifetime.Milliseconds())
+	}
 	currentEpoch := layout.GetEpoch()
 	layout.Epochs = slices.DeleteFunc(layout.Epochs, func(epoch uint64) bool {
 		members := listMembers(layout, epoch)
 		pendingCount, lostCount := metadata.CountUntransferred(members, epoch)
 		majority := min(len(members), minMemberCount)/2 + 1
-		return epoch != currentEpoch && (pendingCount == 0 || pendingCount+lostCount < majority)
+		return epoch != currentEpoch && (pendingCount == 0 || pendingCount+lostCount < majority) && !isRecent(metadata.GetLossUnixMilli(members, epoch, majority))
 	})
 	layout.Members = slices.DeleteFunc(layout.Members, func(member metadata.RegisterMember) bool {
+		if member.IsSiteLoss() {
+			return !isRecent(member.EndEpoch)
+		}
 		return !slices.ContainsFunc(layout.Epochs, member.IsInEpoch)
 	})
 }

@@ -5,6 +5,7 @@ package signedurl
 import (
 	"cmp"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -29,7 +30,15 @@ const (
 	signatureSize = 16
 )
 
-var noncePattern = regexp.MustCompile(`^[A-Za-z0-9_-]{8,64}$`)
+var (
+	noncePattern     = regexp.MustCompile(`^[A-Za-z0-9_-]{8,64}$`)
+	issueTimePattern = regexp.MustCompile(`^issued-([0-9]{10})-`)
+)
+
+// GenerateNonce returns a random nonce that starts with issuedAt.
+func GenerateNonce(issuedAt time.Time) string {
+	return fmt.Sprintf("issued-%d-%s", issuedAt.Unix(), rand.Text())
+}
 
 // ComputeSignature returns the signature of the concatenated texts. That of a read URL covers the ID, whose version
 // fixes its length, and the expiry as it appears in the URL.
@@ -60,6 +69,14 @@ type Upload struct {
 // GetSignedText returns what the signature covers. No ID starts like it.
 func (u Upload) GetSignedText() []byte {
 	return fmt.Appendf(nil, "upload\n%d\n%d\n%d\n%s\n%s", u.MaxSize, u.ExpiresUnix, u.ObjectTTLSeconds, u.Nonce, u.ContentType)
+}
+
+// GetIssuedUnix returns the time at the start of Nonce, or zero if it has none.
+func (u Upload) GetIssuedUnix() (issuedUnix int64) {
+	if match := issueTimePattern.FindStringSubmatch(u.Nonce); match != nil {
+		issuedUnix, _ = strconv.ParseInt(match[1], 10, 64) // 10 digits
+	}
+	return issuedUnix
 }
 
 // Validate checks the fields that do not depend on a cluster's settings.

@@ -32,6 +32,10 @@ type Slot struct {
 	Lifetime time.Duration `cbor:"2,keyasint"`
 	// IsKey is set for an idempotency key, which may take another object after its Lifetime.
 	IsKey bool `cbor:"4,keyasint,omitempty"`
+	// IssuedUnix is set for a signed upload URL, and precedes its first use.
+	IssuedUnix int64 `cbor:"5,keyasint,omitempty"`
+	// UndatedExpiresUnix is the URL's expiry if its nonce has no time, so that IssuedUnix is only the earliest possible.
+	UndatedExpiresUnix int64 `cbor:"6,keyasint,omitempty"`
 }
 
 func (s *Service) openSlot(ctx context.Context, slot Slot) (*register.Register, error) {
@@ -76,6 +80,9 @@ func (r slotRecord) mayConflict(other slotRecord) bool {
 
 // CountSlotUpload permits the resumable upload owner into a slot that is empty, or whose object has the same size.
 func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64, size int64) error {
+	if err := s.recordFirstUse(ctx, slot); err != nil {
+		return err
+	}
 	opened, err := s.openSlot(ctx, slot)
 	if err != nil {
 		return err
@@ -83,6 +90,9 @@ func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64, 
 	_, err = updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
 		if slices.Contains(record.Uploads, owner) {
 			return nil
+		}
+		if err := s.checkSlotLoss(ctx, slot, opened, *record); err != nil {
+			return err
 		}
 		first, err := objectid.Parse(record.ObjectID)
 		if record.UploadCount++; record.ObjectID != "" && (err != nil || first.Size != size) || record.UploadCount > maxUploadsPerSlot {

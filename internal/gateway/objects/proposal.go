@@ -56,15 +56,26 @@ func (s *Service) PrepareProposal(slot Slot) *Proposal {
 	}
 	p.preparing.Go(func() {
 		defer panics.Recover("request", &p.err)
-		ctx := context.Background() // the request may end first
-		if p.err = p.openRegister(ctx); p.err == nil {
-			p.latest, p.err = p.register.PrepareUpdate(ctx)
-		}
-		if p.err != nil {
+		if p.err = p.prepareSlot(context.Background()); p.err != nil { // the request may end first
 			s.prepareFailedAt.Store(new(time.Now()))
 		}
 	})
 	return p
+}
+
+func (p *Proposal) prepareSlot(ctx context.Context) (err error) {
+	if err = p.service.recordFirstUse(ctx, p.slot); err != nil {
+		return err
+	}
+	if err = p.openRegister(ctx); err != nil {
+		return err
+	}
+	p.latest, err = p.register.PrepareUpdate(ctx)
+	latest, err := DecodeRecord[slotRecord](p.latest, err)
+	if err != nil {
+		return err
+	}
+	return p.service.checkSlotLoss(ctx, p.slot, p.register, latest)
 }
 
 // openRegister finds a key of epoch 0, which is in the site of the gateway that recorded it. The read also ends that
@@ -185,6 +196,9 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *s
 		case !p.slot.IsKey && p.mayHaveExpired(*record):
 			return errSlotExpired
 		default:
+			if err := s.checkSlotLoss(ctx, p.slot, p.register, *record); err != nil {
+				return err
+			}
 			own.Holders, own.ProposedUnix = needle.UpdateChecksum(0, fmt.Append(nil, holders.Endpoints)), s.Clock.GetWallTime().Unix()
 			own.UploadCount, own.Uploads, own.IsRevocable = record.UploadCount, record.Uploads, holders.Epoch > 0
 			*record = *own

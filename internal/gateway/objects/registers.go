@@ -46,6 +46,7 @@ func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (
 	if holders.Endpoints = register.ChooseHolders(key, s.ListNodes()); len(holders.Endpoints) == 0 {
 		return holders, err
 	}
+	holders.LossUnix = s.GetRebuiltUnix() // only a layout can show that the logs have outlasted the directory
 	return holders, nil
 }
 

@@ -55,6 +55,8 @@ type Options struct {
 	// ListNodes returns the nodes of the gateway's site, which are complete if HasAllNodes.
 	ListNodes   func() []*metadata.NodeRecord
 	HasAllNodes func() bool
+	// GetRebuiltUnix is routes.Map.GetRebuiltUnix.
+	GetRebuiltUnix func() int64
 	// LookupInSite asks a site's directory for the holders of a needle.
 	LookupInSite func(cluster.Site, cluster.NeedleKey) (routes.Location, error)
 	// Registers is the node's own table, which has the site's layout.

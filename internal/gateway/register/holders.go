@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -76,12 +77,16 @@ type placement struct {
 	*metadata.RegisterLayout
 	// stable has the members of every listed epoch, and changing the others.
 	stable, changing []candidate
+	// siteLossUnix is when the site was rebuilt without any log, or zero.
+	siteLossUnix int64
 }
 
 func newPlacement(layout *metadata.RegisterLayout) *placement {
 	p := &placement{RegisterLayout: layout}
 	for index := range layout.Members {
-		if member := newCandidate(&layout.Members[index]); member.IsInEpoch(layout.Epochs[0]) && member.EndEpoch == 0 {
+		if member := newCandidate(&layout.Members[index]); member.IsSiteLoss() {
+			p.siteLossUnix = time.UnixMilli(int64(member.EndEpoch)).Unix()
+		} else if member.IsInEpoch(layout.Epochs[0]) && member.EndEpoch == 0 {
 			p.stable = append(p.stable, member)
 		} else {
 			p.changing = append(p.changing, member)
@@ -126,11 +131,14 @@ func newQuorum(members []*metadata.RegisterMember) (quorum protocol.RegisterQuor
 // locateHolders includes an earlier epoch's holders until each majority of them has one that has transferred its value.
 func (p *placement) locateHolders(key protocol.RegisterKey) protocol.RegisterHolders {
 	sets, last := p.listHolderSets(key), len(p.Epochs)-1
-	holders := protocol.RegisterHolders{Epoch: p.GetEpoch(), Quorums: []protocol.RegisterQuorum{newQuorum(sets[last])}}
+	holders := protocol.RegisterHolders{Epoch: p.GetEpoch(), Quorums: []protocol.RegisterQuorum{newQuorum(sets[last])}, LossUnix: p.siteLossUnix}
 	for index, members := range sets[:last] {
 		pendingCount, lostCount := metadata.CountUntransferred(members, p.Epochs[index])
 		if pendingCount > 0 && pendingCount+lostCount >= getMajority(len(members)) && !slices.Equal(members, sets[last]) {
 			holders.Quorums = append(holders.Quorums, newQuorum(members))
+		}
+		if lossUnixMilli := metadata.GetLossUnixMilli(members, p.Epochs[index], getMajority(len(members))); lossUnixMilli != 0 {
+			holders.LossUnix = max(holders.LossUnix, time.UnixMilli(int64(lossUnixMilli)).Add(protocol.ClockTolerance).Unix())
 		}
 	}
 	return holders

@@ -83,13 +83,13 @@ func NewTable(capacity int, wallTime time.Time, registerer prometheus.Registerer
 			Name: "haystore_register_evictions_total", Help: "New idempotency keys, signed paths and resumable uploads refused for lack of memory.",
 		}),
 	}
-	registerGauge := func(name, help string, count func(*metadata.RegisterLayout) int) {
+	registerGauge := func(name, help string, count func(epochCount, memberCount int) int) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			return float64(count(cmp.Or(t.GetLayout(), &metadata.RegisterLayout{})))
+			return float64(count(cmp.Or(t.GetLayout(), &metadata.RegisterLayout{}).CountActive()))
 		})
 	}
-	registerGauge("haystore_register_epochs", "Epochs in the layout of the registers; above 1 while they are transferred.", func(l *metadata.RegisterLayout) int { return len(l.Epochs) })
-	registerGauge("haystore_register_members", "Members of all epochs in the layout of the registers.", func(l *metadata.RegisterLayout) int { return len(l.Members) })
+	registerGauge("haystore_register_epochs", "Epochs in the layout of the registers; above 1 while they are transferred.", func(epochCount, _ int) int { return epochCount })
+	registerGauge("haystore_register_members", "Members of all epochs in the layout of the registers.", func(_, memberCount int) int { return memberCount })
 	return t
 }
 

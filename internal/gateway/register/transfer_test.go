@@ -13,7 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestValuesSurviveTheReplacementOfAllNodes(t *testing.T) {
@@ -73,22 +72,6 @@ func TestLastHolderRestoresItsValues(t *testing.T) {
 		s.startNode("1", vfs.NewMemory())
 		s.settleLayout()
 		s.requireValues(t, 10, "second", "first")
-	})
-}
-
-func TestValueSurvivesTheLossOfEveryLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSite(t, 0)
-		s.settleLayout()
-		s.requireValues(t, 1, "first", "first")
-		for name := range s.nodes {
-			s.startNode(name, vfs.NewMemory())
-		}
-		s.settleLayout()
-		knownbug.ExpectFailure(t, "registers-lost-with-their-holders", func(t require.TestingT) {
-			chosen, _ := setOnce(s.t.Context(), s.openRegister(0), "second")
-			require.NotEqual(t, "second", chosen)
-		})
 	})
 }
 

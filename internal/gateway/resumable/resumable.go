@@ -121,7 +121,9 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		if u.ExpiresUnix == 0 {
 			u.discardRecordedChunks(ctx) // the termination may have had an unknown outcome
 		}
-		err = ErrNotFound
+		if err = ErrNotFound; u.State == (State{}) {
+			err = cmp.Or(u.register.CheckLoss(now.Add(-Lifetime).Unix(), now), err)
+		}
 	}
 	if err == nil {
 		// If the slot has no object of the upload or does not answer, the client resumes at Offset.

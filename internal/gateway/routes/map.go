@@ -61,6 +61,7 @@ type Map struct {
 	lookups singleflight.Group
 	// hasAllNodes is set once the feed of the current incarnation has been read to its end.
 	hasAllNodes atomic.Bool
+	rebuiltUnix atomic.Int64
 
 	// Only Run's goroutine modifies table, so it reads it without the mutex.
 	mutex sync.RWMutex
@@ -89,6 +90,9 @@ func (m *Map) IsReady() bool { return len(m.keyring.listKeys()) > 0 }
 
 // HasAllNodes reports whether ListNodes is complete. A saved map may be old, so only the directory can show that.
 func (m *Map) HasAllNodes() bool { return m.hasAllNodes.Load() }
+
+// GetRebuiltUnix returns when the directory replaced an earlier one, or zero. It is valid if HasAllNodes.
+func (m *Map) GetRebuiltUnix() int64 { return m.rebuiltUnix.Load() }
 
 // CountRoutes returns the number of volumes that have a route.
 func (m *Map) CountRoutes() int {
@@ -159,6 +163,7 @@ func (m *Map) Run(ctx context.Context) {
 		}
 		hadAllNodes := m.HasAllNodes() && page.Cursor.Incarnation == m.cursor.Incarnation
 		m.applyPage(page)
+		m.rebuiltUnix.Store(page.RebuiltUnix)
 		m.hasAllNodes.Store(hadAllNodes || !page.More)
 		m.savePage(page)
 		if wait = protocol.MaxLongPoll; !page.More {

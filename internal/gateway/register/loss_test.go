@@ -1,0 +1,82 @@
+package register
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/registerlayout"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+)
+
+func TestLossIsReportedForExactlyTheRegistersWithTwoLostLogs(t *testing.T) {
+	const registerCount = 60
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0)
+		s.addNodes(3)
+		s.settleLayout()
+		s.requireValues(t, registerCount, "first", "first")
+		before := newPlacement(s.layout.Load())
+		for _, name := range []string{"0", "1", "2"} {
+			s.startNode(name, vfs.NewMemory())
+		}
+		s.settleLayout()
+		s.addNodes(2)
+		s.settleLayout()
+		for index := range registerCount {
+			r, lostCount := s.openRegister(index), 0
+			for _, holder := range before.listHolderSets(r.Key)[0] {
+				if holder.Name <= "2" {
+					lostCount++
+				}
+			}
+			value, err := r.ReadValue(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, lostCount == holderCount, len(value) == 0, "register %d", index)
+			require.Equal(t, lostCount >= 2, r.CheckLoss(0, time.Now()) != nil, "register %d", index)
+			require.NoError(t, r.CheckLoss(r.Holders.LossUnix, time.Now()))
+		}
+		epochCount, memberCount := s.layout.Load().CountActive()
+		require.Equal(t, [2]int{1, 8}, [2]int{epochCount, memberCount})
+		require.Len(t, planLayoutAfterExpiry(s).Members, 8)
+	})
+}
+
+func planLayoutAfterExpiry(s *site) *metadata.RegisterLayout {
+	return registerlayout.PlanLayout(s.layout.Load(), nil, uint64(time.Now().AddDate(0, 0, 11).UnixMilli()))
+}
+
+func TestLossOfASiteOutlastsChangesOfTheLayout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, rebuiltUnix := newSite(t, 0), time.Now().Unix()
+		s.planLayout()
+		registerlayout.RecordSiteLoss(s.layout.Load(), rebuiltUnix)
+		s.addNodes(1)
+		s.settleLayout()
+		require.Equal(t, rebuiltUnix, s.openRegister(0).Holders.LossUnix)
+		require.Len(t, planLayoutAfterExpiry(s).Members, 4)
+	})
+}
+
+func TestRollbackOfEveryLogIsReportedAsALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, oldDisks := newSite(t, 0), map[string]*vfs.Memory{}
+		s.settleLayout()
+		for name, node := range s.nodes {
+			oldDisks[name] = node.disk.CloneAfterPowerLoss(0, 0)
+		}
+		s.requireValues(t, 1, "first", "first")
+		time.Sleep(CallTimeout) // ends the late calls
+		for name, disk := range oldDisks {
+			s.startNode(name, disk)
+		}
+		s.settleLayout()
+		knownbug.ExpectFailure(t, "registers-lost-with-their-holders", func(t require.TestingT) {
+			require.ErrorIs(t, s.openRegister(0).CheckLoss(0, time.Now()), ErrMayBeLost)
+		})
+	})
+}
