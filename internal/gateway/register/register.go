@@ -115,11 +115,14 @@ func (r *Register) UpdateValue(ctx context.Context, change Change) (next []byte,
 		if next, changeErr = change(prepared.value, prepared.isChosen); changeErr != nil {
 			next = prepared.value
 		}
-		if isSettled := bytes.Equal(next, prepared.value) && (prepared.isChosen || len(next) == 0); isSettled || !prepared.isGranted {
+		isSettled := bytes.Equal(next, prepared.value) && (prepared.isChosen || len(next) == 0)
+		// This prepare may have kept the value from a holder, and in epoch 0 no transfer follows the loss of another.
+		needsRewrite := r.Holders.Epoch == 0 && len(next) > 0 && !prepared.isOnAllHolders
+		if isSettled && !needsRewrite || !prepared.isGranted {
 			return prepared, isSettled
 		}
 		accepted := r.callHolders(ctx, prepared.ballot, next)
-		return accepted, accepted.isGranted
+		return accepted, isSettled || accepted.isGranted
 	})
 	if err != nil {
 		return nil, err

@@ -20,31 +20,42 @@ import (
 
 func TestProposersAgreeDespiteTheLossOfOneHolder(t *testing.T) {
 	for seed := range uint64(3000) {
-		synctest.Test(t, func(t *testing.T) {
-			s := newSite(t, seed)
-			var tasks sync.WaitGroup
-			chosen := make([]string, 1+seed/12%4)
-			for index := range chosen {
-				tasks.Go(func() { chosen[index], _ = setOnce(t.Context(), s.openRegister(0), fmt.Sprint("value ", index)) })
-			}
-			for range seed / 48 % 8 {
-				s.waitRandomly()
-			}
-			if seed/6%2 == 0 {
-				s.nodes["0"].isSilent.Store(true)
-			} else {
-				s.startNode("0", vfs.NewMemory())
-			}
-			tasks.Wait()
-			time.Sleep(time.Minute)
-			repeated, err := setOnce(t.Context(), s.openRegister(0), "repeat")
-			require.NoError(t, err)
-			for _, value := range chosen {
-				require.Contains(t, []string{"", repeated}, value, "seed %d", seed)
-			}
-			require.Contains(t, chosen, repeated, "seed %d: some proposer must succeed", seed)
-		})
+		requireAgreementAfterLoss(t, seed)
 	}
+}
+
+// With this seed a second proposer's prepare can keep the value from a holder. Ballots and the order of goroutines still vary.
+func TestContendedValueOfEpoch0SurvivesTheLossOfOneHolder(t *testing.T) {
+	for range 2000 {
+		requireAgreementAfterLoss(t, 311)
+	}
+}
+
+func requireAgreementAfterLoss(t *testing.T, seed uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, seed)
+		var tasks sync.WaitGroup
+		chosen := make([]string, 1+seed/12%4)
+		for index := range chosen {
+			tasks.Go(func() { chosen[index], _ = setOnce(t.Context(), s.openRegister(0), fmt.Sprint("value ", index)) })
+		}
+		for range seed / 48 % 8 {
+			s.waitRandomly()
+		}
+		if seed/6%2 == 0 {
+			s.nodes["0"].isSilent.Store(true)
+		} else {
+			s.startNode("0", vfs.NewMemory())
+		}
+		tasks.Wait()
+		time.Sleep(time.Minute)
+		repeated, err := setOnce(t.Context(), s.openRegister(0), "repeat")
+		require.NoError(t, err)
+		for _, value := range chosen {
+			require.Contains(t, []string{"", repeated}, value, "seed %d", seed)
+		}
+		require.Contains(t, chosen, repeated, "seed %d: some proposer must succeed", seed)
+	})
 }
 
 func TestEveryContendingProposerLearnsTheChosenValue(t *testing.T) {
