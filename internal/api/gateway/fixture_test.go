@@ -179,6 +179,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		options.configure(&localOptions.Config)
 	}
 	f.startGateway(localOptions)
+	f.confirmClock()
 	waittest.WaitUntil(t, "the gateway knows its site and a remote peer", func() bool { return f.routes.IsReady() && len(f.link.ListPeers()) > 0 })
 	return f
 }

@@ -73,6 +73,7 @@ func (g *Gateway) serveHealth(request *fasthttp.RequestCtx, _ []byte) error {
 }
 
 func (g *Gateway) serveStartup(request *fasthttp.RequestCtx, _ []byte) error {
+	g.objects.ExpiryClock.AwaitSiteTime()
 	return respondHealth(request, g.getStartupProblem())
 }
 
@@ -92,6 +93,7 @@ func (g *Gateway) serveUploadReadiness(request *fasthttp.RequestCtx, _ []byte) e
 }
 
 func (g *Gateway) respondReadiness(request *fasthttp.RequestCtx, problem string) error {
+	g.objects.ExpiryClock.AwaitSiteTime() // signed URLs and expiring objects need it
 	if problem = cmp.Or(g.getStartupProblem(), problem); g.withdrawal.isStopping.Load() {
 		problem = "the gateway is stopping"
 	} else if problem == "" {

@@ -37,6 +37,7 @@ func TestMaxAgeIsComputedAfterTheRead(t *testing.T) {
 	options.Registerer, options.Clock.ReadWallTime = nil, func() time.Time { return time.Unix(wallUnix.Load(), 0) }
 	f.stopGateway()
 	f.startGateway(options)
+	f.confirmClock()
 	f.requireContent(stored)
 	f.remoteStore.records.Clear()
 	for _, condition := range []string{"", "If-None-Match: *\r\n"} {
@@ -46,6 +47,7 @@ func TestMaxAgeIsComputedAfterTheRead(t *testing.T) {
 		client := f.dialGateway().sendText("GET %s HTTP/1.1\r\nHost: test\r\n%s\r\n", f.signReadPath(stored, time.Unix(wallUnix.Load()+10, 0)), condition)
 		waittest.WaitUntil(t, "the read waits for the holder", func() bool { return holder.callCount.Load() > 0 })
 		wallUnix.Add(6)
+		f.confirmClock()
 		holder.pause.setClosed(false)
 		require.Equal(t, "must-revalidate, max-age=4", client.readResponse().header.Get("Cache-Control"))
 	}

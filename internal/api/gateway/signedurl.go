@@ -46,11 +46,9 @@ func formatPrivateCacheControl(maxAge time.Duration) []byte {
 	return append([]byte("private, "), formatCacheControl(maxAge)...)
 }
 
-// getURLTime returns the time by which URLs are signed and expire, unless the other machines contradict it.
-func (g *Gateway) getURLTime() (now time.Time, err error) {
-	if g.objects.ExpiryClock.HasSiteTime() {
-		_, err = g.objects.ExpiryClock.GetTime()
-	}
+// getURLTime returns the time by which URLs are signed and expire, if the other machines confirm it.
+func (g *Gateway) getURLTime() (time.Time, error) {
+	_, err := g.objects.ExpiryClock.GetTime()
 	return g.options.Clock.GetWallTime(), err
 }
 

@@ -2,6 +2,7 @@ package objects
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,8 @@ type ExpiryClock struct {
 	// agreed is the last time on which the sites agreed. Once they differ or one is dark, it shows whether this site's
 	// clocks have stepped.
 	agreed atomic.Pointer[siteTime]
+	// firstAwaitedAt is the time of the first AwaitSiteTime.
+	firstAwaitedAt atomic.Pointer[time.Time]
 }
 
 // NewExpiryClock returns a clock that is unconfirmed until RecordSiteTime is called.
@@ -59,6 +62,23 @@ func (c *ExpiryClock) RecordSiteTime(siteUnixMilli, peerUnixMilli int64) {
 
 // HasSiteTime reports whether RecordSiteTime has been given a time.
 func (c *ExpiryClock) HasSiteTime() bool { return c.latest.Load() != nil }
+
+// AwaitSiteTime returns once HasSiteTime is true, or the gateway's first heartbeat must have ended.
+func (c *ExpiryClock) AwaitSiteTime() {
+	const timeout, pollInterval = 2 * time.Second, 10 * time.Millisecond
+	c.firstAwaitedAt.CompareAndSwap(nil, new(time.Now()))
+	for !c.HasSiteTime() && time.Since(*c.firstAwaitedAt.Load()) < timeout {
+		time.Sleep(pollInterval)
+	}
+}
+
+// estimateTime returns the site's time, or the gateway's unconfirmed one until it has that.
+func (c *ExpiryClock) estimateTime() time.Time {
+	if latest := c.latest.Load(); latest != nil {
+		return latest.GetTime()
+	}
+	return c.local.GetWallTime()
+}
 
 // GetTime returns the earlier of the gateway's and the site's time if they agree, so that no single clock hides an object.
 func (c *ExpiryClock) GetTime() (time.Time, error) { return c.confirmTime(c.latest.Load()) }
@@ -114,4 +134,15 @@ func (u *Upload) getExpiry() (expiresUnix uint32, _ error) {
 		return 0, ErrExpiredDuringUpload
 	}
 	return expiresUnix, nil
+}
+
+// newAppendContext ends a second after expiresUnix, unless that is zero. The directories remove an expired volume, so
+// the writer would otherwise repeat the append in one new volume after another.
+func (u *Upload) newAppendContext(expiresUnix uint32) (context.Context, context.CancelFunc) {
+	if expiresUnix != 0 {
+		if now, err := u.service.ExpiryClock.GetTime(); err == nil {
+			return context.WithTimeout(u.ctx, time.Unix(int64(expiresUnix)+1, 0).Sub(now))
+		}
+	}
+	return u.ctx, func() {}
 }

@@ -182,8 +182,15 @@ func (u *Upload) appendNeedle(builder *needle.RecordBuilder) (receipt writer.Rec
 		return receipt, err
 	}
 	builder.Header.UploadUnixMilli = u.service.Clock.GetWallTime().UnixMilli()
+	ctx, cancel := u.newAppendContext(builder.Header.ExpiresUnix)
+	defer cancel()
 	if u.observeAttempt != nil && builder.Header.Kind != needle.KindPart {
-		return u.service.Writer.Append(writer.WithAttemptObserver(u.ctx, u.observeAttempt), builder)
+		ctx = writer.WithAttemptObserver(ctx, u.observeAttempt)
 	}
-	return u.service.Writer.Append(u.ctx, builder)
+	if receipt, err = u.service.Writer.Append(ctx, builder); err != nil {
+		if _, expiryErr := u.getExpiry(); errors.Is(expiryErr, ErrExpiredDuringUpload) {
+			err = expiryErr
+		}
+	}
+	return receipt, err
 }

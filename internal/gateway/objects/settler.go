@@ -85,7 +85,7 @@ func (s *Settler) updateObject(object *unsettledObject, change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change()
-	object.StoredUnix, s.hasEnded[object] = cmp.Or(object.StoredUnix, s.service.Clock.GetWallTime().Unix()), false
+	object.StoredUnix, s.hasEnded[object] = cmp.Or(object.StoredUnix, s.service.ExpiryClock.estimateTime().Unix()), false
 	s.changed.Notify()
 }
 
