@@ -33,6 +33,8 @@ type fakeNode struct {
 	*testSite
 	disk cluster.DiskID
 	stop func()
+	// commitsManifests is passed to the allocations of openVolume.
+	commitsManifests bool
 
 	// The remaining fields are guarded by testCluster.mutex.
 	node      cluster.Node
@@ -49,6 +51,8 @@ type fakeNode struct {
 	hotVolumes []protocol.VolumeReadRate
 	// interceptJob, if set, runs after a job has built its shards and decides its outcome.
 	interceptJob func(context.Context) error
+	// omittedNeedles are missing from the output of a job that has no complete source.
+	omittedNeedles metadata.NeedleSet
 	// failsRebuilds makes RebuildFragments fail as it does while a source is silent.
 	failsRebuilds bool
 	orphanVolumes []cluster.VolumeID
@@ -260,7 +264,8 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 	assert.NoError(n.t, tombstones.UnmarshalBinary(job.Tombstones))
 	var intercept func(context.Context) error
 	n.editLocked(func() {
-		if intercept = n.interceptJob; !n.canSupply(job) {
+		tombstones.Or(n.omittedNeedles.ToBitmap())
+		if intercept = n.interceptJob; !n.canSupply(job) && (n.omittedNeedles.IsZero() || !job.MayOmit) {
 			err = errcode.Errorf(errcode.Corrupt, "no source has all %d needles", job.NeedleCount)
 			return
 		}
@@ -271,8 +276,9 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 		result.Shards = statetest.NewJobOutput(job, func(start, end cluster.Sequence) uint32 {
 			return uint32(tombstones.CardinalityInRange(uint64(start), uint64(end)))
 		})
-		for _, file := range result.Shards {
-			n.disks[file.Disk][file.Info.Shard] = file
+		for index, file := range result.Shards {
+			file.Omitted = n.omittedNeedles
+			result.Shards[index], n.disks[file.Disk][file.Info.Shard] = file, file
 		}
 	})
 	if err == nil && intercept != nil {
@@ -284,7 +290,7 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 // openVolume allocates a volume for the node as its writer, and gives the write replicas the needle counts in order.
 func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 	node := n.newHeartbeat().Node
-	volume := mustCall(n.testSite, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process}).Volume
+	volume := mustCall(n.testSite, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process, CommitsManifests: n.commitsManifests}).Volume
 	n.editLocked(func() {
 		for index, count := range needleCounts {
 			writeReplica := volume.WriteReplicas[index/2][index%2]
