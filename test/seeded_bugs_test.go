@@ -20,8 +20,6 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 		options  harness.Options
 		scenario func(*harness.Cluster)
 		expected []history.Promise
-		// removedGuards disable the mechanisms that would otherwise correct the bug.
-		removedGuards []harness.Mutation
 	}{
 		"acknowledge early": {
 			bug: harness.Mutation{
@@ -44,9 +42,12 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 			expected: []history.Promise{history.DeleteFinality},
 		},
 		"seal short": {
-			bug:           harness.Mutation{PathPrefix: "internal/gateway/writer/maintenance.go", OldText: "NeedleCount: &needleCount,", NewText: "NeedleCount: new(needleCount - needleCount/4),"},
-			removedGuards: []harness.Mutation{{PathPrefix: "internal/cluster/metadata/volume_sync_record.go", OldText: "max(f.FinalLength, f.MinLength)", NewText: "max(f.FinalLength, 0)"}},
-			options:       harness.ConversionOptions,
+			bug: harness.Mutation{ // a full volume has eight needles
+				PathPrefix: "internal/cluster/metadata/volume_sync_record.go",
+				OldText:    "max(f.FinalLength, f.MinLength)",
+				NewText:    "min(max(f.FinalLength, f.MinLength), 6)",
+			},
+			options: harness.ConversionOptions,
 			scenario: func(c *harness.Cluster) {
 				harness.ConvertVolumes(c)
 				c.AuditObjects(lostDataAuditTimeout)
@@ -55,7 +56,7 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			seeded.options.Build = harness.NewBuggyBuild(append(seeded.removedGuards, seeded.bug)...)
+			seeded.options.Build = harness.NewBuggyBuild(seeded.bug)
 			c := harness.StartCluster(t, seeded.options)
 			seeded.scenario(c)
 			violations := history.Check(c.GetEvents(), 0)

@@ -83,7 +83,7 @@ func TestCommandsHaveNoNewFieldsUntilTheNewVersionIsCommitted(t *testing.T) {
 	for releasedVersion, path := range releasedPaths {
 		for kind, serialized := range state.CommandTypes {
 			if name := "command/" + kind; state.GetKindVersion(kind) <= releasedVersion && kind != "RaiseClusterVersion" {
-				assert.ElementsMatch(t, readReleasedLines(t, path, name+"."), flattenSample(t, name, serialized, releasedVersion),
+				assert.Equal(t, readReleasedLines(t, path, name+"."), flattenSample(t, name, serialized, releasedVersion),
 					"%s under version %d: a new field needs omitempty and a since tag, and a new command an entry in kindVersions", kind, releasedVersion)
 			}
 		}

@@ -28,12 +28,14 @@ import (
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/lab/devcluster"
 	"github.com/mipic/haystore/internal/transport/identity"
+	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )
 
 var (
 	freezeFlag         = flag.String("freeze", "", "write this build's data to testdata/formats/`NAME`.tar.gz")
 	freezeVersion2Flag = flag.Bool("freeze-version2", false, "with -freeze, run the release of cluster version 2 instead of this build")
+	frozenLifetimeFlag = flag.Duration("frozen-lifetime", 24*time.Hour, "turn the clocks back if an archive's object expires sooner than this")
 )
 
 const (
@@ -69,14 +71,18 @@ func TestFrozenFormatsOpen(t *testing.T) {
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			var index frozenIndex
 			var frozenShards []string
-			options := frozenOptions
+			index := readFrozenIndex(t, archive)
+			options, clockOffset := frozenOptions, computeClockOffset(t, index)
+			if clockOffset != 0 {
+				options.Build = harness.FaultsBuild
+			}
 			options.Settings = append(slices.Clone(options.Settings), harness.NoRecordCache)
 			options.Prepare = func(directory string) {
 				extractArchive(t, archive, directory)
-				content, err := os.ReadFile(filepath.Join(directory, frozenIndexName))
-				require.NoError(t, errors.Join(err, json.Unmarshal(content, &index)))
+				for _, dataDirectory := range harness.ListMatches(t, directory, "[ab]-*") {
+					require.NoError(t, faults.Plan{WallClockOffset: clockOffset}.Save((&harness.Cluster{Directory: directory}).GetPlanPath(filepath.Base(dataDirectory))))
+				}
 				issueSecrets(t, filepath.Join(directory, "secrets"), index.Cluster)
 				for _, object := range index.Objects {
 					if volumeID, _, _ := strings.Cut(object.ID, "-"); !object.IsDeleted {
@@ -102,6 +108,25 @@ func TestFrozenFormatsOpen(t *testing.T) {
 	}
 }
 
+func readFrozenIndex(t *testing.T, archive string) (index frozenIndex) {
+	directory := t.TempDir()
+	extractArchive(t, archive, directory)
+	content, err := os.ReadFile(filepath.Join(directory, frozenIndexName))
+	require.NoError(t, errors.Join(err, json.Unmarshal(content, &index), os.RemoveAll(directory)))
+	return index
+}
+
+// computeClockOffset returns the wall clock offset, zero or negative, that leaves each object -frozen-lifetime until its expiry.
+func computeClockOffset(t *testing.T, index frozenIndex) (offset time.Duration) {
+	for _, object := range index.Objects {
+		id, err := objectid.Parse(object.ID)
+		if require.NoError(t, err); id.ExpiresUnix != 0 {
+			offset = min(offset, time.Until(time.Unix(int64(id.ExpiresUnix), 0))-*frozenLifetimeFlag)
+		}
+	}
+	return offset
+}
+
 // requireFrozenParity reads the converted objects without the other site and without two nodes at a time.
 func requireFrozenParity(c *harness.Cluster, frozenObjects []frozenObject) {
 	c.KillProcesses(c.ListSiteProcesses(cluster.SiteB)...)
@@ -119,14 +144,12 @@ func requireFrozenParity(c *harness.Cluster, frozenObjects []frozenObject) {
 
 // requireFrozenObject retries only a 503.
 func requireFrozenObject(c *harness.Cluster, url string, object frozenObject) {
-	id, err := objectid.Parse(object.ID)
-	require.NoError(c.T, err)
 	harness.WaitUntil(c.T, url+" answers for "+object.ID, func() error {
 		status, header, body := sendFrozenRequest(c, http.MethodGet, url+"/v1/objects/"+object.ID, "", nil)
 		if status == http.StatusServiceUnavailable {
 			return errors.New(string(body))
 		}
-		if object.IsDeleted || id.ExpiresUnix != 0 && time.Now().Unix() >= int64(id.ExpiresUnix) {
+		if object.IsDeleted {
 			require.Equal(c.T, http.StatusNotFound, status, "%+v", object)
 			return nil
 		}

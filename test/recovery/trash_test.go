@@ -3,6 +3,7 @@ package recovery
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,14 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
 	shell.ConvertAll()
 	shell.RunCommand("admin", "recover", deleted.ID)
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	shell.RunCommand("admin", "compact", "--all", "--wait")
+	volumeID, _, _ := strings.Cut(deleted.ID, "-")
+	for path := range locateContent(t, deleted, c.ListNodes()...) { // the recovered object is in another volume
+		require.NotContains(t, path, volumeID)
+	}
+	// The cluster cannot tell the wiped disk from a detached one.
+	shell.RequireRefusal("confirm-destroyed "+holder.Name, "admin", "erasure-status", deleted.ID)
 	shell.RunCommand("admin", "confirm-destroyed", holder.Name, "--only-site", "a")
 	shell.EraseObjects(deleted.ID)
 }

@@ -49,6 +49,8 @@ var seededBugs = map[string][]overlay.Mutation{
 	"partitioned-leader-stays":  {replaceText("internal/directory/handover_partial.go", "if !l.upgrades.AwaitVersion(", "if BUG || !l.upgrades.AwaitVersion(")},
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
+	"site-time-follows-steps": {replaceText("internal/directory/fleet/steady_clock.go", "case c.followReading(median):", "case BUG || c.followReading(median):")},
+
 	"read-url-never-expires":   {replaceText("internal/api/gateway/signedurl.go", "if remaining <= 0 {", "if !BUG && remaining <= 0 {")},
 	"upload-url-never-expires": {replaceText("internal/api/gateway/upload_url.go", "case remaining <= 0:", "case !BUG && remaining <= 0:")},
 	"upload-url-ignores-size":  {replaceText("internal/api/gateway/upload_url.go", "key := objects.DeriveRegisterKey(", "if BUG { signed.MaxSize++ }; key := objects.DeriveRegisterKey(")},

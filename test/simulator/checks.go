@@ -89,7 +89,8 @@ func (s *simulation) waitForCondition(condition string, check func() error) {
 }
 
 func (s *simulation) requireNoViolations() {
-	if violations := history.Check(s.getEvents(), 0); len(violations) > 0 {
+	events := s.getEvents()
+	if violations := history.Check(slices.Concat(events, s.listLostRegisters(events)), 0); len(violations) > 0 {
 		s.failf("the history has %d violations, the first being %s", len(violations), violations[0])
 	}
 	registry := prometheus.NewRegistry()

@@ -186,11 +186,16 @@ func loseFile(f *fault) {
 // replaceDisks gives most of a stopped machine's disks the result of getFiles, unless that is nil.
 func (f *fault) replaceDisks(m *machine, getFiles func(*disk) *vfs.Memory) {
 	for _, name := range slices.Sorted(maps.Keys(m.disks)) {
-		if files := getFiles(m.disks[name]); files != nil && drawChance(0.8) && f.tryReplaceFiles(m.disks[name], files) {
-			if f.recordChange("replaces /%s on %s", name, m); name == dataMount {
-				m.recordDataDirectoryFault()
-				m.declareRegisterLoss()
-			}
+		files := getFiles(m.disks[name])
+		if files == nil || !drawChance(0.8) {
+			continue
+		}
+		if name == dataMount {
+			m.recordDataDirectoryFault()
+			f.declareRegisterLoss(m)
+		}
+		if f.tryReplaceFiles(m.disks[name], files) {
+			f.recordChange("replaces /%s on %s", name, m)
 		}
 	}
 }
@@ -254,7 +259,7 @@ func cloneDisk(f *fault) {
 	if isSecondProcess {
 		holder = f.addMachine(source.site, source.name)
 		holder.rack = source.rack
-		source.declareRegisterLoss() // the copy may take the name, and has an empty data_dir
+		f.declareRegisterLoss(source) // the copy may take the name, and has an empty data_dir
 	}
 	f.addTargets(holder)
 	name := holder.attachDisk(clone)

@@ -84,6 +84,7 @@ func (f *fault) rebuildDirectory(targets []*machine) {
 	releases := map[*machine]func(){}
 	for _, m := range targets {
 		releases[m] = m.keepStopped((*machine).cutPower)
+		f.declareRegisterLoss(m)
 		for _, mounted := range m.disks {
 			recordLosses := f.watchForLosses(mounted)
 			mounted.setFiles(vfs.NewMemory())
@@ -93,7 +94,6 @@ func (f *fault) rebuildDirectory(targets []*machine) {
 			m.wipeMember()
 		}
 		m.recordDataDirectoryFault()
-		m.declareRegisterLoss()
 	}
 	f.bootstrapDirectory(targets[0].site)
 	f.applyFault(targets, func(m *machine) func() { return releases[m] })

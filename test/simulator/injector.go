@@ -24,6 +24,8 @@ var faultKinds = map[string]func(*fault){
 	"clock-step": applyToMachines(stepClocks),
 	"dark-site":  darkenSite,
 
+	expiryClockStepKind: stepClocksTogether,
+
 	"slow-disk":      applyToMachines(slowDisk),
 	"hung-disk":      applyToMachines(hangDisk),
 	"full-disk":      applyToNodes(fillDisk),
@@ -114,6 +116,7 @@ type injector struct {
 	// copiedIDs have had their content stored a second time on purpose.
 	copiedIDs        map[string]bool
 	largeUploadCount int
+	registerLosses   []registerLoss
 }
 
 // fault is one fault in progress.
@@ -125,6 +128,8 @@ type fault struct {
 	targets []*machine
 	// wasHealthy is set if the cluster had recovered from all earlier faults.
 	wasHealthy bool
+	// endedAt is zero while the fault is in progress.
+	endedAt time.Time
 }
 
 func drawKinds(list string) []string {
@@ -132,6 +137,7 @@ func drawKinds(list string) []string {
 	if list != "" {
 		return kinds
 	}
+	kinds = slices.DeleteFunc(kinds, func(kind string) bool { return kind == expiryClockStepKind })
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))
 }
@@ -213,6 +219,7 @@ func (s *simulation) observeOperation(m *machine, operation vfs.Operation) {
 func (f *fault) run(inject func(*fault)) {
 	inject(f)
 	f.recordChange("has ended")
+	f.endedAt = time.Now()
 	for _, m := range f.targets {
 		m.faultCount, m.faultEndedAt = m.faultCount-1, time.Now()
 	}

@@ -12,7 +12,8 @@ import (
 	"github.com/mipic/haystore/internal/lab/history"
 )
 
-// liveObject is an acknowledged upload that does not expire, and for which no delete has been sent.
+// liveObject is an acknowledged upload for which no delete has been sent. One with an expiry counts only under
+// expiryClockStepKind, and until that expiry.
 type liveObject struct {
 	upload history.Event
 	// needles includes the parts of a large object.
@@ -30,16 +31,22 @@ func (s *simulation) listLiveObjects() []*liveObject {
 		event := events[s.live.eventCount]
 		if s.live.eventCount++; event.Kind == history.Delete {
 			s.live.objects = slices.DeleteFunc(s.live.objects, func(object *liveObject) bool { return object.upload.ID == event.ID })
-		} else if event.IsAcknowledged() && event.ExpiresUnix == 0 {
+		} else if event.IsAcknowledged() && (event.ExpiresUnix == 0 || hasExpiryClockSteps(s.kinds)) {
 			s.live.objects = append(s.live.objects, &liveObject{event, s.listObjectNeedles(event.ID)})
 		}
 	}
+	s.live.objects = slices.DeleteFunc(s.live.objects, func(object *liveObject) bool {
+		return object.upload.ExpiresUnix != 0 && object.upload.ExpiresUnix <= s.getTrueTime().Unix()
+	})
 	return s.live.objects
 }
 
+// listLiveUploads omits the objects with an expiry.
 func (s *simulation) listLiveUploads() (uploads []history.Event) {
 	for _, object := range s.listLiveObjects() {
-		uploads = append(uploads, object.upload)
+		if object.upload.ExpiresUnix == 0 {
+			uploads = append(uploads, object.upload)
+		}
 	}
 	return uploads
 }

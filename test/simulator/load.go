@@ -26,6 +26,9 @@ func drawLoad(kinds []string) load {
 	if !slices.Contains(kinds, "clock-step") { // an object's expiry relies on most clocks of a site, and a URL's on one
 		drawn.ExpiringPercent, drawn.SignedPercent = pickElement([]uint64{0, 0, 20}), pickElement([]uint64{0, 20})
 	}
+	if hasExpiryClockSteps(kinds) {
+		drawn.ExpiringPercent = 50
+	}
 	if drawChance(0.5) {
 		drawn.RepeatedPercent, drawn.ResumablePercent = 15, 10
 	}

@@ -47,7 +47,7 @@ type machine struct {
 	process   *process
 	lastError error
 	// After either of these, the gateway may have lost its record of a duplicate.
-	hadPowerLoss, hadDataDirectoryFault, hasLostRegisters bool
+	hadPowerLoss, hadDataDirectoryFault bool
 	// partialCutCount is the number of partial partitions for which the machine counts as impaired.
 	partialCutCount int
 	// faultCount is the number of current faults that name the machine, the last of which ended at faultEndedAt.
@@ -160,15 +160,6 @@ func (m *machine) killProcess() {
 
 // recordDataDirectoryFault excuses the loss of what the machine keeps in data_dir.
 func (m *machine) recordDataDirectoryFault() { m.hadDataDirectoryFault = true }
-
-// declareRegisterLoss notes that a node's log of registers is gone. From a site's second such node on, an idempotency
-// key or a signed URL may take a second object.
-func (m *machine) declareRegisterLoss() {
-	m.hasLostRegisters = m.isNode()
-	if len(m.simulation.listMachines(func(other *machine) bool { return other.site == m.site && other.hasLostRegisters })) > 1 {
-		m.simulation.client.Recorder.Record(history.Event{Kind: history.DataLoss, Start: time.Now(), End: time.Now()})
-	}
-}
 
 // cutPower keeps none, some or nearly all of the unsynced sectors and directory entries.
 func (m *machine) cutPower() {

@@ -47,6 +47,7 @@ func (s *simulation) followRunbooks() {
 		}
 		s.acceptLosses(site)
 	}
+	s.deleteNamedDuplicates()
 }
 
 // needsRestart reports whether a node was removed while it ran, or has refused a disk that was faulty at its start.
@@ -62,10 +63,24 @@ func hasDiskEvidence(m *machine, nodes []admin.Node, text string) bool {
 
 func (s *simulation) removeSelection(site cluster.Site, selection admin.Selection) {
 	err := s.admin.Remove(context.Background(), site, selection, false)
-	if err != nil && strings.Contains(err.Error(), "newest objects") { // the runbook forces only this, once every other check has passed
+	if err != nil && s.mayForceRemoval(site, err.Error()) {
 		err = s.admin.Remove(context.Background(), site, selection, true)
 	}
 	s.logf("operator removes %v: error %v", selection, err)
+}
+
+// mayForceRemoval reports whether refusal names an unconfirmed volume, and every live object has full redundancy anyway.
+func (s *simulation) mayForceRemoval(site cluster.Site, refusal string) bool {
+	if !strings.Contains(refusal, "newest objects") {
+		return false
+	}
+	listed, _ := s.admin.ListUnderReplicated(context.Background(), site) // repeated after a failure
+	for _, volume := range listed {
+		if volume.Unconfirmed && strings.Contains(refusal, volume.Volume) {
+			return s.checkRedundant(false) == nil
+		}
+	}
+	return false
 }
 
 func (s *simulation) cancelDrain(site cluster.Site, name string) {

@@ -14,7 +14,7 @@ import (
 func removeNode(f *fault) {
 	f.changeStoppedMachines(f.pickNodes(pickElement([]int{1, 1, 2})), func(m *machine) {
 		f.waitForRepair()
-		m.declareRegisterLoss()
+		f.declareRegisterLoss(m)
 		f.recordChange("removes %s: error %v", m, f.admin.Remove(f.faultPhase, m.site, admin.Selection{Name: m.name}, false))
 	})
 }

@@ -118,9 +118,10 @@ func (s *simulation) getEvents() []history.Event {
 	return events
 }
 
-func (s *simulation) formatTime() string {
-	return s.startedAt.Add(time.Since(s.startedAt)).Format("15:04:05.000")
-}
+// getTrueTime ignores the wall clock offset of the calling process.
+func (s *simulation) getTrueTime() time.Time { return s.startedAt.Add(time.Since(s.startedAt)) }
+
+func (s *simulation) formatTime() string { return s.getTrueTime().Format("15:04:05.000") }
 
 func (s *simulation) logf(format string, arguments ...any) {
 	fmt.Fprintf(s.log, "time=%s SIMULATOR %s\n", s.formatTime(), fmt.Sprintf(format, arguments...))

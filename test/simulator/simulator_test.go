@@ -85,6 +85,7 @@ var bugSearches = map[string]struct {
 	"audit-trusts-records":       {"kill", `the status is "safe"`, false},
 	"old-disk-truncates":         {"torn-tail,rollback-disk", lostData, false},
 	"partitioned-leader-stays":   {"cut-leaders,cut-leader-nodes", "unavailable for", false},
+	"site-time-follows-steps":    {expiryClockStepKind, lostData, false},
 	"skip-sync":                  {"power-loss", lostData, true},
 	"lease-never-expires":        {"cut-from-directory", "P3", true},
 	"remove-damaged-shard":       {"last-copy,bit-flip,operation", lostData, true},

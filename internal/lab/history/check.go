@@ -146,7 +146,7 @@ func (c *checker) checkWrite(event Event) {
 	c.checkExpiry(event)
 	c.checkSingleObject(event)
 	c.checkRefusal(event)
-	if event.Reply != (Reply{}) && !event.IsAcknowledged() && !c.isUploadErrorPermitted(event) && !event.isRefusedAfterItsTTL() {
+	if event.Reply != (Reply{}) && !event.IsAcknowledged() && !c.isUploadErrorPermitted(event) {
 		c.report(Protocol, event, "expected an acknowledgement or a retryable error")
 	}
 	for _, partition := range c.intervals {

@@ -16,7 +16,8 @@ func (e Event) isExpiredAt(at time.Time) bool {
 // isRefusedAfterItsTTL reports whether an upload lasted for its whole TTL, and got the error for that.
 func (e Event) isRefusedAfterItsTTL() bool {
 	ttl := time.Duration(e.Content.TTLSeconds) * time.Second
-	return ttl > 0 && e.End.Sub(e.Start) >= ttl && e.Reply.Status == http.StatusBadRequest && strings.Contains(e.Reply.Message, "invalid_ttl")
+	return ttl > 0 && e.End.Sub(e.Start) >= ttl && e.Reply.Status == http.StatusBadRequest &&
+		strings.Contains(e.Reply.Message, "invalid_ttl") && strings.Contains(e.Reply.Message, "expired before its upload ended")
 }
 
 // checkExpiry compares the expiry of an acknowledged upload with its TTL.

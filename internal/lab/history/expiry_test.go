@@ -34,9 +34,20 @@ func TestCheckerFindsEarlyLateAndMissingExpiry(t *testing.T) {
 }
 
 func TestCheckerPermitsTheRefusalOfAnUploadOnlyAfterItsTTL(t *testing.T) {
-	for endSeconds, violationCount := range map[float64]int{4.9: 1, 5: 0} {
-		upload := newEvent(Upload, 0, endSeconds, Reply{Status: http.StatusBadRequest, Message: `{"code":"invalid_ttl"}`})
-		upload.ID, upload.Content.TTLSeconds = "", 5
-		require.Len(t, Check([]Event{upload}, 0), violationCount)
+	const expiredMessage = `{"code":"invalid_ttl","message":"the object expired before its upload ended"}`
+	for _, test := range []struct {
+		endSeconds     float64
+		ttlSeconds     int64
+		message        string
+		violationCount int
+	}{
+		{5, 5, expiredMessage, 0},
+		{4.9, 5, expiredMessage, 1},
+		{5, 0, expiredMessage, 1},
+		{5, 5, `{"code":"invalid_ttl","message":"ttl must be one number of seconds"}`, 1},
+	} {
+		upload := newEvent(Upload, 0, test.endSeconds, Reply{Status: http.StatusBadRequest, Message: test.message})
+		upload.ID, upload.Content.TTLSeconds = "", test.ttlSeconds
+		require.Len(t, Check([]Event{upload}, 0), test.violationCount, "%+v", test)
 	}
 }

@@ -45,7 +45,7 @@ const (
 	// Forbidden is a request that its token or signed URL does not permit.
 	Forbidden Kind = "forbidden"
 	// Shutdown, Crash and DataLoss are intervals in which the gateway at URL exited: gracefully, by SIGKILL, or with the
-	// loss of data that it had written.
+	// loss of data that it had written. A DataLoss with an IdempotencyKey or a Path concerns only that register.
 	Shutdown Kind = "shutdown"
 	Crash    Kind = "crash"
 	DataLoss Kind = "data_loss"

@@ -78,7 +78,7 @@ func (c *checker) isUploadErrorPermitted(upload Event) bool {
 	mayHaveWon := func(other Event) bool {
 		return other.Content != upload.Content && !other.Start.After(upload.End.Add(c.clockSkew))
 	}
-	return upload.Reply.isRetryable() || c.isRefusedAfterURLExpiry(upload) ||
+	return upload.Reply.isRetryable() || c.isRefusedAfterURLExpiry(upload) || upload.isRefusedAfterItsTTL() ||
 		upload.Reply.Status == conflictStatus && slices.ContainsFunc(c.groups[upload.getGroupName()], mayHaveWon)
 }
 
@@ -100,7 +100,8 @@ func (c *checker) checkSingleObject(upload Event) {
 func (c *checker) mayBeForgotten(upload Event) bool {
 	failedURLs := map[string]bool{}
 	for _, exit := range c.exits {
-		if exit.Kind == DataLoss && !exit.Start.After(upload.End.Add(c.clockSkew)) {
+		isOtherGroup := exit.getGroupName() != "" && exit.getGroupName() != upload.getGroupName()
+		if exit.Kind == DataLoss && !isOtherGroup && !exit.Start.After(upload.End.Add(c.clockSkew)) {
 			failedURLs[exit.URL] = true
 		}
 	}

@@ -40,6 +40,8 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 				"after a crash":              {[]Event{first, newFault(Crash, 15, ""), late}, secondID},
 				"after an earlier crash":     {[]Event{first, newFault(Crash, 5, ""), late}, secondID},
 				"after a data loss":          {[]Event{first, newFault(DataLoss, 15, ""), late}, ""},
+				"after its register's loss":  {[]Event{first, {Kind: DataLoss, IdempotencyKey: group.key, Path: group.path}, late}, ""},
+				"after another's loss":       {[]Event{first, {Kind: DataLoss, IdempotencyKey: "other"}, late}, secondID},
 				"before a data loss":         {[]Event{first, late, newFault(DataLoss, 25, "")}, secondID},
 				"too soon for a restart":     {[]Event{first, newFault(Crash, 10, ""), early}, secondID},
 				"after the loss of one node": {[]Event{first, newFault(Crash, 14, "x"), newFault(DataLoss, 15, "x"), late}, secondID},
