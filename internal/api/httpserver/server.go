@@ -29,6 +29,8 @@ const (
 	acceptBackoff  = 100 * time.Millisecond
 	// writeBufferSize is the least that fasthttp accepts. Headers must reach Conn.Write before the body stream runs.
 	writeBufferSize = 1
+	// longAcceptQueueLength is an eighth of Linux's default limit.
+	longAcceptQueueLength = 512
 )
 
 // Options configures Serve. Only TLS and MaxSlotWait may be left unset.
@@ -155,12 +157,22 @@ func (l *listener) acceptConn() (*Conn, error) {
 			continue
 		}
 		conn := newConn(socket, l)
+		if l.shouldDropConn(conn) {
+			_ = socket.Close()
+			continue
+		}
 		if err := l.addConn(conn); err != nil {
 			conn.abort()
 			return nil, err
 		}
 		return conn, nil
 	}
+}
+
+// shouldDropConn selects a connection that its client has closed while the accept queue is long. Serving those would
+// delay the others until their clients leave too. Telling a half-closed client apart would cost as much.
+func (l *listener) shouldDropConn(conn *Conn) bool {
+	return conn.socket.GetState().Peer != socket.PeerConnected && socket.CountQueuedConnections(l.Listener) >= longAcceptQueueLength
 }
 
 func (l *listener) removeConn(conn *Conn) {

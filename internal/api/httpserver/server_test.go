@@ -54,6 +54,12 @@ func (*contentBody) Close() {}
 
 // startServer serves content, and returns its address.
 func startServer(t *testing.T, configure func(*Options)) string {
+	socketListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return serveListener(t, socketListener, configure)
+}
+
+func serveListener(t *testing.T, socketListener net.Listener, configure func(*Options)) string {
 	options := Options{
 		Handle: func(request *fasthttp.RequestCtx) {
 			SetBody(request, &contentBody{unsent: bytes.Clone(content)}, int64(len(content)))
@@ -64,8 +70,6 @@ func startServer(t *testing.T, configure func(*Options)) string {
 		Pace: Pace{StallTimeout: time.Minute, MinBytesPerSecond: 1}, Logger: discardLogger,
 	}
 	configure(&options)
-	socketListener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
 	served := make(chan error)
 	go func() { served <- Serve(t.Context(), socketListener, options) }()
 	t.Cleanup(func() { require.NoError(t, <-served) })
