@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/store/reconstruction"
@@ -49,6 +51,7 @@ func New(options Options) *Services {
 		directories = append(directories, options.PeerDirectory)
 	}
 	sources := source.NewOpener(local, options.Client, options.LinkBudget, config.SourceTimeout.Get(), registerer)
+	sources.HasLowMemory = config.DecodeMemory < cluster.StripeFragments*needle.MaxContentLength
 	return &Services{
 		Sources: sources,
 		Jobs: jobs.NewRunner(jobs.Options{

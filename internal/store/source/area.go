@@ -12,7 +12,8 @@ import (
 	"github.com/mipic/haystore/internal/sys/panics"
 )
 
-// AreaReader produces the bytes of a planned record area from verified records, and reads one batch ahead.
+// AreaReader produces the bytes of a planned record area from verified records, and reads one batch ahead unless
+// Options.HasLowMemory is set.
 type AreaReader struct {
 	cancel context.CancelFunc
 	// err is set before batches is closed.
@@ -62,6 +63,9 @@ func (s *Set) sendBatches(ctx context.Context, plan *index.Index, extent index.E
 				return err
 			}
 			batches <- batch // Close drains the channel
+			if s.options.HasLowMemory {
+				batches <- []slot{} // Fill receives this once it has released batch
+			}
 			close(isSent)
 			return nil
 		})
@@ -108,7 +112,7 @@ func iterateBatches(plan *index.Index, extent index.Extent) iter.Seq[[]slot] {
 // Fill overwrites window with the next bytes of the range. Past the end of the area they are zeros.
 func (a *AreaReader) Fill(window []byte) error {
 	for len(window) > 0 {
-		if len(a.current) == 0 {
+		for len(a.current) == 0 {
 			if a.current = <-a.batches; a.current == nil {
 				clear(window)
 				return a.err

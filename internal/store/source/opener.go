@@ -25,6 +25,8 @@ const (
 type Opener struct {
 	// Timeout is how long a source may take to answer one read.
 	Timeout time.Duration
+	// HasLowMemory is that of Options.
+	HasLowMemory bool
 
 	store       *store.Store
 	client      *rpc.Client
@@ -56,6 +58,7 @@ func (o *Opener) RegisterHandlers(server *rpc.Server) {
 func (o *Opener) OpenSet(options Options) *Set {
 	options.Timeout, options.Client, options.LinkBudget = o.Timeout, o.client, o.linkBudget
 	options.Local, options.LocalEndpoint = shardServer{o.store}, o.store.GetNode().Endpoint
+	options.HasLowMemory = o.HasLowMemory
 	options.CountBytes = func(distance Distance, byteCount int) {
 		o.readBytes.WithLabelValues(distance.String()).Add(float64(byteCount))
 	}

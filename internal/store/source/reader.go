@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,9 +62,21 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 	if r.isDirect() {
 		return r.inputs[0].readRange(ctx, offset, length, false)
 	}
+	decoded := buffer.Get(length)
+	for window := range slices.Chunk(decoded.Bytes, r.inputs[0].holder.options.getMaxRequestBytes()) {
+		if err := r.decodeWindow(ctx, offset, window); err != nil {
+			decoded.Release()
+			return buffer.Ref{}, err
+		}
+		offset += int64(len(window))
+	}
+	return decoded, nil
+}
+
+func (r reader) decodeWindow(ctx context.Context, offset int64, window []byte) error {
 	for _, input := range r.inputs {
 		if failure := input.holder.failure.Load(); failure != nil {
-			return buffer.Ref{}, *failure
+			return *failure
 		}
 	}
 	var (
@@ -74,7 +87,7 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 	for position, input := range r.inputs {
 		reads.Go(func() (err error) {
 			defer panics.Recover("job", &err)
-			pieces[position], err = input.readRange(ctx, offset, length, true)
+			pieces[position], err = input.readRange(ctx, offset, len(window), true)
 			ranges[input.report.Info.Fragment] = pieces[position].Bytes
 			return err
 		})
@@ -82,12 +95,7 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 	err := reads.Wait()
 	defer buffer.ReleaseAll(pieces[:])
 	if err != nil {
-		return buffer.Ref{}, err
+		return err
 	}
-	decoded := buffer.Get(length)
-	if err := erasure.Decode(ranges, r.fragment, decoded.Bytes); err != nil {
-		decoded.Release()
-		return buffer.Ref{}, err
-	}
-	return decoded, nil
+	return erasure.Decode(ranges, r.fragment, window)
 }

@@ -20,7 +20,7 @@ const remoteBatchConcurrency = 2
 // getBatchConcurrency returns how many batches of one area are read at once. Within a site, a second one would only
 // add seeks.
 func (s *Set) getBatchConcurrency() int {
-	if slices.ContainsFunc(s.holders, func(h *holder) bool { return h.linkBytes.Load() > iosched.MaxRequestBytes }) {
+	if !s.options.HasLowMemory && slices.ContainsFunc(s.holders, func(h *holder) bool { return h.linkBytes.Load() > iosched.MaxRequestBytes }) {
 		return remoteBatchConcurrency
 	}
 	return 1

@@ -37,6 +37,8 @@ type Options struct {
 	IsUsable func(cluster.ShardInfo) bool
 	// Timeout bounds one call to a holder.
 	Timeout time.Duration
+	// HasLowMemory selects shorter reads, and none ahead of an AreaReader.
+	HasLowMemory bool
 
 	Client        *rpc.Client
 	LinkBudget    *sitelink.Budget

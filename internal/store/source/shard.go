@@ -54,6 +54,16 @@ func (c *heldShard) loadTable(ctx context.Context, fragment int) (extentTable, e
 	})
 }
 
+// lowMemoryRequestBytes keeps the four inputs of a decode at half the size of the largest record.
+const lowMemoryRequestBytes = 2 << 20
+
+func (o *Options) getMaxRequestBytes() int {
+	if o.HasLowMemory {
+		return lowMemoryRequestBytes
+	}
+	return iosched.MaxRequestBytes
+}
+
 // readRange returns length bytes of the record area, in as many calls as the holder's pace requires.
 func (c *heldShard) readRange(ctx context.Context, offset int64, length int, isDecodeInput bool) (buffer.Ref, error) {
 	info := c.report.Info
@@ -64,7 +74,7 @@ func (c *heldShard) readRange(ctx context.Context, offset int64, length int, isD
 	}
 	var whole buffer.Ref
 	for filled := 0; filled < length; {
-		request.Offset, request.Length = offset+int64(filled), min(length-filled, iosched.MaxRequestBytes)
+		request.Offset, request.Length = offset+int64(filled), min(length-filled, c.holder.options.getMaxRequestBytes())
 		piece, err := c.readPrefix(ctx, request)
 		if err != nil {
 			whole.Release()
