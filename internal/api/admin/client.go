@@ -77,8 +77,8 @@ func sendAudited[T any](ctx context.Context, c *Client, site cluster.Site, metho
 	return send[T](ctx, c, c.groupsBySite[site], request{method: method, path: "/sites/" + site.String() + path, timeout: auditTimeout})
 }
 
-// GetStatus asks one node of each site at once, so that the result covers both sites while the link is down. It
-// returns as soon as it has both.
+// GetStatus asks one node of each site at once, so that the result covers both sites while the link is down. Once
+// it covers both, it waits for at most statusTimeout for the other gateway's outage.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
@@ -109,7 +109,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 			merged.mergeStatus(result.status)
 		}
 		if merged != nil && merged.Sites[0].Error == "" && merged.Sites[1].Error == "" {
-			break
+			time.AfterFunc(statusTimeout, cancel)
 		}
 	}
 	if merged == nil {
