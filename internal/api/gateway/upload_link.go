@@ -15,10 +15,11 @@ type uploadLink struct {
 
 func (l uploadLink) CheckLink() error { return cmp.Or(l.Monitor.CheckLink(), l.sender.CheckDataPath()) }
 
-// CheckLinkReadiness is CheckLink for a report on the gateway, which also has to find a wrong MTU without uploads.
+// CheckLinkReadiness is CheckLink for a report on the gateway, which also has to find a wrong MTU without uploads,
+// and a lost connection to its own site.
 func (g *Gateway) CheckLinkReadiness() error {
 	g.sender.RequestDataPathCheck()
-	return g.CheckLink()
+	return cmp.Or(g.CheckLink(), g.readiness.CheckIsolation())
 }
 
 func (l uploadLink) GetOutage() error { return cmp.Or(l.Monitor.GetOutage(), l.sender.CheckDataPath()) }

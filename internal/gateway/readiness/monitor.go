@@ -6,6 +6,7 @@ package readiness
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -28,6 +29,10 @@ const (
 	resampleRoundCount = 10
 	// heartbeatTimeout exceeds the interval between heartbeats plus an election.
 	heartbeatTimeout = 3 * time.Second
+	// isolationTimeout lets the directory notice failed holders of the sample, which are no fault of this gateway.
+	isolationTimeout = 10 * time.Second
+
+	isolationProblem = "the gateway reaches no other store of its site"
 )
 
 // Routes is the part of routes.Map that probes use.
@@ -61,6 +66,8 @@ type Monitor struct {
 	readProblem string
 	site        protocol.SiteCondition
 	heartbeatAt time.Time
+	// Every round since isolatedAt has found isolationProblem. It is zero if the latest has not.
+	isolatedAt time.Time
 }
 
 // Run probes until ctx ends.
@@ -90,6 +97,11 @@ func (m *Monitor) runRound(ctx context.Context) {
 	problem, mayWithdraw := m.findProblem(ctx, round)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if problem != isolationProblem {
+		m.isolatedAt = time.Time{}
+	} else if m.isolatedAt.IsZero() {
+		m.isolatedAt = time.Now()
+	}
 	switch m.isHealthy = problem == ""; {
 	case ctx.Err() != nil:
 	case mayWithdraw:
@@ -117,7 +129,7 @@ func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem s
 	m.wasSlow = round.callCount > 0 && round.slowCount == round.callCount
 	switch {
 	case share >= limit && round.callCount > 0 && len(round.responders) == 0:
-		return "the gateway reaches no other store of its site", true
+		return isolationProblem, true
 	case share >= limit:
 		others := [][]cluster.Node{m.ListRemotePeers(), round.responders}
 		return fmt.Sprintf("the gateway cannot read %.0f%% of the volumes in its site", 100*share),
@@ -155,6 +167,16 @@ func (m *Monitor) GetReadProblem() string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.readProblem
+}
+
+// CheckIsolation returns an error if the gateway has reached no other store of its site for isolationTimeout.
+func (m *Monitor) CheckIsolation() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isolatedAt.IsZero() && time.Since(m.isolatedAt) >= isolationTimeout {
+		return errors.New(isolationProblem)
+	}
+	return nil
 }
 
 // GetWriteProblem returns why the gateway's directory can take no deletes or new volumes, or "".
