@@ -26,6 +26,11 @@ func (l *leader) listVolumes(ctx context.Context, request protocol.ListVolumesRe
 	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
 		return response, err
 	}
+	if listsObjects := request.WrittenDuring != nil || request.OmitDropped; listsObjects {
+		if err := l.checkNoSkippedStore(); err != nil {
+			return response, err
+		}
+	}
 	limit, byteCount := getPageLimit(request.PageRequest), 0
 	err = l.state.View(func(view state.View) error {
 		var ids []cluster.VolumeID

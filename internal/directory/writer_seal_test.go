@@ -15,7 +15,7 @@ func TestWritersCountBecomesTheMinimumLengthIfNoStoreConfirmsIt(t *testing.T) {
 	siteA, _ := startCluster(t, newTestConfig(), 1, 2)
 	volume := siteA.nodes[0].openVolume(5, 5, 5, 5)
 	siteA.restartWithoutLastHolder(volume).startProcess()
-	siteA.awaitStatus("version 3 is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed >= cluster.Version3 })
+	siteA.awaitNewestVersion()
 	mustCall(siteA, protocol.SealVolume, protocol.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(9))})
 	sealed := siteA.getVolume(volume.ID)
 	require.False(t, sealed.IsExact)
