@@ -88,7 +88,7 @@ func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID)
 			response.Volumes, writerNode = append(response.Volumes, otherID), cmp.Or(writerNode, other.Volume.WriterNode)
 		}
 	}
-	if len(response.Volumes) > 0 && l.mayHaveQueuedOrphans(ctx, writerNode, response.Volumes) {
+	if l.mayHaveQueuedOrphans(ctx, writerNode, append(slices.Clone(response.Volumes), id)) {
 		response.PendingNode = writerNode
 	}
 	return response, err

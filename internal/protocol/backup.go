@@ -25,6 +25,8 @@ type ScanSyncRecordsResponse struct {
 type ListGatewayRecordsRequest struct {
 	ListDeletesRequest
 	IsTakedownLog bool `cbor:"IsTakedownLog,omitempty"`
+	// CopyLinkLogName, unless empty, is one of CopyLinkLogNames, and selects that log.
+	CopyLinkLogName string `cbor:"CopyLinkLogName,omitempty"`
 }
 
 // GatewayRecords is the last page if Next is empty.
@@ -34,4 +36,6 @@ type GatewayRecords struct {
 	Next    string              `cbor:"Next"`
 	// LogProblem, unless empty, says why the log lacks entries of the requested time range.
 	LogProblem string `cbor:"LogProblem,omitempty"`
+	// CopyLinks replaces Deleted in a page of a log of copy links.
+	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 }

@@ -141,6 +141,8 @@ type HeartbeatResponse struct {
 	SiteUnixMilli int64 `cbor:"SiteUnixMilli"`
 	// PeerUnixMilli is the same for the other site. It is also zero while that site is dark.
 	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
+	// PredecessorUnix is until when an earlier gateway of the node's name may have run, or zero. It is nil before the import.
+	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
 }
 
 // ReportShardsRequest reports shards on one disk: all of them once per mount, and afterwards those that were

@@ -16,7 +16,8 @@ var (
 	ListWriterVolumes = NewDirectoryMethod[VolumeIDList, WriterVolumes]("ListWriterVolumes", AllowNodes|LeaderOnly)
 	// ListConcurrentVolumes returns the other volumes that the writer of one of this site's had open at about the same time.
 	ListConcurrentVolumes = NewDirectoryMethod[cluster.VolumeID, ConcurrentVolumes]("ListConcurrentVolumes", AllowNodes|LeaderOnly)
-	// ListOrphanVolumes asks a gateway for the volumes of the needles without an ID whose tombstones it has yet to commit.
+	// ListOrphanVolumes asks a gateway for the volumes of the needles without an ID whose tombstones it has yet to commit,
+	// and of the objects whose copy links it has yet to commit.
 	ListOrphanVolumes = NewNodeMethod[Empty, VolumeIDList]("ListOrphanVolumes", AllowLocalDirectory)
 	// FindStoredNeedles says for which of the needles any file of the store may have bytes.
 	FindStoredNeedles = NewNodeMethod[FindStoredNeedlesRequest, StoredNeedles]("FindStoredNeedles", AllowNodes)

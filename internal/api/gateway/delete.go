@@ -111,7 +111,9 @@ func (g *Gateway) deleteObjects(request *fasthttp.RequestCtx, ids ...objectid.ID
 		Time: time.Now().UTC(), TokenName: g.getGrant(request).Name, Client: request.RemoteIP().String(),
 		RequestID: string(assignRequestID(request)), Status: getDeleteStatus(err),
 	}
-	g.deleteLog.RecordDeletes(entry, ids)
+	if logErr := g.deleteLog.RecordDeletes(entry, ids); err == nil {
+		err, entry.Status = logErr, getDeleteStatus(logErr)
+	}
 	g.options.Logger.Info("delete", "token", entry.TokenName, "client", entry.Client, "request_id", entry.RequestID,
 		"status", entry.Status, "count", len(ids), "first_needle", ids[0].Needle.String())
 	return err

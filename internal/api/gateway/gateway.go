@@ -118,6 +118,7 @@ func New(options Options) (*Gateway, error) {
 			return nil, err
 		}
 	}
+	g.openDeleteLog()
 	g.routes = routes.Open(routes.Options{
 		FS: options.FS, DataDirectory: options.DataDirectory,
 		Directory: options.Directory, PeerDirectory: options.PeerDirectory, Logger: options.Logger,
@@ -125,6 +126,7 @@ func New(options Options) (*Gateway, error) {
 	g.link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)
 	g.deletion = deletion.NewBatcher(options.Directory, g.link, options.Logger)
 	g.deletion.LoadOrphans(options.FS, options.DataDirectory)
+	g.deletion.LogCopyLinks = g.deleteLog.RecordCopyLinks
 	g.reader = reader.New(reader.Options{
 		Config: config.Reader, Clock: options.Clock, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
 		Link: g.link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
@@ -137,7 +139,6 @@ func New(options Options) (*Gateway, error) {
 		Registers: options.Registers, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
-	g.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)
 	g.objects.Spool.CheckUploads = g.link.GetOutage
 	g.readiness = g.newReadinessMonitor()
 	g.registerGauges()
@@ -149,6 +150,8 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetCondition, g.getCondition)
 	rpc.Handle(server, protocol.ListGatewayRecords, g.listGatewayRecords)
 	rpc.Handle(server, protocol.ListDeletes, g.listDeletes)
+	rpc.Handle(server, protocol.AppendLogLines, g.deleteLog.AppendForwardedLines)
+	rpc.Handle(server, protocol.QueueCopyLinks, g.deletion.QueueForwardedLinks)
 	rpc.Handle(server, protocol.LocateRegister, g.objects.LocateHolders)
 	rpc.Handle(server, protocol.ListOrphanVolumes, g.listOrphanVolumes)
 	rpc.Handle(server, protocol.ListPartsInUse, func(ctx context.Context, _ protocol.Empty) (protocol.PartsInUse, error) {

@@ -10,6 +10,9 @@ import (
 
 // listGatewayRecords serves protocol.ListGatewayRecords.
 func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGatewayRecordsRequest) (protocol.GatewayRecords, error) {
+	if request.CopyLinkLogName != "" {
+		return g.listLoggedCopyLinks(request)
+	}
 	request.OmitsFailed = true
 	log := g.deleteLog
 	if request.IsTakedownLog {

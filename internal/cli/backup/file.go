@@ -75,6 +75,12 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(meta
 func Describe(input io.Reader) (header Header, totals Totals, err error) {
 	header, err = readFile(input, func(syncRecords metadata.SyncRecords) error {
 		totals.VolumeCount += len(syncRecords.Volumes)
+		for _, syncRecord := range syncRecords.Volumes {
+			totals.latestRecordUnix = max(totals.latestRecordUnix, syncRecord.Volume.CreatedUnix)
+		}
+		for _, deleteUnix := range syncRecords.DeleteTimes {
+			totals.latestRecordUnix = max(totals.latestRecordUnix, deleteUnix)
+		}
 		return state.ValidateTombstones(syncRecords.Tombstones)
 	})
 	totals.KeyCount, totals.UnlistedSite = len(header.Keys), header.UnlistedSite

@@ -15,16 +15,39 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// maxClockSkew is how far a gateway's clock may be behind that of the backup's machine.
+// maxClockSkew is how far a gateway's clock may be behind those of the backup's machine and of the directory.
 const maxClockSkew = time.Hour
+
+// newLogRequest selects the entries that the backup may lack. StartedAt alone would not do: it comes from a single
+// clock, or from the time of a file, which a copy of data_dir changes.
+func (r *restore) newLogRequest() (request protocol.ListGatewayRecordsRequest) {
+	request.SinceUnixMilli = time.Unix(min(r.header.StartedAt.Unix(), r.latestRecordUnix), 0).Add(-maxClockSkew).UnixMilli()
+	request.BeforeUnixMilli = math.MaxInt64
+	return request
+}
 
 // readGateway adds the keys that the gateway knows, and the deletes and takedowns that it has acknowledged since the backup.
 func (r *restore) readGateway(ctx context.Context, gateway Store) error {
-	since := protocol.ListDeletesRequest{SinceUnixMilli: r.header.StartedAt.Add(-maxClockSkew).UnixMilli(), BeforeUnixMilli: math.MaxInt64}
-	if err := r.readGatewayLog(ctx, gateway, protocol.ListGatewayRecordsRequest{ListDeletesRequest: since}); err != nil {
+	request := r.newLogRequest()
+	if err := r.readGatewayLog(ctx, gateway, request); err != nil {
 		return err
 	}
-	return r.readGatewayLog(ctx, gateway, protocol.ListGatewayRecordsRequest{ListDeletesRequest: since, IsTakedownLog: true})
+	r.mutex.Lock()
+	r.answeredGateways = append(r.answeredGateways, gateway)
+	r.mutex.Unlock()
+	request.IsTakedownLog = true
+	return r.readGatewayLog(ctx, gateway, request)
+}
+
+// importCopyLinks imports those that the gateway has logged since the backup. An older build repeats its delete log instead.
+func (r *restore) importCopyLinks(ctx context.Context, gateway Store) error {
+	request := r.newLogRequest()
+	for _, request.CopyLinkLogName = range protocol.CopyLinkLogNames {
+		if err := r.readGatewayLog(ctx, gateway, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restore) readGatewayLog(ctx context.Context, gateway Store, request protocol.ListGatewayRecordsRequest) error {
@@ -35,6 +58,11 @@ func (r *restore) readGatewayLog(ctx context.Context, gateway Store, request pro
 			return err
 		}
 		r.addGatewayRecords(gateway, page)
+		for links := range slices.Chunk(page.CopyLinks, recordsPerPush) {
+			if err := r.importer.pushSyncRecords(ctx, metadata.SyncRecords{CopyLinks: links}); err != nil {
+				return err
+			}
+		}
 		if request.Cursor = page.Next; page.Next == "" {
 			return nil
 		}

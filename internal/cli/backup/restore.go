@@ -50,6 +50,8 @@ type restore struct {
 	RestoreOptions
 	header   Header
 	importer *importer
+	// latestRecordUnix is that of Totals.
+	latestRecordUnix int64
 
 	mutex sync.Mutex
 	// listed has each volume that a store holds, without its tombstones.
@@ -60,6 +62,8 @@ type restore struct {
 	skipped      []metadata.SkippedStore
 	keylessCount int
 	logProblems  map[string]string
+	// answeredGateways has those whose delete logs were read.
+	answeredGateways []Store
 }
 
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
@@ -68,6 +72,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if r.header, totals, err = Describe(r.File); err != nil {
 		return totals, err
 	}
+	r.latestRecordUnix = totals.latestRecordUnix
 	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
 		return totals, fmt.Errorf("backup is of cluster %s, expected %s", r.header.Cluster, own)
 	}
@@ -116,6 +121,11 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	}
 	if err := r.importLoggedDeletes(ctx); err != nil {
 		return totals, err
+	}
+	if r.header.ClusterVersion >= cluster.Version3 {
+		if err := readNodes("gateway", r.answeredGateways, func(gateway Store) error { return r.importCopyLinks(ctx, gateway) }); err != nil {
+			return totals, err
+		}
 	}
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err

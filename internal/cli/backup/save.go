@@ -28,6 +28,8 @@ type Totals struct {
 	ReadStoreCount, SkippedStoreCount, KeylessCount int
 	// LogProblems maps SITE=NAME of each gateway whose delete log was incomplete to the reason.
 	LogProblems map[string]string
+	// latestRecordUnix is the directory's time of the backup's latest volume or tombstone, or zero.
+	latestRecordUnix int64
 }
 
 func callDirectory[Request, Response any](ctx context.Context, method protocol.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {

@@ -52,6 +52,8 @@ type Fleet struct {
 	diskReports map[cluster.DiskID]protocol.DiskReport
 	readRates   map[cluster.VolumeID]readRate
 	drains      map[drainSubject]*drain
+	// restartUnixByNode has when a new process last replaced each gateway.
+	restartUnixByNode map[string]int64
 	// contenders has the time at which each process first asked for a name that is taken.
 	contenders map[cluster.ProcessID]time.Time
 	// derivedNames has the processes that are not registered under their own names.
@@ -90,17 +92,18 @@ func New(options Options) *Fleet {
 	now := time.Now()
 	f := &Fleet{
 		options: options, startedAt: now,
-		detector:      detector.New(options.Detector, options.Site, now),
-		heartbeats:    map[string]heartbeat{},
-		drains:        map[drainSubject]*drain{},
-		diskReports:   map[cluster.DiskID]protocol.DiskReport{},
-		readRates:     map[cluster.VolumeID]readRate{},
-		contenders:    map[cluster.ProcessID]time.Time{},
-		derivedNames:  map[cluster.ProcessID]string{},
-		peerReports:   map[string][]protocol.PeerReport{},
-		unknownShards: map[state.ShardKey]unknownShard{},
-		diskChanges:   newDiskChanges(),
-		random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		detector:          detector.New(options.Detector, options.Site, now),
+		heartbeats:        map[string]heartbeat{},
+		restartUnixByNode: map[string]int64{},
+		drains:            map[drainSubject]*drain{},
+		diskReports:       map[cluster.DiskID]protocol.DiskReport{},
+		readRates:         map[cluster.VolumeID]readRate{},
+		contenders:        map[cluster.ProcessID]time.Time{},
+		derivedNames:      map[cluster.ProcessID]string{},
+		peerReports:       map[string][]protocol.PeerReport{},
+		unknownShards:     map[state.ShardKey]unknownShard{},
+		diskChanges:       newDiskChanges(),
+		random:            rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	options.State.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {

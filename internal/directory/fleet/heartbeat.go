@@ -36,6 +36,12 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 			isRegistered = isRegistered && topology.Disks[report.Disk].ClaimedID == report.ClaimedID
 			request.Disks[index].Problem = cmp.Or(describeClash(topology, topology.Disks[report.Disk]), report.Problem)
 		}
+		if known.Node.URL != "" && !known.Removed && known.Node.Process != node.Process {
+			f.restartUnixByNode[node.Name] = now.Unix()
+		}
+		if endUnix := max(f.restartUnixByNode[node.Name], topology.Meta.RebuiltUnix); topology.Meta.IsImported() {
+			response.PredecessorUnix = &endUnix
+		}
 		f.recordHeartbeat(request, now)
 	})
 	if err != nil {

@@ -65,6 +65,8 @@ func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, isDiscard bool) (isAd
 type Batcher struct {
 	// WriterHistory is set before Run, unless the process has no writer.
 	WriterHistory WriterHistory
+	// LogCopyLinks, unless nil, records links for a restore. It is set before Run.
+	LogCopyLinks func([]metadata.CopyLink) error
 
 	directory     *rpc.DirectoryClient
 	link          *remotesite.Monitor
@@ -75,6 +77,8 @@ type Batcher struct {
 	// file is nil without LoadOrphans. orphansChanged wakes its writer.
 	file           *orphanFile
 	orphansChanged wakeup.Signal
+	// linksChanged wakes the writer of the link file, which is beside file.
+	linksChanged wakeup.Signal
 	// isCommitStalled is set from a wait that outlasts orphanSaveTimeout until the next commit.
 	isCommitStalled atomic.Bool
 	// isRolledBack ends all discards, and rollbackDetected follows it.
@@ -86,6 +90,8 @@ type Batcher struct {
 	orphans []cluster.NeedleKey
 	// copyLinks has those that the directories have yet to commit.
 	copyLinks []metadata.CopyLink
+	// nextLinkSync is closed once all of those are durable. It stays open if their write fails.
+	nextLinkSync chan struct{}
 	// savedCount of the orphans are at the start of the file.
 	savedCount int
 	// nextSync is closed once the other orphans are durable. It stays open if their write fails.
@@ -97,6 +103,7 @@ func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger
 	return &Batcher{
 		directory: directory, link: link, logger: logger, nextSync: make(chan struct{}), rollbackDetected: wakeup.NewSignal(),
 		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(),
+		linksChanged: wakeup.NewSignal(), nextLinkSync: make(chan struct{}),
 	}
 }
 
@@ -142,17 +149,15 @@ func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) { b.queueOrphans(
 
 // DiscardNeedlesDurably also waits, for at most orphanSaveTimeout, until the tombstones are committed. While the
 // directories commit nothing it waits only for the orphan file, which survives a power loss but not the machine's loss.
-func (b *Batcher) DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey) {
+func (b *Batcher) DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey) (isCommitted bool) {
 	synced := b.queueOrphans(needles)
 	ctx, cancel := context.WithTimeout(ctx, orphanSaveTimeout)
 	defer cancel()
 	if b.tryCommit(func() error { return b.DeleteNeedles(ctx, needles...) }) {
-		return
+		return true
 	}
-	select {
-	case <-synced:
-	case <-ctx.Done():
-	}
+	awaitSync(ctx, synced)
+	return false
 }
 
 // tryCommit skips commit after a timeout, so that an outage of the directories does not delay each upload.
@@ -189,6 +194,9 @@ func (b *Batcher) ListOrphanVolumes(context.Context, protocol.Empty) (protocol.V
 	for _, orphan := range b.orphans {
 		volumes = append(volumes, orphan.Volume)
 	}
+	for _, link := range b.copyLinks {
+		volumes = append(volumes, link.Object.Volume)
+	}
 	slices.Sort(volumes)
 	return protocol.VolumeIDList{Volumes: slices.Compact(volumes)}, nil
 }
@@ -200,6 +208,7 @@ func (b *Batcher) Run(ctx context.Context) {
 	senders.Go(func() { b.sendBatches(ctx) })
 	if b.file != nil {
 		senders.Go(func() { b.mirrorOrphans(ctx) })
+		senders.Go(func() { b.mirrorCopyLinks(ctx) })
 	}
 	for ctx.Err() == nil {
 		b.orphansQueued.WaitIndefinitely(ctx)

@@ -12,40 +12,90 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-const maxQueuedCopyLinks = 20 * protocol.MaxCopyLinkBatch
-
-// LinkCopies tells the directories that copies have bytes of object, so that the check of its erasure covers them. It
-// waits for at most orphanSaveTimeout, and then goes on in the background.
-func (b *Batcher) LinkCopies(ctx context.Context, object cluster.NeedleKey, copies ...objectid.ID) {
-	var links []metadata.CopyLink
+func newCopyLinks(object cluster.NeedleKey, copies []objectid.ID) (links []metadata.CopyLink) {
 	for _, id := range copies {
 		links = append(links, metadata.CopyLink{Object: object, CopyID: id.FormatUnsigned()})
 	}
+	return links
+}
+
+// LinkCopies tells the directories that copies have bytes of object, so that the check of its erasure covers them. If
+// they commit nothing within orphanSaveTimeout, it goes on like LinkCopiesLater.
+func (b *Batcher) LinkCopies(ctx context.Context, object cluster.NeedleKey, copies ...objectid.ID) {
+	links := newCopyLinks(object, copies)
+	if len(links) == 0 {
+		return
+	}
+	commitCtx, cancel := context.WithTimeout(ctx, orphanSaveTimeout)
+	defer cancel()
+	defer awaitSync(commitCtx, b.startLogging(links))
+	if !b.tryCommit(func() error { return b.commitCopyLinks(commitCtx, links) }) {
+		b.saveCopyLinks(ctx, links)
+	}
+}
+
+// LinkCopiesLater commits the links in the background. It waits, for at most orphanSaveTimeout, until they are durable
+// both here and at a gateway of the other site, which commits them too.
+func (b *Batcher) LinkCopiesLater(ctx context.Context, object cluster.NeedleKey, copies ...objectid.ID) {
+	links := newCopyLinks(object, copies)
+	b.startLogging(links)
+	b.saveCopyLinks(ctx, links)
+}
+
+func (b *Batcher) startLogging(links []metadata.CopyLink) <-chan struct{} {
+	logged := make(chan struct{})
+	go func() {
+		defer close(logged)
+		if b.LogCopyLinks == nil {
+			return
+		}
+		if err := b.LogCopyLinks(links); err != nil {
+			b.logger.Debug("cannot log copy links", "error", err) // a restore reports the incomplete log
+		}
+	}()
+	return logged
+}
+
+func (b *Batcher) saveCopyLinks(ctx context.Context, links []metadata.CopyLink) {
 	ctx, cancel := context.WithTimeout(ctx, orphanSaveTimeout)
 	defer cancel()
-	if len(links) > 0 && !b.tryCommit(func() error { return b.commitCopyLinks(ctx, links) }) {
-		b.queueCopyLinks(links)
+	defer awaitSync(ctx, b.queueCopyLinks(links))
+	if b.link.IsLinkDown() {
+		return
+	}
+	forwarded := make(chan error, 1)
+	go func() {
+		forwarded <- rpc.CallAny(ctx, b.directory.Client, b.link.ListPeerGateways(), protocol.QueueCopyLinks, links)
+	}()
+	select {
+	case err := <-forwarded:
+		if err != nil {
+			b.logger.Debug("no gateway of the other site has taken the copy links", "error", err)
+		}
+	case <-b.link.WatchLink():
 	}
 }
 
-func (b *Batcher) queueCopyLinks(links []metadata.CopyLink) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.copyLinks = append(b.copyLinks, links...); len(b.copyLinks) > maxQueuedCopyLinks {
-		b.logger.Warn("copy link queue is full; erasure-status will not cover some copies", "link_count", len(b.copyLinks)-maxQueuedCopyLinks)
-		b.copyLinks = b.copyLinks[:maxQueuedCopyLinks]
+func awaitSync(ctx context.Context, synced <-chan struct{}) (isSynced bool) {
+	select {
+	case <-synced:
+		return true
+	case <-ctx.Done():
+		return false
 	}
-	b.orphansQueued.Notify()
 }
 
-func (b *Batcher) sendCopyLinks(ctx context.Context) {
-	b.mutex.Lock()
-	links := b.copyLinks
-	b.copyLinks = nil
-	b.mutex.Unlock()
-	if len(links) > 0 && b.commitCopyLinks(ctx, links) != nil {
-		b.queueCopyLinks(links)
+// QueueForwardedLinks serves protocol.QueueCopyLinks.
+func (b *Batcher) QueueForwardedLinks(ctx context.Context, links []metadata.CopyLink) (protocol.Empty, error) {
+	if len(links) > protocol.MaxCopyLinkBatch {
+		return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "request has %d copy links, expected at most %d", len(links), protocol.MaxCopyLinkBatch)
 	}
+	ctx, cancel := context.WithTimeout(ctx, orphanSaveTimeout)
+	defer cancel()
+	if !awaitSync(ctx, b.queueCopyLinks(links)) {
+		return protocol.Empty{}, errcode.Errorf(errcode.Unavailable, "the copy links were not saved within %s", orphanSaveTimeout)
+	}
+	return protocol.Empty{}, nil
 }
 
 func (b *Batcher) commitCopyLinks(ctx context.Context, links []metadata.CopyLink) error {

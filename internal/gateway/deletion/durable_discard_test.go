@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
@@ -26,7 +28,7 @@ func TestDiscardOutlastsAnOutageAndTheLossOfTheGateway(t *testing.T) {
 	replacement := NewBatcher(f.directory, f.link, f.logger)
 	replacement.LoadOrphans(vfs.NewMemory(), "/")
 	knownbug.ExpectFailure(t, "hedge-duplicate-outlives-delete", func(t require.TestingT) {
-		require.True(t, len(f.calls) > 0 || len(replacement.orphans) > 0, "neither the directory nor a gateway knows of the duplicate")
+		require.True(t, len(f.calls) > 0 || len(replacement.orphans) > 0, "neither the directory nor a gateway will delete the duplicate")
 	})
 }
 
@@ -39,6 +41,9 @@ func TestCopyLinkWaitsForTheDirectory(t *testing.T) {
 	repeat := f.receiveCall()
 	restarted := NewBatcher(f.directory, f.link, f.logger)
 	restarted.LoadOrphans(memory.CloneAfterPowerLoss(0, 0), "/")
-	knownbug.ExpectFailure(t, "erased-despite-tus-chunks", func(t require.TestingT) { require.Len(t, restarted.copyLinks, 1) })
+	require.Len(t, restarted.copyLinks, 1)
+	pending, err := restarted.ListOrphanVolumes(t.Context(), protocol.Empty{})
+	require.NoError(t, err)
+	require.Equal(t, []cluster.VolumeID{sampleOrphans[0].Volume}, pending.Volumes)
 	repeat.answer <- nil
 }

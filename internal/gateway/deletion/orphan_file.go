@@ -39,13 +39,16 @@ type orphanFile struct {
 	isRemoved bool
 }
 
-// LoadOrphans queues the orphans that earlier processes left in directory, and makes Run keep the queue there.
+// LoadOrphans queues the orphans and copy links that earlier processes left in directory, and makes Run keep the queues there.
 func (b *Batcher) LoadOrphans(fileSystem vfs.FS, directory string) {
 	salt := computeOrphanSalt(b.directory.Client.GetIdentity().Cluster)
 	b.file = &orphanFile{fileSystem: fileSystem, path: filepath.Join(directory, orphanFileName), salt: salt}
 	encoded, err := vfs.ReadFile(fileSystem, b.file.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		b.logger.Warn("cannot load orphans; needles keep their space", "error", err)
+	}
+	if err := b.loadCopyLinks(); err != nil {
+		b.logger.Warn("cannot load copy links; erasure-status may not cover some copies", "error", err)
 	}
 	if orphans := parseOrphans(encoded, salt); len(orphans) > 0 {
 		b.DiscardNeedles(orphans[:min(len(orphans), protocol.MaxDeleteBatch)]...)

@@ -26,6 +26,16 @@ func (m *Monitor) ListPeers() []cluster.Node {
 	return sample[:min(len(sample), peerCount)]
 }
 
+// ListPeerGateways returns those of ListPeers that have the gateway role.
+func (m *Monitor) ListPeerGateways() (endpoints []cluster.Endpoint) {
+	for _, peer := range m.ListPeers() {
+		if peer.URL != "" {
+			endpoints = append(endpoints, peer.Endpoint)
+		}
+	}
+	return endpoints
+}
+
 // ReportPeerFailure asks for a new sample, and moves a peer behind the reserve unless the list changes concurrently.
 func (m *Monitor) ReportPeerFailure(name string) {
 	current := m.peers.Load()

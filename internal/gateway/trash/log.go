@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -40,23 +41,47 @@ type LogEntry struct {
 	Status int `json:"status"`
 	// DroppedSince, unless zero, marks a line that replaces the dropped entries from then until Time.
 	DroppedSince time.Time `json:"dropped_since,omitzero"`
+	// CopyOf is set in a log of copy links, where Object is the copy.
+	CopyOf cluster.NeedleKey `json:"copy_of,omitzero"`
 }
 
 // Log records a gateway's deletes in one file per day.
 type Log struct {
 	// Takedowns is a separate log, which only a restore reads.
 	Takedowns *Log
+	// So are these. chunkLinks has the links whose copies expire soon.
+	copyLinks, chunkLinks *Log
 
-	fileSystem vfs.FS
-	directory  string
-	logger     *slog.Logger
-	queue      entryQueue
+	fileSystem      vfs.FS
+	name, directory string
+	retention       time.Duration
+	logger          *slog.Logger
+	forward         ForwardFunc
+	queue           entryQueue
+	creation        logCreation
 }
 
 // NewLog returns the log below dataDirectory, without reading it.
 func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
-	takedowns := &Log{fileSystem: fileSystem, directory: filepath.Join(dataDirectory, "takedowns"), logger: logger}
-	return &Log{Takedowns: takedowns, fileSystem: fileSystem, directory: filepath.Join(dataDirectory, "deletes"), logger: logger}
+	newLog := func(name string, retention time.Duration) *Log {
+		return &Log{fileSystem: fileSystem, name: name, directory: filepath.Join(dataDirectory, name), retention: retention, logger: logger}
+	}
+	l := newLog("deletes", logRetention)
+	l.Takedowns = newLog("takedowns", logRetention)
+	l.copyLinks, l.chunkLinks = newLog(protocol.CopyLogName, logRetention), newLog(protocol.ChunkLogName, chunkLogRetention)
+	return l
+}
+
+func (l *Log) listLogs() []*Log { return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks} }
+
+// FindLog returns l or one of its other logs, or nil.
+func (l *Log) FindLog(name string) *Log {
+	for _, log := range l.listLogs() {
+		if log.name == name {
+			return log
+		}
+	}
+	return nil
 }
 
 func appendEntry(lines []byte, entry LogEntry) []byte {
@@ -102,7 +127,7 @@ func (l *Log) beginDay(path string) (vfs.File, error) {
 	// At most two files go each day, so that a clock that is briefly ahead cannot empty the log.
 	names, _ := l.fileSystem.ListDirectory(l.directory)
 	for _, name := range names[:min(len(names), 2)] {
-		if name < getLogName(time.Now().Add(-logRetention)) {
+		if name < getLogName(time.Now().Add(-l.retention)) {
 			_ = l.fileSystem.Remove(filepath.Join(l.directory, name)) // tried again tomorrow
 		}
 	}
@@ -116,20 +141,28 @@ func (l *Log) beginDay(path string) (vfs.File, error) {
 var ErrLogIncomplete = errors.New("the delete log is incomplete")
 
 // ListDeletes returns the unsigned IDs of a page of matching entries, and the cursor of the next page or "".
-func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, _ error) {
-	l.Flush()
-	writeErr := l.queue.getFailure()
-	ids, next, err := l.listWrittenDeletes(request)
-	if err == nil && writeErr != nil {
-		err = fmt.Errorf("%w: %w", ErrLogIncomplete, writeErr)
-	}
+func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, err error) {
+	next, err = l.visitEntries(request, func(_ LogEntry, id objectid.ID) { ids = append(ids, id) })
 	return ids, next, err
 }
 
-func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, _ error) {
+func (l *Log) visitEntries(request protocol.ListDeletesRequest, visit func(LogEntry, objectid.ID)) (next string, _ error) {
+	l.Flush()
+	gapErr := l.queue.getFailure()
+	if l.creation.isPending.Load() && request.SinceUnixMilli <= l.creation.time.UnixMilli() {
+		gapErr = errPredecessorUnknown
+	}
+	next, err := l.listWrittenDeletes(request, visit)
+	if err == nil && gapErr != nil {
+		err = fmt.Errorf("%w: %w", ErrLogIncomplete, gapErr)
+	}
+	return next, err
+}
+
+func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest, visit func(LogEntry, objectid.ID)) (next string, _ error) {
 	names, err := l.fileSystem.ListDirectory(l.directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, "", nil
+		return "", nil
 	}
 	cursorName, offsetText, _ := strings.Cut(request.Cursor, ":")
 	for index, name := range names {
@@ -137,44 +170,44 @@ func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest) (ids []obj
 			continue
 		}
 		offset, _ := strconv.ParseInt(offsetText, 10, 64) // zero at the start of a file
-		if ids, offset, err = l.readPage(name, max(offset, 0), request); offset > 0 {
+		if offset, err = l.readPage(name, max(offset, 0), request, visit); offset > 0 {
 			next = fmt.Sprintf("%s:%d", name, offset)
 		} else if index+1 < len(names) {
 			next = names[index+1]
 		}
 		break
 	}
-	return ids, next, err
+	return next, err
 }
 
 // readPage returns the offset of the next page, or zero at the end of the file. It skips damaged lines.
-func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest) (ids []objectid.ID, nextOffset int64, gapErr error) {
+func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest, visit func(LogEntry, objectid.ID)) (nextOffset int64, gapErr error) {
 	file, err := l.fileSystem.Open(filepath.Join(l.directory, name), vfs.ReadOnly)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
 	defer file.Close()
 	lines := bufio.NewReader(io.NewSectionReader(file, offset, math.MaxInt64-offset))
 	for range pageLineCount {
 		line, err := lines.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			return ids, 0, gapErr
+			return 0, gapErr
 		} else if err != nil {
-			return nil, 0, err
+			return 0, err
 		}
 		offset += int64(len(line))
 		var entry LogEntry
 		_ = json.Unmarshal(line, &entry) // a damaged line has no valid object
 		if since := entry.DroppedSince; !since.IsZero() && since.UnixMilli() < request.BeforeUnixMilli && entry.Time.UnixMilli() >= request.SinceUnixMilli {
-			gapErr = fmt.Errorf("%w: it dropped entries from %s to %s", ErrLogIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
+			gapErr = fmt.Errorf("%w: it dropped entries, or lost them with its data_dir, from %s to %s", ErrLogIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
 		}
 		if request.OmitsFailed && entry.Status != http.StatusNoContent {
 			continue
 		}
 		isInRange := entry.Time.UnixMilli() >= request.SinceUnixMilli && entry.Time.UnixMilli() < request.BeforeUnixMilli
 		if id, err := objectid.Parse(entry.Object); err == nil && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
-			ids = append(ids, id)
+			visit(entry, id)
 		}
 	}
-	return ids, offset, gapErr
+	return offset, gapErr
 }

@@ -36,30 +36,37 @@ func (q *entryQueue) getFailure() error {
 	return q.failure
 }
 
-// RecordDeletes adds one entry for each of ids, with the other fields from entry. It returns once they are durable, or
-// at once while the disk fails or hangs.
-func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) {
-	lines := encodeEntries(entry, ids)
+// RecordDeletes adds one entry for each of ids, with the other fields from entry. It returns nil once they are durable,
+// which is at another gateway while the disk fails or hangs.
+func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) error {
+	return l.recordLines(entry.Time, encodeEntries(entry, ids))
+}
+
+// writeLines returns once lines are durable, or with an error at once while the disk fails or hangs.
+func (l *Log) writeLines(entryTime time.Time, lines []byte) (isQueued bool, _ error) {
 	q := &l.queue
 	q.mutex.Lock()
-	if len(q.lines) < maxQueuedBytes || q.failure == nil { // waiting callers bound the queue of a working disk
+	if isQueued = len(q.lines) < maxQueuedBytes || q.failure == nil; isQueued { // waiting callers bound the queue of a working disk
 		q.lines = append(q.lines, lines...)
 	} else {
-		q.gap = LogEntry{DroppedSince: cmp.Or(q.gap.DroppedSince, entry.Time), Time: entry.Time}
+		q.gap = LogEntry{DroppedSince: cmp.Or(q.gap.DroppedSince, entryTime), Time: entryTime}
 	}
-	written, isFailing := l.requestWriteLocked(), q.failure != nil
+	written, err := l.requestWriteLocked(), q.failure
 	q.mutex.Unlock()
-	if !isFailing {
-		q.awaitWrite(written)
+	if err == nil {
+		err = q.awaitWrite(written, logSyncTimeout)
 	}
+	return isQueued, err
 }
 
 // Flush waits for one attempt to write the queued entries, but at most for logSyncTimeout.
-func (l *Log) Flush() {
+func (l *Log) Flush() { _ = l.flushWithin(logSyncTimeout) }
+
+func (l *Log) flushWithin(timeout time.Duration) error {
 	l.queue.mutex.Lock()
 	written := l.requestWriteLocked()
 	l.queue.mutex.Unlock()
-	l.queue.awaitWrite(written)
+	return l.queue.awaitWrite(written, timeout)
 }
 
 func (l *Log) requestWriteLocked() <-chan struct{} {
@@ -74,15 +81,17 @@ func (l *Log) requestWriteLocked() <-chan struct{} {
 	return q.nextWrite
 }
 
-func (q *entryQueue) awaitWrite(written <-chan struct{}) {
+func (q *entryQueue) awaitWrite(written <-chan struct{}, timeout time.Duration) error {
 	select {
 	case <-written:
-	case <-time.After(logSyncTimeout):
+		return q.getFailure()
+	case <-time.After(timeout):
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		if q.isWriting {
 			q.failure = cmp.Or(q.failure, errLogSyncTimeout)
 		}
+		return q.failure
 	}
 }
 
@@ -108,7 +117,7 @@ func (l *Log) writeQueue() {
 				q.gap = LogEntry{}
 			}
 		} else if q.failure == nil {
-			l.logger.Error("cannot write the delete log", "error", err)
+			l.logger.Error("cannot write the delete log", "name", l.name, "error", err)
 		}
 		q.failure = err
 		close(written)

@@ -15,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 type logFixture struct {
@@ -35,12 +34,12 @@ func newLogFixture(memory *vfs.Memory) *logFixture {
 	return f
 }
 
-func (f *logFixture) recordObjects(count int) {
+func (f *logFixture) recordObjects(count int) error {
 	ids := make([]objectid.ID, count)
 	for index := range ids {
 		ids[index] = objectid.ID{Needle: cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(index)}, MediaCode: 1}
 	}
-	f.RecordDeletes(LogEntry{Time: time.Now()}, ids)
+	return f.RecordDeletes(LogEntry{Time: time.Now()}, ids)
 }
 
 func (f *logFixture) countDeletes() (count int, lastErr error) {
@@ -60,7 +59,7 @@ func TestRecordedDeleteSurvivesAPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newLogFixture(vfs.NewMemory())
 		defer f.Flush()
-		f.recordObjects(3)
+		require.NoError(t, f.recordObjects(3))
 		count, err := f.restartAfterPowerLoss().countDeletes()
 		require.NoError(t, err)
 		require.Equal(t, 3, count)
@@ -71,21 +70,17 @@ func TestLogReportsUnwrittenAndDroppedEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newLogFixture(vfs.NewMemory())
 		f.isDiskFull.Store(true)
-		f.recordObjects(3)
+		require.Error(t, f.recordObjects(3), "an entry that is durable nowhere must fail its delete")
 		_, err := f.countDeletes()
 		require.ErrorContains(t, err, "incomplete")
-		knownbug.ExpectFailure(t, "delete-log-loses-acknowledged", func(t require.TestingT) {
-			count, err := f.restartAfterPowerLoss().countDeletes()
-			require.True(t, count == 3 || err != nil, "the log has %d of 3 entries, and reports no gap", count)
-		})
 		f.isDiskFull.Store(false)
 		count, err := f.countDeletes()
 		require.NoError(t, err)
 		require.Equal(t, 3, count)
 
 		f.isDiskFull.Store(true)
-		f.recordObjects(30_000) // fills the queue
-		f.recordObjects(1)
+		require.Error(t, f.recordObjects(30_000)) // fills the queue
+		require.Error(t, f.recordObjects(1))
 		f.isDiskFull.Store(false)
 		f.Flush()
 		count, err = f.restartAfterPowerLoss().countDeletes()

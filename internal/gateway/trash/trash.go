@@ -75,7 +75,7 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 	if err != nil {
 		return nil, err
 	}
-	s.TakedownLog.RecordDeletes(LogEntry{Time: time.Now().UTC(), Status: http.StatusNoContent}, ids)
+	logErr := s.TakedownLog.RecordDeletes(LogEntry{Time: time.Now().UTC(), Status: http.StatusNoContent}, ids)
 	for _, id := range verified {
 		s.Objects.Reader.MarkDeleted(id.Needle)
 		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {
@@ -83,6 +83,8 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 			id.outcome.Detail = fmt.Sprintf("deleted in site %s; site %s has not confirmed it", s.Directory.Site, s.PeerDirectory.Site)
 		} else if copiesErr != nil {
 			id.markPending("deleted, but the search for its copies failed, so try again: %v", copiesErr)
+		} else if logErr != nil {
+			id.markPending("deleted, but not logged, so try again: %v", logErr)
 		}
 	}
 	return outcomes, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/sitelink"
@@ -29,7 +30,8 @@ type Transport interface {
 type Deleter interface {
 	DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKey) error
 	DiscardNeedles(needles ...cluster.NeedleKey)
-	DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey)
+	DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey) (isCommitted bool)
+	LinkCopiesLater(ctx context.Context, object cluster.NeedleKey, copies ...objectid.ID)
 }
 
 // Directory has the calls of the same names.

@@ -149,8 +149,9 @@ func (f *fixture) DeleteNeedles(_ context.Context, needles ...cluster.NeedleKey)
 
 func (f *fixture) DiscardNeedles(needles ...cluster.NeedleKey) { f.markNeedles(needles, false) }
 
-func (f *fixture) DiscardNeedlesDurably(_ context.Context, needles ...cluster.NeedleKey) {
+func (f *fixture) DiscardNeedlesDurably(_ context.Context, needles ...cluster.NeedleKey) bool {
 	f.DiscardNeedles(needles...)
+	return true
 }
 
 func (f *fixture) markNeedles(needles []cluster.NeedleKey, isDeleted bool) {

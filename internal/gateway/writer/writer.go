@@ -165,7 +165,7 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 		receipt, orphans = Receipt{}, append(orphans, receipt.Needle)
 	}
 	if len(orphans) > 0 && err == nil {
-		w.options.Deletion.DiscardNeedlesDurably(ctx, orphans...) // a live duplicate would outlast the object's delete
+		w.discardDuplicates(ctx, builder.Header, receipt.Needle, orphans)
 	} else if len(orphans) > 0 {
 		w.options.Deletion.DiscardNeedles(orphans...)
 	}

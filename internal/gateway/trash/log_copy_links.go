@@ -1,0 +1,37 @@
+package trash
+
+import (
+	"errors"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// chunkLogRetention is twice the time within which the chunk of a resumable upload leaves the disks.
+const chunkLogRetention = 4 * 24 * time.Hour
+
+// RecordCopyLinks is RecordDeletes for links, which a restore would otherwise lose if they are newer than its backup.
+func (l *Log) RecordCopyLinks(links []metadata.CopyLink) (failures error) {
+	now, linesByLog := time.Now().UTC(), map[*Log][]byte{}
+	for _, link := range links {
+		log := l.copyLinks
+		if id, err := objectid.Parse(link.CopyID); err == nil && id.ExpiresUnix != 0 && int64(id.ExpiresUnix) < now.Add(chunkLogRetention/2).Unix() {
+			log = l.chunkLinks
+		}
+		linesByLog[log] = appendEntry(linesByLog[log], LogEntry{Time: now, Object: link.CopyID, CopyOf: link.Object})
+	}
+	for log, lines := range linesByLog {
+		failures = errors.Join(failures, log.recordLines(now, lines))
+	}
+	return failures
+}
+
+// ListCopyLinks is ListDeletes for one of protocol.CopyLinkLogNames.
+func (l *Log) ListCopyLinks(request protocol.ListDeletesRequest) (links []metadata.CopyLink, next string, err error) {
+	next, err = l.visitEntries(request, func(entry LogEntry, _ objectid.ID) {
+		links = append(links, metadata.CopyLink{Object: entry.CopyOf, CopyID: entry.Object})
+	})
+	return links, next, err
+}
