@@ -18,6 +18,8 @@ const (
 	maxReadingLag = 2 * protocol.ClockTolerance
 	// slewDivisor limits a backward adjustment to that fraction of the elapsed time, which is twice the limit of NTP.
 	slewDivisor = 1000
+	// maxConfirmedCorrection bounds the step of a confirmed time. The other site may have started with the same wrong clocks.
+	maxConfirmedCorrection = time.Minute
 )
 
 // SteadyClock is a member's copy of the site's time. It follows the median of the wall clocks only while that advances
@@ -69,7 +71,8 @@ func (c *SteadyClock) FilterMedian(medianUnixMilli int64, machineCount int) int6
 		return 0
 	case c.followReading(median):
 		c.machineCount = max(c.machineCount, machineCount)
-	case c.sample == nil || !c.isConfirmed && (machineCount > c.machineCount || c.agreesWithPeer(median)):
+	case c.sample == nil, !c.isConfirmed && machineCount > c.machineCount,
+		c.agreesWithPeer(median) && (!c.isConfirmed || c.sample.GetStep(median).Abs() <= maxConfirmedCorrection):
 		c.replaceSample(median, machineCount) // the step corrects a wrong start or a drift
 	default:
 		return c.sample.GetTime().UnixMilli()

@@ -30,6 +30,13 @@ func TestSiteTimeIgnoresAStepUnlessItCorrectsAnUnconfirmedStart(t *testing.T) {
 		"drift is corrected": {[]observation{
 			agreed, {site: 4 * time.Second, machineCount: 3}, {site: 8 * time.Second, machineCount: 3}, {site: 12 * time.Second, machineCount: 3}, agreed,
 		}, 0},
+		"drift of both sites is corrected in one": {[]observation{
+			{site: -7 * time.Second, peer: -3 * time.Second, machineCount: 3}, {peer: -3 * time.Second, machineCount: 3},
+		}, 0},
+		"drift is corrected while the peer is dark": {[]observation{
+			agreed, {site: 4 * time.Second, peer: dark, machineCount: 3}, {site: 8 * time.Second, peer: dark, machineCount: 3},
+			{site: 12 * time.Second, peer: dark, machineCount: 3}, {peer: dark, machineCount: 3}, agreed,
+		}, 0},
 		"wrong start is corrected":      {[]observation{{site: day, machineCount: 3}, agreed}, 0},
 		"wrong machines report first":   {[]observation{{site: day, peer: dark, machineCount: 2}, {peer: dark, machineCount: 3}}, 0},
 		"heartbeats are delayed":        {[]observation{agreed, {site: -4 * time.Second, machineCount: 3}, {site: -8 * time.Second, machineCount: 3}, agreed}, 0},
