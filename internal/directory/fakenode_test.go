@@ -41,6 +41,8 @@ type fakeNode struct {
 	isRunning bool
 	// isPaused stops the heartbeats, and isUnreachable fails the leader's probes and audits.
 	isPaused, isUnreachable bool
+	// build, if set, replaces this program's in the heartbeats.
+	build cluster.Build
 	// label, if set, replaces disk as the ID that the node reports.
 	label       cluster.DiskID
 	diskProblem string
@@ -153,7 +155,7 @@ func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}
-		request = protocol.HeartbeatRequest{Node: n.node, Build: cluster.GetBuild(), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes}
+		request = protocol.HeartbeatRequest{Node: n.node, Build: cmp.Or(n.build, cluster.GetBuild()), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes}
 	})
 	return request
 }

@@ -88,7 +88,11 @@ func (c *Coordinator) FillStatus(status *protocol.SiteStatus) {
 
 // GetVersions returns the progress of this site.
 func (c *Coordinator) GetVersions() protocol.SiteVersions {
-	result := c.getMemberSupport().restrictTo("node", c.listNodes(), c.options.AbsenceTimeout)
+	nodes := c.listNodes()
+	result := c.getMemberSupport().restrictTo("node", nodes, c.options.AbsenceTimeout)
+	if c.awaitsRegistrations(len(nodes)) {
+		result = support{obstacle: "the directory is new, and waits for its nodes to register"}
+	}
 	versions := protocol.SiteVersions{Committed: c.options.State.GetMeta().ClusterVersion}
 	versions.Supported = max(versions.Committed, result.version)
 	c.mutex.Lock()
@@ -99,6 +103,16 @@ func (c *Coordinator) GetVersions() protocol.SiteVersions {
 		versions.Obstacle = result.obstacle
 	}
 	return versions
+}
+
+// awaitsRegistrations reports whether nodes of an earlier directory may run without being in the topology.
+func (c *Coordinator) awaitsRegistrations(nodeCount int) bool {
+	meta := c.options.State.GetMeta()
+	if meta.RebuiltUnix == 0 {
+		return !meta.IsImported()
+	}
+	age := c.options.State.Clock.GetWallTime().Sub(time.Unix(meta.RebuiltUnix, 0))
+	return nodeCount == 0 || age.Abs() < max(c.options.AbsenceTimeout, maxObservationAge)
 }
 
 func (c *Coordinator) getMemberSupport() support {
