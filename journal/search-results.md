@@ -33,6 +33,14 @@ Each had one attempt, or a few.
 - A relay that is cut off from its own site stalls uploads; exchanged mounts, or a rollback of both directories under uploads, lose objects.
 - The Go client leaks the losers of hedges; the spool deadlocks; a new cluster's gateway withdraws.
 
+## Leads about connections
+
+| lead | outcome |
+|---|---|
+| Beyond `max_connections`, a fifth of the requests meet a closed connection. | Only with a client that reuses an idle connection without checking it: 494 of 1,938 requests of 80 clients on 50 slots, against 1 of 1,960 with the check. HTTP lets a server close an idle connection at any time. |
+| HAProxy ends the writes of a gateway that answers no health check for 9 s. | True by its configuration, and not run under overload. It cannot tell that gateway from a paused one, and the clients get a retryable 503. |
+| Connection resets keep a long repair from ending. | Copies of 200 MB completed through 6 resets within a site, and through about 10 across the link. From reading: a reset between a job's coordinator and another target can fail the job, which then starts again. |
+
 ## Seen, but not examined
 
 - `backup --from-disk` succeeds with damage in the last 10 KB of a member's log, and the backup is smaller.
@@ -40,7 +48,6 @@ Each had one attempt, or a few.
 - `status` does not warn of the members' expiring certificates.
 - A rolling upgrade under keyed and tus uploads left 170 objects that no client had. Restarted gateways answered tus with `clock_unconfirmed`.
 - Two acknowledged uploads had live duplicates after a kill of every process.
-- With more active clients than `max_connections`, a fifth of the requests met a connection that had just been closed.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
 
 ## From reading only
@@ -49,6 +56,5 @@ Each had one attempt, or a few.
 - A backup made with a clock over an hour ahead makes the restore skip logged deletes.
 - A shard that is kept for its trash also keeps older deleted bytes. A stuck majority that restarts may never grant a lease.
 - After a rollback, a missing disk that never reported its newer shards may allow a wrong `erased`.
-- HAProxy ends the writes of an overloaded gateway that answers no health check for 9 s.
 - tus-js-client starts a new upload after any error of a `HEAD`.
-- Not run: a 4 GiB object, an expiring volume after an election in a large site, and connection resets during a long repair.
+- Not run: a 4 GiB object, and an expiring volume after an election in a large site.
