@@ -49,6 +49,12 @@ func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (metadata
 	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
 		return metadata.ShardReport{}, err
 	}
+	// ctx may be cancelled only some time after the job has failed. Commit records and returns an error of Finish.
+	if build.Finish() == nil {
+		if err := r.sendReport(ctx, request, doneBytes.Load()); err != nil {
+			return metadata.ShardReport{}, err
+		}
+	}
 	built, err := build.Commit()
 	if err != nil {
 		return metadata.ShardReport{}, err
@@ -110,11 +116,17 @@ func (r *Runner) getReportInterval() time.Duration {
 func (r *Runner) reportProgress(ctx context.Context, request BuildRequest, doneBytes *atomic.Int64) error {
 	for {
 		wakeup.Sleep(ctx, r.getReportInterval())
-		callCtx, cancel := context.WithTimeout(ctx, r.stallTimeout)
-		_, err := rpc.Call(callCtx, r.client, request.Coordinator, reportBuild, buildProgress{Job: request.Job, Shard: request.Info.Shard, DoneBytes: doneBytes.Load()})
-		cancel()
-		if err != nil {
-			return fmt.Errorf("coordinator of job %s is gone: %w", request.Job, err)
+		if err := r.sendReport(ctx, request, doneBytes.Load()); err != nil {
+			return err
 		}
 	}
+}
+
+func (r *Runner) sendReport(ctx context.Context, request BuildRequest, doneBytes int64) error {
+	ctx, cancel := context.WithTimeout(ctx, r.stallTimeout)
+	defer cancel()
+	if _, err := rpc.Call(ctx, r.client, request.Coordinator, reportBuild, buildProgress{Job: request.Job, Shard: request.Info.Shard, DoneBytes: doneBytes}); err != nil {
+		return fmt.Errorf("coordinator of job %s is gone: %w", request.Job, err)
+	}
+	return nil
 }
