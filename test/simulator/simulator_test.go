@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -31,7 +33,11 @@ func getTestOptions() options { return options{duration: time.Minute, realTimeou
 func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o, report := getTestOptions(), &strings.Builder{}
 	o.seed, o.count, o.jobCount = 1, 8, 2
-	err := runSeeds(buildForTest(t, false), o, report)
+	executable := buildForTest(t, false)
+	err := runSeeds(executable, o, report)
+	o.count, o.kinds = 2, expiryClockStepKind
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	t.Log(report)
 	require.NoError(t, err)
 }

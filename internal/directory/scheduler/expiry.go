@@ -14,9 +14,9 @@ func (s *Scheduler) getExpiryVoteTime(assessed *assessment) time.Time {
 	if expiresUnix == 0 || assessed.Volume.HasExpiryVote(s.options.Site) {
 		return time.Time{}
 	}
-	// The leader's own clock only paces the retries.
+	// The later site's time only paces the retries.
 	expiresAt := time.Unix(int64(expiresUnix), 0)
-	distance := expiresAt.Sub(assessed.Now)
+	distance := expiresAt.Sub(assessed.Now.Add(assessed.ClockCorrection + assessed.ClockSpread))
 	retryDelay := min(max(distance.Abs()/8, commandRetryDelay), maxVoteRetryDelay)
 	siteUnixMilli := s.options.GetExpiryUnixMilli()
 	if siteUnixMilli == 0 {
