@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/format/signedurl"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -36,12 +35,12 @@ func TestOverlappingPatchesLeaveNoChunk(t *testing.T) {
 func TestCompletionDeletesAChunkThatCouldNotBeRecorded(t *testing.T) {
 	f := newSlotFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)
-	f.setRegisterFault(failLiveStateWrites)
+	f.setRegisterFault(failChunkRecords)
 	f.sendFirstPatch(location, "1").requireError(t, http.StatusServiceUnavailable, "unavailable")
 	f.setRegisterFault(nil)
 	f.sendLastPatch(location).requireOffset(t, 2)
-	f.waitUntilSettled()
-	knownbug.ExpectFailure(t, "tus-unrecorded-chunk-stays", func(t require.TestingT) { require.True(t, f.isAppendDeleted(0)) })
+	waittest.WaitUntil(t, "the chunk is deleted", func() bool { return f.isAppendDeleted(0) })
+	require.False(t, f.isAppendDeleted(1))
 }
 
 func TestConcurrentPatchesKeepOneChunk(t *testing.T) {

@@ -58,6 +58,8 @@ type slotRecord struct {
 	// Owner is the resumable upload that stored the object. Uploads has those that UploadCount counts.
 	Owner   uint64   `cbor:"8,keyasint,omitempty"`
 	Uploads []uint64 `cbor:"9,keyasint,omitempty"`
+	// Digest starts the SHA-256 of the content, which cannot be read after a delete. Earlier builds leave it zero.
+	Digest uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // updateSlot is register.Register.UpdateValue for a slot.

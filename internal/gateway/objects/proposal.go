@@ -3,8 +3,11 @@ package objects
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -126,11 +129,14 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	if verifyBody := content.VerifyBody; p.delaysAppend {
 		content.VerifyBody = func(checksum uint32) error { return cmp.Or(verifyBody(checksum), p.awaitPrepare()) }
 	}
+	digest := sha256.New()
+	content.Body = io.TeeReader(content.Body, digest)
 	stored, err := u.StoreObject(content)
 	if err != nil {
 		return stored, err
 	}
 	own := slotRecord{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
+	own.Digest = binary.BigEndian.Uint64(digest.Sum(nil))
 	storedAt := time.Now()
 	withdrawObject := func() {
 		s.Settler.updateObject(pending, func() { pending.Needles, pending.WithdrawnID, pending.storedAt = u.stored, own.ObjectID, storedAt })
@@ -158,7 +164,7 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 		}
 		return stored, nil
 	}
-	isSame := chosen.Attributes == own.Attributes && s.hasSameContent(ctx, first, stored)
+	isSame := chosen.Attributes == own.Attributes && cmp.Or(chosen.Digest, own.Digest) == own.Digest && s.hasSameContent(ctx, first, stored)
 	mayBeAcknowledged := pending.Epoch == 0 && own.mayConflict(chosen)
 	if isSame && !mayBeAcknowledged {
 		s.Deletion.LinkCopies(ctx, first.Needle, stored)

@@ -78,6 +78,7 @@ type Service struct {
 	// ExpiryClock decides whether an object has expired. The callers of the reading methods must ask it first.
 	ExpiryClock ExpiryClock
 	Settler     *Settler
+	startedAt   time.Time
 	// layoutSeenAt is a time by which epoch 0 of the registers had ended, or nil.
 	layoutSeenAt atomic.Pointer[time.Time]
 	// prepareFailedAt is when the holders of a slot last failed a PrepareProposal, or nil.
@@ -113,6 +114,7 @@ func New(options Options) *Service {
 	s := &Service{
 		Options:      options,
 		ExpiryClock:  ExpiryClock{local: options.Clock},
+		startedAt:    time.Now(),
 		readMemory:   newMemoryLimiters("read", options.ReadMemory, options.Registerer),
 		uploadMemory: newMemoryLimiters("upload", options.UploadMemory, options.Registerer),
 	}

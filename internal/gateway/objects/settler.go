@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -49,14 +51,17 @@ type unsettledObject struct {
 	storedAt time.Time
 	// isSlotEmpty is set if the last read of the slot found no object of which this could be a duplicate.
 	isSlotEmpty bool
+	// settleChunk is set only by QueueChunk.
+	settleChunk func(context.Context) error
 }
 
 // Settler deletes the objects that this process has withdrawn, once their slots prove that no client has their IDs.
 // It links any other unsettled object to the object of its slot, for the erasure check.
 type Settler struct {
-	service *Service
-	logger  *slog.Logger
-	file    unsettledFile
+	service     *Service
+	logger      *slog.Logger
+	file        unsettledFile
+	keptObjects prometheus.Counter
 	// changed wakes the writer of file, and queued the settlement.
 	changed, queued wakeup.Signal
 
@@ -69,6 +74,9 @@ func newSettler(service *Service, fileSystem vfs.FS, directory string, logger *s
 	s := &Settler{
 		service: service, logger: logger, file: newUnsettledFile(fileSystem, directory, service.Client.GetIdentity().Cluster),
 		changed: wakeup.NewSignal(), queued: wakeup.NewSignal(), hasEnded: map[*unsettledObject]bool{},
+		keptObjects: promauto.With(service.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "haystore_gateway_unreferenced_objects_total", Help: "Objects that were kept although their IDs may have reached no client.",
+		}),
 	}
 	loaded, err := s.file.loadObjects()
 	if err != nil {
@@ -98,11 +106,27 @@ func (s *Settler) endUpload(object *unsettledObject) {
 		return
 	}
 	if len(s.hasEnded) >= maxUnsettledCount {
-		s.logger.Warn("too many unsettled uploads; an object without an acknowledged ID stays", "object", object.WithdrawnID)
+		s.reportKeptObject("object", object.WithdrawnID, "error", "too many unsettled uploads")
 		return
 	}
 	s.hasEnded[object] = true
 	s.queued.Notify()
+}
+
+// QueueChunk calls settle for the chunk of a resumable upload until it returns nil, or the process ends.
+func (s *Settler) QueueChunk(chunk cluster.NeedleKey, settle func(context.Context) error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.hasEnded) < maxUnsettledCount { // otherwise the chunk expires
+		s.hasEnded[&unsettledObject{Needles: []cluster.NeedleKey{chunk}, settleChunk: settle}] = true
+		s.queued.Notify()
+	}
+}
+
+// reportKeptObject takes the attributes of the log line.
+func (s *Settler) reportKeptObject(attributes ...any) {
+	s.keptObjects.Inc()
+	s.logger.Warn("an object whose ID may have reached no client stays", attributes...)
 }
 
 func (s *Settler) listEnded() []*unsettledObject {
@@ -156,7 +180,7 @@ func (s *Settler) settleObject(ctx context.Context, object *unsettledObject) err
 	s.mutex.Unlock()
 	switch {
 	case errors.Is(err, errSlotMayBeForgotten):
-		s.logger.Warn("an object whose ID may have reached no client stays", "needles", object.Needles, "error", err)
+		s.reportKeptObject("needles", object.Needles, "error", err)
 	case err != nil:
 		return err
 	case len(unused) > 0:
@@ -170,6 +194,9 @@ func (s *Settler) settleObject(ctx context.Context, object *unsettledObject) err
 }
 
 func (s *Settler) findUnusedNeedles(ctx context.Context, object *unsettledObject) (unused []cluster.NeedleKey, _ error) {
+	if object.settleChunk != nil {
+		return nil, object.settleChunk(ctx)
+	}
 	now, err := s.service.ExpiryClock.GetTime()
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
@@ -233,7 +260,7 @@ func (s *Settler) linkDuplicates(ctx context.Context, opened *register.Register,
 	if err != nil || slices.Contains(object.Needles, id.Needle) {
 		return err
 	}
-	s.logger.Warn("an object whose ID may have reached no client stays", "needles", object.Needles, "slot_object", chosen.ObjectID)
+	s.reportKeptObject("needles", object.Needles, "slot_object", chosen.ObjectID)
 	s.service.Deletion.LinkCopies(ctx, id.Needle, object.listDuplicates(id)...)
 	return nil
 }

@@ -73,7 +73,9 @@ func (s *Settler) mirrorObjects(ctx context.Context) {
 		s.mutex.Lock()
 		objects := make([]unsettledObject, 0, len(s.hasEnded))
 		for object := range s.hasEnded {
-			objects = append(objects, *object)
+			if object.settleChunk == nil {
+				objects = append(objects, *object)
+			}
 		}
 		s.mutex.Unlock()
 		delay := mirrorInterval * time.Duration(1+len(objects)/100)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -82,8 +83,11 @@ func (u *Upload) skipRecordedBytes(ctx context.Context, received io.Reader) erro
 
 // storeChunk stores the bytes from the upload's offset to end. It deletes the chunk unless that extends the recorded chain.
 func (u *Upload) storeChunk(ctx context.Context, received io.Reader, end int64) error {
-	previous := u.LastChunk
-	chunk, err := u.storeObject(ctx, end-u.Offset, objects.Content{
+	previous, size, token := u.LastChunk, end-u.Offset, rand.Uint64()|1
+	if err := u.announceChunk(ctx, token); err != nil || u.ObjectID != "" {
+		return err
+	}
+	chunk, err := u.storeObject(ctx, size, objects.Content{
 		Body: received, MediaType: chunkTypePrefix + previous, ExpiresUnix: uint32(u.ExpiresUnix),
 		VerifyBody: func(uint32) error { return nil }, IsAbandoned: func() bool { return false },
 	}, nil)
@@ -94,18 +98,22 @@ func (u *Upload) storeChunk(ctx context.Context, received io.Reader, end int64) 
 	err = u.updateState(ctx, func(state *State) error {
 		if state.LastChunk == previous && state.ObjectID == "" {
 			state.Offset, state.ChunkCount, state.LastChunk = end, state.ChunkCount+1, own
+			state.removeToken(token)
 		}
 		return nil
 	})
 	switch {
 	case errors.Is(err, ErrNotFound) || u.ObjectID != "":
-		if u.Object != nil {
-			u.objects.Deletion.LinkCopies(ctx, u.Object.Needle, chunk)
-		}
-		u.objects.Deletion.DiscardNeedles(chunk.Needle)
+		u.discardUnusedChunk(ctx, chunk)
 		return err
-	case err != nil || u.LastChunk == own:
+	case err != nil:
+		u.queueSettlement(token, chunk)
 		return err
+	case u.LastChunk == own:
+		return nil
+	}
+	if isDiscarded, _ := u.settleChunk(ctx, token, chunk); isDiscarded { // otherwise the chain decides
+		return ErrOverlap
 	}
 	// Another request may have extended the chain between two rounds of the update, after the first had recorded the chunk.
 	recorded, err := u.listChunks(ctx, u.LastChunk, previous)

@@ -59,6 +59,10 @@ type State struct {
 	// IsCompleting bars a termination, which would leave an object whose ID nobody gets, until Lease ends.
 	IsCompleting bool  `cbor:"11,keyasint,omitempty"`
 	Lease        Lease `cbor:"12,keyasint,omitzero"`
+	// PendingChunks has a random token for each chunk that may be stored, but is neither in the chain nor in UnusedChunks.
+	PendingChunks []uint64 `cbor:"13,keyasint,omitempty"`
+	// UnusedChunks has the unsigned IDs of discarded chunks, which the completion links to the object.
+	UnusedChunks []string `cbor:"14,keyasint,omitempty"`
 }
 
 // Upload is one request's view of a resumable upload.
@@ -75,7 +79,7 @@ type Upload struct {
 
 // Create starts an upload in the gateway's site. It takes the fields of initial up to Slot, which may be zero.
 func Create(ctx context.Context, service *objects.Service, initial State) (*Upload, error) {
-	now, err := service.ExpiryClock.GetTime()
+	now, err := service.AwaitConfirmedTime(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +113,7 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 	if _, err := hex.Decode(name.Key[:], []byte(id[1:])); err != nil {
 		return nil, ErrNotFound
 	}
-	now, err := service.ExpiryClock.GetTime()
+	now, err := service.AwaitConfirmedTime(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +125,7 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		if u.ExpiresUnix == 0 {
 			u.discardRecordedChunks(ctx) // the termination may have had an unknown outcome
 		}
-		if err = ErrNotFound; u.State == (State{}) {
+		if err = ErrNotFound; u.Slot == (objects.Slot{}) {
 			err = cmp.Or(u.register.CheckLoss(now.Add(-Lifetime).Unix(), now), err)
 		}
 	}
@@ -246,6 +250,7 @@ func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reade
 // recordObject completes the upload with the slot's object. It deletes chunks, which end with ownLastChunk, and the recorded chain.
 func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk string, chunks []objectid.ID) error {
 	u.objects.Deletion.LinkCopies(ctx, id.Needle, chunks...)
+	u.linkUnrecordedChunks(ctx, id)
 	err := u.updateState(ctx, func(state *State) error {
 		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.FormatUnsigned())
 		state.Lease.IsActive = false
@@ -254,6 +259,7 @@ func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk 
 	if err != nil {
 		return err
 	}
+	u.linkUnrecordedChunks(ctx, id)                          // the state may have gained some
 	later, _ := u.listChunks(ctx, u.LastChunk, ownLastChunk) // the rest expire
 	u.objects.Deletion.LinkCopies(ctx, id.Needle, later...)
 	u.discardChunks(append(chunks, later...))

@@ -86,7 +86,13 @@ func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links 
 			return err
 		}
 		for _, owner := range verified {
-			if owner.Needle == link.Object && owner.outcome.State == protocol.ObjectErased {
+			switch {
+			case owner.Needle != link.Object || owner.outcome.State != protocol.ObjectErased:
+			case id.Needle == link.Object: // stands for chunks with unknown IDs
+				if isExpired, _ := s.Objects.ExpiryClock.IsExpired(id); !isExpired {
+					owner.markPending("its resumable upload may have left a chunk, whose volume expires by %s", time.Unix(int64(id.ExpiresUnix), 0).UTC().Format(time.RFC3339))
+				}
+			default:
 				copies, owners = append(copies, verifiedID{id, &protocol.ObjectOutcome{}}), append(owners, owner)
 			}
 		}

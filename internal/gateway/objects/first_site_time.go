@@ -1,0 +1,19 @@
+package objects
+
+import (
+	"context"
+	"time"
+
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+// firstSiteTimeTimeout counts from the service's start, and covers a request for the other site's time.
+const firstSiteTimeTimeout, firstSiteTimePollInterval = 5 * time.Second, 20 * time.Millisecond
+
+// AwaitConfirmedTime is ExpiryClock.GetTime, but lets a gateway that has just started wait for its first heartbeat.
+func (s *Service) AwaitConfirmedTime(ctx context.Context) (time.Time, error) {
+	for !s.ExpiryClock.HasSiteTime() && time.Since(s.startedAt) < firstSiteTimeTimeout && s.Link.GetOutage() == nil && ctx.Err() == nil {
+		wakeup.Sleep(ctx, firstSiteTimePollInterval)
+	}
+	return s.ExpiryClock.GetTime()
+}
