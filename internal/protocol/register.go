@@ -95,6 +95,8 @@ type RegisterReport struct {
 	// IsFailing is set while the log cannot be written.
 	IsFailing        bool   `cbor:"IsFailing"`
 	TransferredEpoch uint64 `cbor:"TransferredEpoch"`
+	// StartRevision is that of the first RegisterLayoutUpdate that the process received.
+	StartRevision uint64 `cbor:"StartRevision,omitempty"`
 	// Revision is that of the node's layout. Layout is set only for a directory that has an older one.
 	Revision uint64                   `cbor:"Revision"`
 	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`

@@ -158,7 +158,7 @@ func (c *Coordinator) listNodesLocked() map[string]Node {
 			latest := c.reports[name]
 			nodes[name] = Node{
 				Node: node.Node, LogID: latest.LogID, TransferredEpoch: latest.TransferredEpoch, IsDraining: node.Draining, IsRemoved: node.Removed,
-				IsAbsent: c.getSilenceLocked(name) > absenceTimeout && !node.IsReserved(wallTime),
+				IsAbsent: c.getSilenceLocked(name) > absenceTimeout && !node.IsReserved(wallTime), StartRevision: latest.StartRevision,
 			}
 		}
 	})

@@ -23,8 +23,16 @@ type Node struct {
 	cluster.Node
 	// LogID is zero if the node has not reported to this leader.
 	LogID, TransferredEpoch uint64
+	// StartRevision is that of protocol.RegisterReport.
+	StartRevision uint64
 	// IsAbsent is set if the node has been unable to vote for long enough to be replaced.
 	IsAbsent, IsDraining, IsRemoved bool
+}
+
+// hasRestarted reports whether member predates the node's process. Its log may then have missed values, or be an old
+// copy, so it joins again and gets them by the transfer.
+func (n Node) hasRestarted(member *metadata.RegisterMember) bool {
+	return n.StartRevision != 0 && member.FirstEpoch <= n.StartRevision && !n.IsAbsent
 }
 
 // PlanLayout returns the layout that should follow current, or current if that is up to date. current is nil before the
@@ -49,7 +57,7 @@ func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnix
 		member := &next.Members[index]
 		if node, isKnown := nodes[member.Name]; member.EndEpoch != 0 {
 			continue
-		} else if member.IsLost || member.LogID == 0 || isKnown && (!isEligible(node) || node.Rack != member.Rack || node.Machine != member.Machine) {
+		} else if member.IsLost || member.LogID == 0 || isKnown && (!isEligible(node) || node.hasRestarted(member) || node.Rack != member.Rack || node.Machine != member.Machine) {
 			member.EndEpoch, hasChanged = revision, true
 		} else {
 			isMember[member.Name] = true

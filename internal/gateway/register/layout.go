@@ -72,17 +72,22 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 			f.transferIfDue(ctx)
 		}
 	})
+	startRevision, hasUpdate := uint64(0), false
 	for isDirectoryBehind := false; ctx.Err() == nil; t.layoutOutdated.Wait(ctx, protocol.HeartbeatInterval) {
 		if !f.isEnabled.Load() {
 			continue
 		}
 		report := t.GetReport()
+		report.StartRevision = startRevision
 		if report.Node, report.Process, report.TransferredEpoch = f.Node.Name, f.Node.Process, f.transferredEpoch.Load(); isDirectoryBehind {
 			report.Layout = t.GetLayout()
 		}
 		callCtx, cancel := context.WithTimeout(ctx, CallTimeout)
 		update, err := rpc.CallDirectory(callCtx, f.Directory, protocol.SyncRegisterLayout, report)
 		cancel()
+		if err == nil && !hasUpdate {
+			startRevision, hasUpdate = update.Revision, true
+		}
 		isDirectoryBehind = err == nil && update.Revision < report.Revision
 		t.SetLayout(update.Layout)
 		polled.Notify()

@@ -80,3 +80,23 @@ func TestRollbackOfEveryLogIsReportedAsALoss(t *testing.T) {
 		})
 	})
 }
+
+func TestRestartedHoldersAreRefilled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0)
+		s.settleLayout()
+		oldDisks := map[string]*vfs.Memory{"2": s.nodes["2"].disk.CloneAfterPowerLoss(0, 0), "0": s.nodes["0"].disk.CloneAfterPowerLoss(0, 0)}
+		s.nodes["2"].isSilent.Store(true)
+		s.requireValues(t, 10, "first", "first")
+		time.Sleep(CallTimeout) // ends the late calls
+		s.nodes["2"].isSilent.Store(false)
+		for _, name := range []string{"2", "0"} {
+			s.startNode(name, oldDisks[name])
+			s.nodes[name].StartRevision = s.layout.Load().Revision
+			s.settleLayout()
+		}
+		require.Len(t, s.layout.Load().Members, holderCount)
+		s.nodes["1"].isSilent.Store(true)
+		s.requireValues(t, 10, "second", "first")
+	})
+}
