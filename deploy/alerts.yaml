@@ -138,6 +138,13 @@ groups:
         annotations:
           summary: Nodes of site {{ $labels.site }} refuse new idempotency keys, signed paths or tus uploads for lack of memory.
           description: Raise memory_limit or add nodes. See "Where the state is" in docs/uploads.md.
+      - alert: HaystoreUnreferencedObjects
+        # After a crash, the counter rises before its first scrape.
+        expr: haystore_gateway_unreferenced_objects_total > 0 unless haystore_gateway_unreferenced_objects_total == haystore_gateway_unreferenced_objects_total offset 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} has kept objects whose IDs may have reached no client.
+          description: Its log names them. See "Bytes that outlive a delete" in docs/guarantees.md.
       - alert: HaystoreCorruptionFound
         expr: increase(haystore_damaged_copies_total[1h]) > 0 or increase(haystore_repairs_in_place_total[1h]) > 0 or increase(haystore_gateway_checksum_failures_total[1h]) > 0
         labels: {severity: warning}

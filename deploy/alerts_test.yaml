@@ -48,6 +48,15 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="HaystoreRegistersFull",site="a"}', value: 1}]
+  - name: a kept object is reported for an hour, even if it precedes the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'haystore_gateway_unreferenced_objects_total{site="a"}', values: _x60 1x20}
+      - {series: 'haystore_gateway_unreferenced_objects_total{site="b"}', values: 7x80}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="HaystoreUnreferencedObjects",site="a"}', value: 1}]
   - name: a hung disk and a slow one are reported, and a busy one is not
     interval: 1m
     input_series:

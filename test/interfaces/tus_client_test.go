@@ -89,6 +89,7 @@ func (p *stallingProxy) requireResumption(t *testing.T) {
 // uploadScript is JavaScript for both runtimes.
 const uploadScript = `(tus, file, endpoint) => new Promise((resolve, reject) => new tus.Upload(file, {
 	endpoint, metadata: {filetype: "video/mp4"}, onError: reject,
+	onAfterResponse: (request, response) => { if (request.getMethod() === "HEAD" && response.getStatus() >= 500) throw new Error("retry") },
 	onSuccess: ({lastResponse}) => resolve(lastResponse.getHeader("Haystore-Object-Id")),
 }).start())`
 

@@ -264,6 +264,7 @@ func (f *fixture) requireFirstAppendIsLinked(repeat object) {
 	first := repeat.id
 	first.Needle.Sequence = 0
 	require.Equal(f.t, metadata.CopyLink{Object: repeat.id.Needle, CopyID: first.FormatUnsigned()}, links[0])
+	require.Equal(f.t, 1, f.getMetric("haystore_gateway_unreferenced_objects_total", ""))
 	f.waitUntilSettled()
 	require.False(f.t, f.isAppendDeleted(0))
 }
