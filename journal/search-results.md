@@ -25,6 +25,16 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | A write replica keeps its extent of zeros after a crash. | True by the code, and not run. Recovery never truncates a file, and the manual states the cost: a few MiB for each open replica, until a job rewrites it. |
 | A volume fails at 4,194,304 needles. | Not seen. An index of that many needles (2.4 MB) is correct after encoding and parsing. On real processes built with a limit of 1,024, 4,000 uploads filled two volumes exactly; after a seal, compaction and conversion command, the audit, listing and reads were right. The full count was not run on processes. |
 
+## Leads about uploads
+
+| lead | outcome |
+|---|---|
+| A rolling upgrade under keyed and tus uploads left 170 objects that no client had. | A rerun left 157 tus chunks, which expire, and no duplicate of an acknowledged object. The same load and restarts on `4475eda` alone left 611. |
+| Restarted gateways answered tus with `clock_unconfirmed`. | [True](bug-starting-gateway-refuses-tus.md), also of `4475eda`. |
+| Other bytes of equal size and CRC32C get a key's first ID once that is deleted. | [True](bug-deleted-key-takes-equal-checksum.md). |
+| tus-js-client starts anew after any error of a `HEAD`. | [True](bug-tus-js-restarts-after-503.md). |
+| Two acknowledged uploads had live duplicates after a kill of every process. | Not traced or rerun. A retry after [a crash before the response](bug-crash-before-201-keeps-object.md) has that effect. |
+
 ## Leads that did not reproduce
 
 Each had one attempt, or a few.
@@ -44,10 +54,7 @@ Each had one attempt, or a few.
 ## Seen, but not examined
 
 - `backup --from-disk` succeeds with damage in the last 10 KB of a member's log, and the backup is smaller.
-- Other bytes of equal size and CRC32C get a key's first ID once that object is deleted.
 - `status` does not warn of the members' expiring certificates.
-- A rolling upgrade under keyed and tus uploads left 170 objects that no client had. Restarted gateways answered tus with `clock_unconfirmed`.
-- Two acknowledged uploads had live duplicates after a kill of every process.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
 
 ## From reading only
@@ -56,5 +63,4 @@ Each had one attempt, or a few.
 - A backup made with a clock over an hour ahead makes the restore skip logged deletes.
 - A shard that is kept for its trash also keeps older deleted bytes. A stuck majority that restarts may never grant a lease.
 - After a rollback, a missing disk that never reported its newer shards may allow a wrong `erased`.
-- tus-js-client starts a new upload after any error of a `HEAD`.
 - Not run: a 4 GiB object, and an expiring volume after an election in a large site.
