@@ -39,7 +39,7 @@ type maintainer struct {
 	*volumePool
 	lastOutageAt time.Time
 	// failedStores have ended volumes, newest first. They and backoff are forgotten volumeWaitTimeout after lastFailureAt.
-	failedStores  []cluster.Node
+	failedStores  []failingStore
 	backoff       time.Duration
 	lastFailureAt time.Time
 }
@@ -112,9 +112,11 @@ func (l *volumePool) isStalled(volume volumeStatus, now time.Time) bool {
 func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVolumeRequest, isNeeded bool) {
 	all := m.listVolumes()
 	var lateStores []cluster.Node
+	var failing []failingStore
 	for _, volume := range all {
 		if m.isStalled(volume, now) {
 			lateStores = append(lateStores, volume.listStores(volume.Oldest.Unconfirmed)...)
+			failing = append(failing, m.listFailingStores(volume, volume.Oldest.Unconfirmed)...)
 		}
 	}
 	volumes := slices.DeleteFunc(slices.Clone(all), func(volume volumeStatus) bool { return volume.IsNearlyFull })
@@ -126,7 +128,7 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.volumePool == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
 	request.ExpiresUnix, request.CommitsManifests = m.expiresUnix, true
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
-	avoided := slices.Concat(lateStores, m.failedStores)
+	avoided := orderFailingStores(append(failing, m.failedStores...), m.getRelayIndex(request.Spare))
 	for _, store := range avoided {
 		request.FailingCounts[store.Endpoint.Site]++
 	}
@@ -140,6 +142,14 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 		request.Avoid[site] = append(request.Avoid[site], m.options.Peers.ListImpaired(site)...)
 	}
 	return request, true
+}
+
+// getRelayIndex differs between the primaries of the two volume pools, and between a primary and its spare.
+func (m *maintainer) getRelayIndex(isSpare bool) int {
+	if isSpare {
+		return 1 - int(m.class)
+	}
+	return int(m.class)
 }
 
 // addVolume does not wait for the replicas, whose creation the first appends follow.
@@ -157,16 +167,12 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 		}
 		return
 	}
-	// The primaries of the two volume pools use different relays, and so does a hedge.
-	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: int(m.class)}
+	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: m.getRelayIndex(request.Spare)}
 	index := slices.IndexFunc(m.volumes, func(volume *openVolume) bool { return volume.isSpare })
 	if request.Spare || index < 0 {
 		index = len(m.volumes)
 	}
-	if request.Spare {
-		route.RelayIndex = 1 - route.RelayIndex
-	}
-	added := &openVolume{signer: objectid.NewSigner(allocation.Key), endpoints: allocation.Endpoints, isSpare: request.Spare, openedAt: time.Now()}
+	added := &openVolume{signer: objectid.NewSigner(allocation.Key), endpoints: allocation.Endpoints, isSpare: request.Spare, openedAt: time.Now(), relayIndex: route.RelayIndex}
 	added.log = replication.NewLog(allocation.Volume, allocation.MaxBytes, m.needsMaintenance, func(log *replication.Log) replication.Replicas {
 		return m.options.OpenReplicas(log, route)
 	})
@@ -203,7 +209,7 @@ func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed
 	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}
 	if stores := volume.listStores(failed); len(stores) > 0 {
 		m.recordStores(stores, peerstats.Failed)
-		m.failedStores, m.lastFailureAt = slices.Concat(stores, m.failedStores[:min(len(m.failedStores), maxAttempts)]), time.Now()
+		m.failedStores, m.lastFailureAt = slices.Concat(m.listFailingStores(volume, failed), m.failedStores[:min(len(m.failedStores), maxAttempts)]), time.Now()
 		details = append(details, "node", stores[0].Name, "error", volume.Failure)
 	}
 	m.options.Logger.Info("closed volume", details...)

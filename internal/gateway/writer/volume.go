@@ -19,6 +19,8 @@ type openVolume struct {
 	endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint
 	isSpare   bool
 	openedAt  time.Time
+	// relayIndex is that of the volume's replication.Route.
+	relayIndex int
 	// exceedsMemory asks the maintainer to close the volume. See loserList.
 	exceedsMemory atomic.Bool
 }
