@@ -56,6 +56,7 @@ type endpoint struct {
 
 var endpoints = []endpoint{
 	{"GET " + apiPath + "/status", statusTimeout, (*server).serveStatus},
+	{"GET " + apiPath + directoryContactPath, directoryContactTimeout, (*server).serveDirectoryContact},
 	{"GET " + apiPath + "/objects", listTimeout, (*server).serveObjects},
 	{"POST " + apiPath + "/takedowns", auditTimeout, bindTrash(Trash.TakeDownObjects)},
 	{"POST " + apiPath + "/erasure-checks", erasureTimeout, bindTrash(Trash.CheckErasure)},

@@ -55,29 +55,40 @@ type request struct {
 }
 
 // findLiveNode probes the nodes, each probeStagger after the previous one or as soon as that has failed, and
-// returns the index of the first that answers. The request itself is sent once, because it may be costly.
+// returns the index of the first that answers and reaches its directory, or else of the first that answers. The request
+// itself is sent once, because it may be costly.
 func (c *Client) findLiveNode(ctx context.Context, group *nodeGroup) (int, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("timeout after %s", probeTimeout))
 	defer cancel()
 	type outcome struct {
-		index int
-		err   error
+		index      int
+		err        error
+		isIsolated bool
 	}
 	outcomes := make(chan outcome, len(group.urls))
-	first := int(group.preferred.Load())
+	first, fallbackIndex := int(group.preferred.Load()), -1
 	for startedCount, failedCount := 0, 0; ; {
 		if startedCount == 0 || startedCount < len(group.urls) && ctx.Err() == nil { // only an outcome ends the loop
 			index := (first + startedCount) % len(group.urls)
 			startedCount++
-			go func() { outcomes <- outcome{index, c.probeNode(ctx, group.urls[index])} }()
+			go func() {
+				err := c.probeNode(ctx, group.urls[index])
+				outcomes <- outcome{index, err, err == nil && len(group.urls) > 1 && c.lacksDirectoryContact(ctx, group.urls[index])}
+			}()
 		}
 		select {
 		case <-time.After(probeStagger):
 		case result := <-outcomes:
-			if result.err == nil {
+			if result.err == nil && !result.isIsolated {
 				return result.index, nil
 			}
+			if result.isIsolated && fallbackIndex < 0 {
+				fallbackIndex = result.index
+			}
 			if failedCount++; failedCount == startedCount && (startedCount == len(group.urls) || ctx.Err() != nil) {
+				if fallbackIndex >= 0 {
+					return fallbackIndex, nil
+				}
 				return 0, fmt.Errorf("%w from %d of %d nodes: %w", errNoLiveNode, failedCount, len(group.urls), result.err)
 			}
 		}
