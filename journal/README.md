@@ -4,6 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 describe the code as it was when they were written; [docs/](../docs/architecture.md) describes the present.
 
 [Bugs](bugs.md) lists one entry for each bug, [search-results](search-results.md) the searches for them, and [relaxed-checks](relaxed-checks.md) the checks that were weakened.
+[unexplained-failures](unexplained-failures.md) has the failures that came now and then.
 
 | entry | question |
 |---|---|

@@ -1,0 +1,47 @@
+# Failures that had no explanation, and tests that had never failed
+
+A model repeated them at `69aad90` and just after it, on 32 cores with a load average of 130 to 410.
+
+## Scripts that failed once
+
+| script | repeats | cause |
+|---|---|---|
+| `upload-outlasts-ttl`: 503 | 4 of 15 failed | [A bug](bug-expired-append-is-repeated.md), which is fixed. |
+| `leader-clock-ends-trash`: a delete got 503 | 7 of 8 failed on one core | The script deletes while no node of the other site runs. Gateways [refuse that](../docs/failures.md#link) after 0.9 s, as at `4475eda`, so it passes only if its deletes end sooner. |
+| `probation-defeats-hedging`: uploads of 2 s | 3 of 8 failed on two cores | Starved stores took 200 to 500 ms per append, and the hedge waits for a multiple of that. In the worst run no hedge began within the pause of 5 s, and 318 of 700 uploads got `overloaded`. |
+| `hung-disk-blocks-later-scrubs`: no needle in the image | 2 of 2 with a slowed FUSE disk, and none without | The volume was on the two other stores, as it should be. |
+| `corrupt-member-table-undoes-deletes`: block not read | 0 of 12 | Not established. The store picks one of five members at random, and took 1 to 21 starts. Chance alone exhausts the 30 starts once in 800 runs. |
+
+## Unit tests
+
+| test | outcome |
+|---|---|
+| `TestFailedCheckKeepsAnEarlierCallsObject` | The inferred race is real. With random delays in the fake gateway, a hedged read took the injected fault in 35 of 250 runs, with the original message. None of 250 failed without hedging. |
+| `TestProposersAgreeDespiteTheLossOfOneHolder` | [A bug](bug-contended-register-stays-on-two-holders.md), which is fixed. |
+| `TestHungTargetEndsTheJob` | [A bug](bug-failed-job-commits-its-shard.md), which is fixed. |
+| `TestPartsAreInUseFromTheirAppendToTheEndOfTheUpload`: one 503 | Not reproduced in 150 runs on two busy cores. |
+
+## Earlier runs
+
+Their logs are lost, so none has an established cause.
+
+| failure | attempt |
+|---|---|
+| [`safe-to-restart --wait` hung](seal-quorum.md#a-hang-that-was-not-reproduced) | The suspected cause does not apply to this build: it approves while another of the three nodes is on probation. `TestRunbookRollingRestart` passed 5 of 5 runs. |
+| [A simulated node refused connections for good](simulator.md) | It did not recur in over 500 seeds. |
+| [The first load on a cold cluster](scaling-runs.md) | 2 x 40 local nodes missed 8% of 3,000 requests/s, and none of 200/s right afterwards. So they recover; 2 x 500 were not run. |
+| [Failures on 2 x 500 separate machines](../docs/scaling.md), [153 timeouts](scaling-runs.md), [1.9% failed reads](background-pacing.md) | Not run: they need separate machines. |
+| [66 failures with one slow store](gray-store.md) | Not rerun. `probation-defeats-hedging` above shows how a lack of CPU can cause such failures. |
+| [A 503 after a dead flash disk](flash-tier.md), [three after a power loss](power-loss.md) | `TestVolumesStayOnFlashUntilADiskIsLost` and `TestPowerLossLosesNothing` each passed 5 of 5 runs. They have less load than the original runs. |
+| `haystore bench --rate 1000` timed out, and a node exited, on two cores | Not reproduced in one run. It ended after 41 s with one 503 and a median of 3 s, because those cores served about 540 requests/s. |
+| [5% failures after an overload](limiter.md), failed uploads in two closed loops, 414 "fenced" warnings, [failed removals](control-plane-cpu.md), [exits of members](size-limits.md), [an error in a dark site](dark-site.md) | Not examined. |
+
+## Tests that had never been seen to fail
+
+Each fix was undone by a mutation.
+
+| fix | outcome |
+|---|---|
+| the lookup that outlives its dial, the rank of a store on probation, `isUnconfirmedTail` | The tests fail, but covered only the new functions. New tests cover their callers, and fail without them. |
+| the late heartbeat, the slowest body's slot, a power loss of all holders, a restart beside an absent holder | The tests fail. |
+| the registers' process tests: racks, two drains, a slow link, a stopped holder, the upgrade, a rebuild | The tests fail. That of the rebuild passed without the adoption of the nodes' layout, which `TestRebuiltDirectoryAdoptsTheNodesRegisterLayout` covers. |
