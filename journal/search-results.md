@@ -51,16 +51,14 @@ Each had one attempt, or a few.
 | HAProxy ends the writes of a gateway that answers no health check for 9 s. | True by its configuration, and not run under overload. It cannot tell that gateway from a paused one, and the clients get a retryable 503. |
 | Connection resets keep a long repair from ending. | Copies of 200 MB completed through 6 resets within a site, and through about 10 across the link. From reading: a reset between a job's coordinator and another target can fail the job, which then starts again. |
 
+`backup --from-disk` does succeed with damage in the last 10 KB of a member's log, which looks like a torn write, and the backup is smaller.
+In one restore of such a backup, the stores and gateways supplied the rest: all 40 live objects were read, and all 20 deletes held.
+
 ## Seen, but not examined
 
-- `backup --from-disk` succeeds with damage in the last 10 KB of a member's log, and the backup is smaller.
-- `status` does not warn of the members' expiring certificates.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
 
 ## From reading only
 
-- After a restore, `erasure-status` searches every volume for an object newer than the backup, which may time out in a large site.
-- A backup made with a clock over an hour ahead makes the restore skip logged deletes.
-- A shard that is kept for its trash also keeps older deleted bytes. A stuck majority that restarts may never grant a lease.
-- After a rollback, a missing disk that never reported its newer shards may allow a wrong `erased`.
+- A stuck majority that restarts may never grant a lease.
 - Not run: a 4 GiB object, and an expiring volume after an election in a large site.

@@ -35,7 +35,10 @@ func (d *Directory) describeMember() protocol.MemberStatus {
 func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
 	status := l.describeSite(request)
 	if request.Node == "" {
+		memberWarnings := make(chan []protocol.Warning, 1)
+		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()
 		l.fillAuditStatus(ctx, &status)
+		status.Warnings = append(status.Warnings, <-memberWarnings...)
 		err := l.fillInheritedOperations(&status)
 		if err == nil {
 			status.UnregisteredNodes, err = l.listUnregisteredNodes()

@@ -148,6 +148,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ProbeCallbacks, d.probeCallbacks)
 	handleAsLeader(d, server, protocol.CallPeerMemberBack, (*leader).callPeerMemberBack)
 	rpc.Handle(server, protocol.GetMemberStatus, d.getMemberStatus)
+	rpc.Handle(server, protocol.GetMemberWarning, d.getMemberWarning)
 	rpc.Handle(server, protocol.GetMemberBuild, getMemberBuild)
 
 	handleAsLeader(d, server, protocol.Heartbeat, (*leader).serveHeartbeat)

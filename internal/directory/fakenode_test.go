@@ -62,6 +62,8 @@ type fakeNode struct {
 	removedEnds map[cluster.ShardID]cluster.Sequence
 	// candidateInspectionCount counts the attempts to remove one of the node's shards.
 	candidateInspectionCount atomic.Int64
+	// lacksFirstNeedle, unless nil, selects the shards whose inspections omit needle 0.
+	lacksFirstNeedle func(generation uint32) bool
 }
 
 func (s *testSite) addNode() {
@@ -232,6 +234,9 @@ func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
 			if file, exists := n.disks[n.disk][request.Shard.Shard]; exists {
 				if inspection.Report = &file; file.Info.Form != cluster.ParityFragment {
 					held.AddRange(uint64(file.Info.Stripe.Bounds[file.Info.Fragment]), uint64(file.End))
+				}
+				if n.lacksFirstNeedle != nil && n.lacksFirstNeedle(file.Info.Generation) {
+					held.Remove(0)
 				}
 			}
 		})

@@ -6,9 +6,6 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// expiryWarningTime is how long before a certificate's expiry the status names it. Automatic renewals come earlier.
-const expiryWarningTime = 14 * 24 * time.Hour
-
 // reportCertificates tells the directory of certificates that have expired, or soon will. The connection that carries
 // heartbeats outlasts its certificate, so without this the node would look healthy while all new connections fail.
 func (n *node) reportCertificates(request *protocol.HeartbeatRequest) {
@@ -19,10 +16,10 @@ func (n *node) reportCertificates(request *protocol.HeartbeatRequest) {
 }
 
 func reportExpiry(request *protocol.HeartbeatRequest, subject string, expiry, now time.Time) {
-	switch date := expiry.UTC().Format(time.RFC3339); {
+	switch text := protocol.DescribeExpiry(subject, expiry, now); {
 	case now.After(expiry):
-		request.Problem = subject + " expired at " + date
-	case expiry.Sub(now) < expiryWarningTime:
-		request.Warnings = append(request.Warnings, protocol.Warning{Text: subject + " expires at " + date})
+		request.Problem = text
+	case text != "":
+		request.Warnings = append(request.Warnings, protocol.Warning{Text: text})
 	}
 }

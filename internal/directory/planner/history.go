@@ -21,6 +21,8 @@ type History struct {
 	CannotRebuild, LacksSource bool
 	// HasFoundMissing is set if a store has read one of the missing needles from some shard of either site.
 	HasFoundMissing bool
+	// HasStrandedTrash asks for a rewrite that copies the trash for which a surplus shard is kept.
+	HasStrandedTrash bool
 }
 
 // RecordFailure takes the error code of a failed job.

@@ -123,6 +123,8 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 		return l.planRewrite(metadata.BuildStripe, Convert, UrgencyRoutine), time.Time{}
 	case l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) && !isOnFlash: // the demotion will compact it
 		return l.planCompaction(UrgencyRoutine), time.Time{}
+	case l.HasStrandedTrash && l.HasTrash() && len(l.surplus) > 0: // that shard may have older deleted needles too
+		return l.planCompaction(UrgencyRoutine), time.Time{}
 	case len(moving) > 0 && l.Volume.MissingCount == 0:
 		return l.planRebalance(moving), time.Time{}
 	}

@@ -33,6 +33,8 @@ type Proof struct {
 	ToVerify []state.Shard
 	// Obstacle describes a candidate that may hold a needle without full redundancy, or is empty.
 	Obstacle string
+	// HasStrandedTrash is set if a candidate is kept for trash alone.
+	HasStrandedTrash bool
 }
 
 // ProveRemoval returns the candidates for which each live needle that they may hold is in every witness.
@@ -49,6 +51,7 @@ func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Remo
 		}
 		if uncovered := roaring.AndNot(needed, redundant); !uncovered.IsEmpty() {
 			proof.Obstacle = fmt.Sprintf("copy %s is kept, because it may hold needle %d, which lacks full redundancy", candidate.ID, uncovered.Minimum())
+			proof.HasStrandedTrash = proof.HasStrandedTrash || roaring.AndNot(uncovered, tombstones).IsEmpty()
 			continue
 		}
 		proof.Removable = append(proof.Removable, candidate)

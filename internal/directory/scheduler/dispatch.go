@@ -149,7 +149,7 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 	switch {
 	case err == nil:
 		e.clearFailures()
-		e.history, e.removal = planner.History{}, removalProgress{}
+		e.history, e.removal = planner.History{}, removalProgress{isTrashRewritten: e.history.HasStrandedTrash && job.record.Compacts}
 		for _, target := range job.record.Targets {
 			e.removal.verified = append(e.removal.verified, state.ShardKey{Shard: target.Shard, Disk: target.Disk})
 		}

@@ -35,6 +35,8 @@ type removalProgress struct {
 	verified []state.ShardKey
 	// obstacle is planner.Proof.Obstacle of the latest attempt.
 	obstacle string
+	// isTrashRewritten is set if the latest job should have copied any stranded trash, so that another would not help.
+	isTrashRewritten bool
 }
 
 // scheduleRemoval returns when to attempt the decision's removal, or zero if there is none.
@@ -75,6 +77,7 @@ func (s *Scheduler) startRemoval(e *entry, assessed *assessment) {
 				s.options.Logger.Warn("surplus copies were not removed", "volume", e.volume, "obstacle", obstacle, "error", err)
 			}
 			e.removal.verified, e.removal.obstacle = nil, obstacle
+			e.history.HasStrandedTrash = attempt.hasStrandedTrash && !e.removal.isTrashRewritten
 			e.removal.postponeAttempt(time.Now())
 		}
 	})
@@ -85,6 +88,8 @@ type removalAttempt struct {
 	*Scheduler
 	assessed *assessment
 	verified []state.ShardKey
+	// hasStrandedTrash is that of the final proof, if every store has answered.
+	hasStrandedTrash bool
 }
 
 func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err error) {
@@ -113,6 +118,7 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 	if inspectErr != nil {
 		return "", errors.Join(inspectErr, err)
 	}
+	a.hasStrandedTrash = proof.HasStrandedTrash
 	return proof.Obstacle, err
 }
 

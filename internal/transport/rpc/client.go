@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -37,6 +38,9 @@ func NewClient(options Options) *Client {
 
 // GetIdentity returns the identity under which the client calls.
 func (c *Client) GetIdentity() identity.Identity { return c.options.Credentials.Identity }
+
+// GetCertificateExpiry returns when the certificate in use expires.
+func (c *Client) GetCertificateExpiry() time.Time { return c.options.Credentials.GetExpiry() }
 
 // Close closes the connections, other than those from OpenStream, and refuses new calls.
 func (c *Client) Close() {
