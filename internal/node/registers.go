@@ -22,5 +22,6 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	}
 	n.registers = &register.LayoutFollower{Table: table, Node: n.heartbeater.node, Directory: n.directory, Logger: n.logger}
 	n.heartbeater.handlers = append(n.heartbeater.handlers, n.registers.HandleHeartbeat)
+	n.heartbeater.reporters = append(n.heartbeater.reporters, table.FillHeartbeat)
 	return closeLog
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -76,6 +77,13 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 	var writer sync.WaitGroup
 	writer.Go(func() { t.flushRecords(ctx, logger) })
 	return func() { cancel(); writer.Wait() }
+}
+
+// FillHeartbeat adds a warning while the log cannot be written. It must follow OpenLog.
+func (t *Table) FillHeartbeat(request *protocol.HeartbeatRequest) {
+	if t.log.isFailing.Load() {
+		request.Warnings = append(request.Warnings, protocol.Warning{Path: t.log.path, Text: "a write to data_dir has failed or timed out"})
+	}
 }
 
 func (t *Table) loadFileLocked(fileSystem vfs.FS, path string) error {
