@@ -50,7 +50,9 @@ func collectSite(ctx context.Context, directory *rpc.DirectoryClient) Site {
 	site, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true})
 	if err == nil {
 		poll.Stop()
-		return convertSite(site)
+		converted := convertSite(site)
+		converted.IsCutFromDirectory = describeMachineShortage(converted) != "" && hasEnoughRunningMachines(ctx, directory.Client, site.Nodes)
+		return converted
 	}
 	members := <-polled
 	problem := "no directory member answers"

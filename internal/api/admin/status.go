@@ -30,6 +30,8 @@ type Site struct {
 	ClusterVersion protocol.SiteVersions `json:"cluster_version"`
 	// UploadProblem says why the site cannot place its shards of a new volume.
 	UploadProblem string `json:"upload_problem,omitempty"`
+	// IsCutFromDirectory is set if too few machines for an upload send heartbeats, but enough answer the reporting node.
+	IsCutFromDirectory bool `json:"cut_from_directory,omitempty"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
 	MassFailure bool    `json:"mass_failure"`
 	Volumes     Volumes `json:"volumes"`

@@ -118,7 +118,7 @@ func describeMachineShortage(site Site) string {
 			machines[node.Machine] = true
 		}
 	}
-	if len(machines) >= cluster.ReplicasPerSite || !slices.ContainsFunc(site.Nodes, Node.isLost) {
+	if site.IsCutFromDirectory || len(machines) >= cluster.ReplicasPerSite || !slices.ContainsFunc(site.Nodes, Node.isLost) {
 		return ""
 	}
 	return fmt.Sprintf("%s responding, and an upload needs %d", english.Plural(len(machines), "machine", ""), cluster.ReplicasPerSite)
@@ -146,6 +146,11 @@ func describeUnreadableInBoth(sites [2]Site) string {
 }
 
 func evaluateData(sites [2]Site) Finding {
+	for index, site := range sites {
+		if site.IsCutFromDirectory { // its audit counts the shards of running nodes as missing
+			sites[index].Volumes, sites[index].UnreadableVolumes = Volumes{}, nil
+		}
+	}
 	describeCount := func(getCount func(Volumes) int64, condition string) string {
 		return joinProblems(sites, func(site Site) string {
 			if count := getCount(site.Volumes); count > 0 {
@@ -160,6 +165,8 @@ func evaluateData(sites [2]Site) Finding {
 			return "its copies cannot be counted"
 		case !site.Directory.Imported:
 			return "importing the other site's state"
+		case site.IsCutFromDirectory:
+			return "its nodes run, but their heartbeats do not reach its directory"
 		case site.Volumes.IsCounting:
 			return "still counting copies"
 		}
