@@ -110,8 +110,11 @@ func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 	plan = append(plan, lookup)
 	if allowed.withRemote && !r.options.Link.IsLinkDown() {
 		start, peers := len(plan), r.options.Link.ListPeers()
+		hasGateway := slices.ContainsFunc(peers, func(peer cluster.Node) bool { return peer.URL != "" })
 		for index := range peers {
-			plan = append(plan, r.rateSource(kindRemote, &peers[index], cluster.Healthy))
+			if peers[index].URL != "" || !hasGateway { // only a gateway serves ReadFromSite
+				plan = append(plan, r.rateSource(kindRemote, &peers[index], cluster.Healthy))
+			}
 		}
 		sortSources(plan[start:])
 		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, cost: lookupCost})

@@ -63,6 +63,9 @@ func (m *Monitor) runSampler(ctx context.Context) {
 		m.peersChanged.Notify()
 		m.sampled.Notify()
 		wakeup.Sleep(ctx, silenceTimeout)
+		if len(m.ListPeerGateways()) == 0 { // reads from that site need one
+			interval = peerTimeout
+		}
 		select {
 		case <-ctx.Done():
 		case <-m.resample:
