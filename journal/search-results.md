@@ -35,6 +35,16 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | tus-js-client starts anew after any error of a `HEAD`. | [True](bug-tus-js-restarts-after-503.md). |
 | Two acknowledged uploads had live duplicates after a kill of every process. | Not traced or rerun. A retry after [a crash before the response](bug-crash-before-201-keeps-object.md) has that effect. |
 
+## Further leads of the first testers
+
+| lead | outcome |
+|---|---|
+| With `Transfer-Encoding: identity`, a body is served as a second request. | True of `4475eda`. The fixed build answered once, with 400, on each of four endpoints. |
+| `erasure-status` is slow; a silent first peer delays signed uploads. | Only delays at `4475eda`: 9 to 12 s for 100 IDs, and at most 1.2 s. |
+| A lagging member of the other site answers `DescribeVolume`, so `accept-loss` may miss a shard there. | Not run. The code has no barrier, and refuses only for a member without state. |
+| A restore accepts an empty node of another name at a listed address. | Seen once at `4475eda`. Not rerun since the directories adopt unknown volumes. |
+| A stale measurement postpones a compaction; queued jobs time out; stale seeds delay uploads; validating bitmaps is slow. | Not run. None is suspected of a loss or a wrong answer. |
+
 ## Leads that did not reproduce
 
 Each had one attempt, or a few.

@@ -45,3 +45,15 @@ Each fix was undone by a mutation.
 | the lookup that outlives its dial, the rank of a store on probation, `isUnconfirmedTail` | The tests fail, but covered only the new functions. New tests cover their callers, and fail without them. |
 | the late heartbeat, the slowest body's slot, a power loss of all holders, a restart beside an absent holder | The tests fail. |
 | the registers' process tests: racks, two drains, a slow link, a stopped holder, the upgrade, a rebuild | The tests fail. That of the rebuild passed without the adoption of the nodes' layout, which `TestRebuiltDirectoryAdoptsTheNodesRegisterLayout` covers. |
+
+## New seeds of the simulator
+
+They ran on several builds from `69aad90` to about `838a47c`.
+
+| kinds | seeds | failures |
+|---|---|---|
+| the default | 459 | One each: [an expired volume stays](bug-late-record-keeps-expired-volume.md), [four lost write replicas](bug-audit-passes-after-given-up-replica.md), [a concurrent repeat's duplicate](bug-crash-before-201-keeps-object.md), and the checker's rule for a repeat's TTL. |
+| lost disks and nodes | 105 runs of 83 seeds | Six, which [relaxed-checks](relaxed-checks.md) covers: four such duplicates, one repeat's TTL, and one removal that needs `--force`. |
+| `expiry-clock-step`, before its fixes | 24 | Seven: [a late vote](bug-backward-step-postpones-expiry.md), [a restarted gateway](bug-restarted-gateway-trusts-its-clock.md) and [duplicates](bug-wrong-clock-keeps-duplicates.md). |
+| the same after them, 40 also with cuts and pauses | 100 | None. |
+| the same with `-bug site-time-follows-steps` | 16 | All; two of them only by unerased bytes, which the late vote may have caused. |
