@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The gateway asked only a part's four original stores. Appending the part again filled further volumes, which moved too.
 
 **Fix.** For an unconfirmed part, the gateway asks both directories for the current holders, and lets those confirm it. They too need a lease, so they know any upload fence.
-A part that has become part of a stripe is still appended again.
+Stripes needed [a further fix](bug-large-upload-fails-after-striping.md).
 
 **Tests.** `TestMovedPartIsConfirmedByItsNewHolder`.
 

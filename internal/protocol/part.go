@@ -41,6 +41,16 @@ type RelayConfirmPartsRequest struct {
 type ConfirmPartsResponse struct {
 	// Shards parallels the request's parts. Each element is the replica that holds the part, or zero.
 	Shards []cluster.ShardID `cbor:"Shards"`
+	// Fragments is empty in the answer of an earlier build.
+	Fragments []ConfirmingFragment `cbor:"Fragments,omitempty"`
+}
+
+// ConfirmingFragment is an intact fragment of a part's volume. If its range includes the part, it holds the part.
+type ConfirmingFragment struct {
+	// PartIndex is an index in the request's parts.
+	PartIndex int           `cbor:"PartIndex"`
+	Stripe    cluster.JobID `cbor:"Stripe"`
+	Fragment  uint8         `cbor:"Fragment"`
 }
 
 // ScanPartsRequest names the needles to examine.

@@ -26,8 +26,14 @@ func (s *Store) confirmParts(ctx context.Context, request protocol.PartList) (pr
 			continue
 		}
 		for _, shard := range s.ListShards(part.Volume) {
-			if info := shard.GetInfo(); info.Form == cluster.Replica && shard.hasNeedle(part.Sequence) && !shard.IsDamaged() && shard.Disk.checkWritable() == nil {
-				response.Shards[index] = info.Shard
+			switch info := shard.GetInfo(); {
+			case shard.IsDamaged() || shard.Disk.checkWritable() != nil:
+			case info.Form == cluster.Replica:
+				if shard.hasNeedle(part.Sequence) {
+					response.Shards[index] = info.Shard
+				}
+			case info.MissingCount == 0 && (int(info.Fragment) != info.Stripe.FindFragment(part.Sequence) || shard.hasNeedle(part.Sequence)):
+				response.Fragments = append(response.Fragments, protocol.ConfirmingFragment{PartIndex: index, Stripe: info.Stripe.ID, Fragment: info.Fragment})
 			}
 		}
 	}

@@ -54,8 +54,9 @@ type fixtureOptions struct {
 type fixture struct {
 	t testing.TB
 	*Gateway
-	url    string
-	client *http.Client
+	url     string
+	client  *http.Client
+	network *rpctest.Cluster
 
 	stores      [4]*fakeStore
 	remoteStore *fakeStore
@@ -111,6 +112,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	t.Cleanup(f.client.CloseIdleConnections)
 	t.Cleanup(f.checkNoLeaks)
 	network := rpctest.NewCluster(t)
+	f.network = network
 	key := cluster.Key{Secret: [32]byte{1}}
 	f.fakeWriter = &fakeWriter{key: key, volume: cluster.NewVolumeID(key.GetIncarnation(), 7), stores: []*fakeStore{f.remoteStore, f.decodable}}
 	route := cluster.Route{Volume: f.fakeWriter.volume}

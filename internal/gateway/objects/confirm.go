@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -17,7 +19,7 @@ const confirmTimeout = 5 * time.Second
 
 var errPartsUnconfirmed = errcode.Errorf(errcode.Unavailable, "the stores did not confirm every part of the upload")
 
-// listUnconfirmedParts returns the indexes of the parts that two replicas in each site do not confirm now.
+// listUnconfirmedParts returns the indexes of the parts that two replicas or a whole stripe in each site do not confirm now.
 func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
 	if unconfirmed, err = w.confirmParts(); err == nil && w.updateStores(unconfirmed) {
 		return w.confirmParts()
@@ -25,34 +27,46 @@ func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
 	return unconfirmed, err
 }
 
-// updateStores follows the replicas that have moved, for example from flash to hard disks, and reports whether any has.
+// updateStores follows the parts that have moved, for example from flash to hard disks or into a stripe, and reports whether any has.
 // Appending such parts again would fill further volumes, which would move too.
 func (w *partWriter) updateStores(indexes []int) (hasChanged bool) {
-	previous := slices.Clone(w.stores)
+	var hasMoved atomic.Bool
 	var lookups sync.WaitGroup
 	for _, index := range indexes {
 		for site := range cluster.Site(2) {
 			lookups.Go(func() {
 				location, err := w.upload.service.LookupInSite(site, w.manifest.Parts[index].Needle)
-				if err != nil || len(location.Holders) < cluster.ReplicasPerSite {
+				if err != nil {
 					return
 				}
-				var holders []cluster.Endpoint
-				for _, holder := range location.Holders[:cluster.ReplicasPerSite] {
-					holders = append(holders, holder.Node.Endpoint)
-				}
-				stores := w.stores[index][site][:]
-				if slices.ContainsFunc(holders, func(holder cluster.Endpoint) bool { return !slices.Contains(stores, holder) }) {
-					copy(stores, holders)
+				holders := listConfirmingHolders(location)
+				if slices.ContainsFunc(holders, func(holder cluster.Endpoint) bool { return !slices.Contains(w.stores[index][site], holder) }) {
+					w.stores[index][site] = holders
+					hasMoved.Store(true)
 				}
 			})
 		}
 	}
 	lookups.Wait()
-	return !slices.Equal(previous, w.stores)
+	return hasMoved.Load()
 }
 
-// confirmParts returns the indexes of the parts that any of their four stores does not confirm.
+// listConfirmingHolders returns the holders of two replicas or of all fragments, or nil if location lacks one.
+func listConfirmingHolders(location routes.Location) (endpoints []cluster.Endpoint) {
+	holders := location.Fragments[:]
+	if location.Stripe == nil {
+		holders = location.Holders[:min(len(location.Holders), cluster.ReplicasPerSite)]
+	}
+	if len(holders) < cluster.ReplicasPerSite || slices.Contains(holders, nil) {
+		return nil
+	}
+	for _, holder := range holders {
+		endpoints = append(endpoints, holder.Node.Endpoint)
+	}
+	return endpoints
+}
+
+// confirmParts returns the indexes of the parts that their stores do not confirm in both sites.
 func (w *partWriter) confirmParts() (unconfirmed []int, err error) {
 	s := w.upload.service
 	ctx, cancel := context.WithTimeout(w.upload.ctx, confirmTimeout)
@@ -66,13 +80,13 @@ func (w *partWriter) confirmParts() (unconfirmed []int, err error) {
 	}()
 	indexesByStore := map[cluster.Endpoint][]int{}
 	for index, stores := range w.stores {
-		for _, store := range slices.Concat(stores[0][:], stores[1][:]) {
+		for _, store := range slices.Concat(stores[0], stores[1]) {
 			indexesByStore[store] = append(indexesByStore[store], index)
 		}
 	}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	shards := make([][]cluster.ShardID, len(w.stores))
+	confirmations := make([]partConfirmation, len(w.stores))
 	for store, indexes := range indexesByStore {
 		calls.Go(func() {
 			var request protocol.PartList
@@ -86,16 +100,14 @@ func (w *partWriter) confirmParts() (unconfirmed []int, err error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			for position, index := range indexes {
-				// The clones of a disk count once.
-				if shard := response.Shards[position]; shard != 0 && !slices.Contains(shards[index], shard) {
-					shards[index] = append(shards[index], shard)
-				}
+				site := slices.IndexFunc(w.stores[index][:], func(stores []cluster.Endpoint) bool { return slices.Contains(stores, store) })
+				confirmations[index].addResponse(cluster.Site(site), response, position)
 			}
 		})
 	}
 	calls.Wait()
-	for index := range shards {
-		if len(shards[index]) < 2*cluster.ReplicasPerSite {
+	for index, confirmation := range confirmations {
+		if !confirmation.isConfirmedIn(cluster.SiteA) || !confirmation.isConfirmedIn(cluster.SiteB) {
 			unconfirmed = append(unconfirmed, index)
 		}
 	}

@@ -31,7 +31,7 @@ type partWriter struct {
 	upload   *Upload
 	manifest manifest.Manifest
 	// stores parallels manifest.Parts.
-	stores       [][2][cluster.ReplicasPerSite]cluster.Endpoint
+	stores       [][2][]cluster.Endpoint
 	claims       []*partClaim
 	pendingCount int
 	outcomes     chan appendedPart
@@ -108,7 +108,7 @@ func (w *partWriter) receiveRemainingParts() error {
 func (w *partWriter) addPart(part *receivedNeedle) {
 	w.manifest.Parts = append(w.manifest.Parts, manifest.Part{Checksum: part.builder.Header.ObjectChecksum})
 	w.manifest.Size += part.builder.Header.ObjectSize
-	w.stores = append(w.stores, [2][cluster.ReplicasPerSite]cluster.Endpoint{})
+	w.stores = append(w.stores, [2][]cluster.Endpoint{})
 	w.startAppend(len(w.stores)-1, part)
 }
 
@@ -134,7 +134,8 @@ func (w *partWriter) startAppend(index int, part *receivedNeedle) {
 func (w *partWriter) waitForAppends(maxPending int) error {
 	for ; w.pendingCount > maxPending; w.pendingCount-- {
 		if outcome := <-w.outcomes; outcome.err == nil {
-			w.manifest.Parts[outcome.index].Needle, w.stores[outcome.index] = outcome.receipt.Needle, outcome.receipt.Stores
+			w.manifest.Parts[outcome.index].Needle = outcome.receipt.Needle
+			w.stores[outcome.index] = [2][]cluster.Endpoint{outcome.receipt.Stores[0][:], outcome.receipt.Stores[1][:]}
 			w.upload.stored = append(w.upload.stored, outcome.receipt.Needle)
 		}
 	}
