@@ -39,6 +39,9 @@ func (l *leader) auditVolumes(ctx context.Context, request protocol.PageRequest)
 		}
 		return !response.More
 	})
+	if err == nil && request.Start == 0 && len(response.Volumes) == 0 { // otherwise the audit fails with its rows
+		err = l.checkNoUnknownVolumeHolder()
+	}
 	return response, err
 }
 
@@ -96,6 +99,14 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 	if err != nil {
 		return err
 	}
+	if err := l.checkWholeInPeer(ctx, subject, dependent); err != nil {
+		return err
+	}
+	return l.checkUnansweredReplicas(subject, disks, unconfirmed)
+}
+
+// checkWholeInPeer fails unless the other site confirms every needle of the dependent volumes.
+func (l *leader) checkWholeInPeer(ctx context.Context, subject string, dependent []cluster.VolumeID) error {
 	for batch := range slices.Chunk(dependent, maxConfirmedVolumes) {
 		callCtx, cancel := context.WithTimeout(ctx, peerAuditTimeout)
 		confirmed, err := rpc.CallDirectory(callCtx, l.options.PeerDirectory, protocol.ConfirmVolumes, protocol.VolumeList{Volumes: batch})
@@ -114,5 +125,5 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 		return errcode.Errorf(errcode.Conflict, "%s may hold the last copy of %s, such as %s: site %s %s; bring it back, or give that data up with --force",
 			subject, english.Plural(len(batch), "volume", ""), batch[0], l.options.Endpoint.Site.GetPeer(), outcome)
 	}
-	return l.checkUnansweredReplicas(subject, disks, unconfirmed)
+	return nil
 }

@@ -38,6 +38,11 @@ func (l *leader) checkDrain(disks []cluster.DiskID) error {
 }
 
 func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) (protocol.Empty, error) {
+	if !request.Force {
+		if err := l.checkSkippedStoreDispensable(ctx, request.Name); err != nil {
+			return protocol.Empty{}, err
+		}
+	}
 	if disks := l.ListNodeDisks(request.Name); !request.Force && len(disks) > 0 {
 		if err := l.checkDispensable(ctx, fmt.Sprintf("node %q", request.Name), disks); err != nil {
 			return protocol.Empty{}, err

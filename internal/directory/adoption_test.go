@@ -110,7 +110,7 @@ func TestSkippedStoreIsAwaitedUntilItReportsOrIsRemoved(t *testing.T) {
 	siteB.addNode()
 	siteA.awaitAdoption(newer, 100)
 	require.ErrorContains(t, checkSiteB(), `"b-1"`)
-	mustCall(siteB, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "b-1"})
+	mustCall(siteB, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "b-1", Force: true})
 	waittest.WaitUntil(t, "all volumes are known and safe", func() bool { return checkSiteB() == nil && len(siteB.listUnderReplicated()) == 0 })
 }
 

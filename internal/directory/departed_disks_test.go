@@ -117,7 +117,7 @@ func TestBackupKeepsCopyLinksAndKnownDisks(t *testing.T) {
 	site.addNode()
 	request := protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(roaring.BitmapOf(0))}
 	require.Equal(t, links, mustCall(site, protocol.LocateDeleted, request).CopyLinks)
-	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder})
+	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
 	site.requirePendingUntilDestroyed(volume, holder)
 }
 
