@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** The listing took the directory's volumes for all volumes.
 
 **Fix.** It fails, and names the store, until each skipped store has reported or been removed. While the other site is dark, only this site's stores count, since each volume was written to both.
-The audit still covers only the volumes that the directory or a running store knows; `status` names the skipped stores.
+The audit has [a similar check](bug-skipped-store-passes-guards.md).
 
 **Test.** `TestListingFailsWhileASkippedStoreMayHoldAnUnknownVolume`.
 

@@ -21,7 +21,7 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | A rotten manifest blocks the collector until a scrub. | True, and [fixed](bug-rotten-manifest-blocks-collector.md). |
 | Deletes in over 16,384 volumes at once fail. | True, and [fixed](bug-deletes-exceed-volume-limit.md). |
 | During a cut, reads of IDs with unknown keys fail a live read. | True of a busy gateway, and [fixed](bug-unknown-key-reads-hold-cpu-limiter.md). |
-| With `max_iops=2`, jobs fail for lack of progress. | True under reads: one source read of 6 MiB is paced to 24 s, beyond `jobs.source_timeout`. A compaction succeeded with that at 5 minutes and `jobs.stall_timeout` at 10, and with `max_iops=100` and the default timeouts. The code is unchanged, and the setting's description names the timeouts. |
+| With `max_iops=2`, jobs fail for lack of progress. | True under reads: one source read of 6 MiB is paced to 24 s, beyond `jobs.source_timeout`. A compaction succeeded with that at 5 minutes and `jobs.stall_timeout` at 10, and with `max_iops=100` and the default timeouts. It is [fixed](bug-low-max-iops-fails-jobs.md). |
 | A write replica keeps its extent of zeros after a crash. | True by the code, and not run. Recovery never truncates a file, and the manual states the cost: a few MiB for each open replica, until a job rewrites it. |
 | A volume fails at 4,194,304 needles. | Not seen. An index of that many needles (2.4 MB) is correct after encoding and parsing. On real processes built with a limit of 1,024, 4,000 uploads filled two volumes exactly; after a seal, compaction and conversion command, the audit, listing and reads were right. The full count was not run on processes. |
 

@@ -56,3 +56,6 @@ func (c Config) Validate() error {
 		validation.AddSection("background", c.Background.Validate()),
 	)
 }
+
+// GetBackgroundConfig returns the settings of the disks' schedulers.
+func (s *Store) GetBackgroundConfig() iosched.Config { return s.config.Background }

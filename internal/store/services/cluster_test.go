@@ -43,6 +43,7 @@ type testCluster struct {
 	t           *testing.T
 	rpc         *rpctest.Cluster
 	config      Config
+	maxIOPS     int
 	directories [2]cluster.Endpoint
 	// caller acts as site A's directory, and gateway as one of its nodes.
 	caller, gateway *rpc.Client
@@ -160,6 +161,7 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 	require.NoError(c.t, vfs.CreateDirectories(memory, diskPath))
 	storeConfig := store.DefaultConfig()
 	storeConfig.CacheSize = 0 // so that reads meet the injected faults
+	storeConfig.Background.MaxIOPS = c.maxIOPS
 	n.store, err = store.Open(store.Options{
 		Config: storeConfig, FS: vfs.WithHook(memory, n.runHook), DiskPaths: []string{diskPath},
 		Node:      cluster.Node{Name: n.endpoint.Address, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: n.endpoint},

@@ -54,3 +54,11 @@ func (c Config) Validate() error {
 		validation.CheckMinimum("decode_memory", c.DecodeMemory, reconstruction.MinMemory),
 	)
 }
+
+// extendTimeouts lets a read wait behind those of other jobs on a disk whose max_iops makes each take requestTime.
+func (c Config) extendTimeouts(requestTime time.Duration) Config {
+	const queuedRequestCount = 8
+	c.SourceTimeout = max(c.SourceTimeout, units.Duration(queuedRequestCount*requestTime))
+	c.StallTimeout = max(c.StallTimeout, units.Duration(2*queuedRequestCount*requestTime))
+	return c
+}

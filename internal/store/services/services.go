@@ -44,6 +44,7 @@ type Services struct {
 // New returns services that do nothing until they are called, or the scrubber is run.
 func New(options Options) *Services {
 	config, local, registerer := options.Config, options.Store, options.Registerer
+	config = config.extendTimeouts(local.GetBackgroundConfig().GetPacedRequestTime())
 	local.RegisterDiskGauge(registerer, "haystore_disk_predicted_read_seconds", "Time that an image read from the disk would take now.",
 		func(disk *store.Disk) float64 { return disk.Scheduler.PredictLatency(0).Seconds() })
 	directories := []*rpc.DirectoryClient{options.Directory}

@@ -47,7 +47,7 @@ func NewOpener(local *store.Store, client *rpc.Client, linkBudget *sitelink.Budg
 
 // RegisterHandlers makes server serve the store's shards to other stores.
 func (o *Opener) RegisterHandlers(server *rpc.Server) {
-	shards := shardServer{o.store}
+	shards := shardServer{o.store, o.Timeout}
 	rpc.HandlePayload(server, ListShards, shards.ListShards)
 	rpc.HandlePayload(server, ReadIndex, shards.ReadIndex)
 	rpc.HandlePayload(server, ReadShard, shards.ReadShard)
@@ -57,7 +57,7 @@ func (o *Opener) RegisterHandlers(server *rpc.Server) {
 // OpenSet completes options with the opener's dependencies.
 func (o *Opener) OpenSet(options Options) *Set {
 	options.Timeout, options.Client, options.LinkBudget = o.Timeout, o.client, o.linkBudget
-	options.Local, options.LocalEndpoint = shardServer{o.store}, o.store.GetNode().Endpoint
+	options.Local, options.LocalEndpoint = shardServer{o.store, o.Timeout}, o.store.GetNode().Endpoint
 	options.HasLowMemory = o.HasLowMemory
 	options.CountBytes = func(distance Distance, byteCount int) {
 		o.readBytes.WithLabelValues(distance.String()).Add(float64(byteCount))

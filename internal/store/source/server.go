@@ -24,6 +24,8 @@ const (
 // shardServer serves a store's shards as sources. It implements LocalStore.
 type shardServer struct {
 	store *store.Store
+	// readTimeout replaces maxQueueTime if it is longer.
+	readTimeout time.Duration
 }
 
 func (c shardServer) ListShards(ctx context.Context, id cluster.VolumeID) (reports []metadata.ShardReport, _ buffer.Ref, err error) {
@@ -68,7 +70,7 @@ func (c shardServer) ReadShard(ctx context.Context, request RangeRequest) (respo
 	if shard == nil {
 		return response, data, errcode.ErrNotHeld
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
+	ctx, cancel := context.WithTimeout(ctx, max(maxQueueTime, c.readTimeout))
 	defer cancel()
 	length, pacer := min(request.Length, iosched.MaxRequestBytes), shard.Disk.NewPacer(request.Priority, nil)
 	data, err = shard.ReadRangeUncached(ctx, request.Offset, length, pacer)
