@@ -179,10 +179,6 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	if !isSame {
 		return objectid.ID{}, ErrOtherContent
 	}
-	// The slot does not say whether the first upload was acknowledged, so this may be the client's only 201.
-	if isExpired, err := s.ExpiryClock.IsExpired(first); isExpired || err != nil {
-		return objectid.ID{}, cmp.Or(err, ErrExpiredDuringUpload)
-	}
 	return first, nil
 }
 
