@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -39,6 +40,7 @@ const (
 type Routes interface {
 	LocateNeedle(cluster.NeedleKey) routes.Location
 	RefillSample(sample []cluster.VolumeID, size int) []cluster.VolumeID
+	ListNodes() []*metadata.NodeRecord
 }
 
 // Monitor is safe for concurrent use once its exported fields are set.
@@ -57,7 +59,7 @@ type Monitor struct {
 	probeBackoff               time.Duration
 	sample                     []cluster.VolumeID
 	roundCount, goodRoundCount int
-	wasSlow                    bool
+	wasSlow, wasUnanswered     bool
 
 	hasProbed atomic.Bool
 
@@ -66,7 +68,7 @@ type Monitor struct {
 	readProblem string
 	site        protocol.SiteCondition
 	heartbeatAt time.Time
-	// Every round since isolatedAt has found isolationProblem. It is zero if the latest has not.
+	// Every round since isolatedAt has been unanswered. It is zero if the latest was not.
 	isolatedAt time.Time
 }
 
@@ -97,7 +99,7 @@ func (m *Monitor) runRound(ctx context.Context) {
 	problem, mayWithdraw := m.findProblem(ctx, round)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if problem != isolationProblem {
+	if !round.isUnanswered() {
 		m.isolatedAt = time.Time{}
 	} else if m.isolatedAt.IsZero() {
 		m.isolatedAt = time.Now()
@@ -128,7 +130,7 @@ func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem s
 	wasSlow := m.wasSlow // one slow round may be a pause of this process
 	m.wasSlow = round.callCount > 0 && round.slowCount == round.callCount
 	switch {
-	case share >= limit && round.callCount > 0 && len(round.responders) == 0:
+	case share >= limit && round.isUnanswered():
 		return isolationProblem, true
 	case share >= limit:
 		others := [][]cluster.Node{m.ListRemotePeers(), round.responders}

@@ -2,6 +2,7 @@ package readiness
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ const (
 	slowLatency = 100 * time.Millisecond
 	// probeSequence lies beyond the needles of any volume, and so never has a tombstone.
 	probeSequence = 1 << 23
+	// extraStoreCount bounds the stores that a round probes besides the holders of the sample.
+	extraStoreCount = 4
 )
 
 // probeRound is the outcome of one check of the sampled volumes.
@@ -33,6 +36,8 @@ type probeRound struct {
 	callCount, slowCount int
 	responders           []cluster.Node
 }
+
+func (r *probeRound) isUnanswered() bool { return r.callCount > 0 && len(r.responders) == 0 }
 
 // probeSample probes the whole sample, unless the gateway is healthy and a rotating part of it answers promptly.
 func (m *Monitor) probeSample(ctx context.Context) *probeRound {
@@ -57,7 +62,22 @@ func (m *Monitor) probeSample(ctx context.Context) *probeRound {
 	if m.probeBackoff = 0; len(round.responders) > 0 && 2*round.slowCount > round.callCount {
 		m.probeBackoff = 2 * min(time.Since(start), 2*probeTimeout)
 	}
+	wasUnanswered := m.wasUnanswered // further probes would delay the first round, which withdraws an isolated gateway
+	if m.wasUnanswered = round.isUnanswered(); m.wasUnanswered && wasUnanswered {
+		m.probeRandomStores(ctx, round)
+	}
 	return round
+}
+
+// probeRandomStores distinguishes isolation from dead holders with healthy records, as a restore with skipped stores
+// leaves them. A store without the volume answers errcode.ErrNotHeld, which makes it a responder.
+func (m *Monitor) probeRandomStores(ctx context.Context, round *probeRound) {
+	stores := slices.DeleteFunc(m.Routes.ListNodes(), func(record *metadata.NodeRecord) bool {
+		return record.Node.Endpoint == m.Endpoint || record.Health != cluster.Healthy || len(record.Node.Disks) == 0
+	})
+	rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+	key := cluster.NeedleKey{Volume: m.sample[0], Sequence: probeSequence}
+	countConcurrently(stores[:min(len(stores), extraStoreCount)], func(store *metadata.NodeRecord) bool { return m.probeHolder(ctx, store, key, round) })
 }
 
 // probeVolumes asks the holders of each volume for a lease check, which reads no disk.
