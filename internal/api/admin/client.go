@@ -78,7 +78,8 @@ func sendAudited[T any](ctx context.Context, c *Client, site cluster.Site, metho
 }
 
 // GetStatus asks one node of each site at once, so that the result covers both sites while the link is down. Once
-// it covers both, it waits for at most statusTimeout for the other gateway's outage.
+// it covers both, it waits for at most statusTimeout for the other gateway's outage, unless nodes are cut from their
+// directory: those take longer to answer.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
@@ -108,7 +109,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		default:
 			merged.mergeStatus(result.status)
 		}
-		if merged != nil && merged.Sites[0].Error == "" && merged.Sites[1].Error == "" {
+		if merged != nil && !slices.ContainsFunc(merged.Sites[:], func(site Site) bool { return site.Error != "" || site.IsCutFromDirectory }) {
 			time.AfterFunc(statusTimeout, cancel)
 		}
 	}

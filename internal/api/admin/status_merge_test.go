@@ -11,16 +11,26 @@ import (
 )
 
 func TestStatusIncludesTheOutageOfTheSlowerSitesGateway(t *testing.T) {
+	requireDelayedOutage(t, [2]Site{}, 20*time.Millisecond)
+}
+
+func TestStatusWaitsForAGatewayThatIsCutFromItsDirectory(t *testing.T) {
+	requireDelayedOutage(t, [2]Site{{IsCutFromDirectory: true}}, statusTimeout+500*time.Millisecond)
+}
+
+func requireDelayedOutage(t *testing.T, sites [2]Site, outageDelay time.Duration) {
 	startClient := func(outage string, delay time.Duration) *Client {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			time.Sleep(delay)
-			_ = json.NewEncoder(w).Encode(Status{GatewayOutage: outage})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/healthz" {
+				time.Sleep(delay)
+			}
+			_ = json.NewEncoder(w).Encode(Status{Sites: sites, GatewayOutage: outage})
 		}))
 		t.Cleanup(server.Close)
 		return newTestClient(server.URL)
 	}
 	client := startClient("", 0)
-	client.groups = append(client.groups, startClient("no node answers", 20*time.Millisecond).groups...)
+	client.groups = append(client.groups, startClient("no node answers", outageDelay).groups...)
 	status, err := client.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "no node answers", status.GatewayOutage)
