@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +24,31 @@ func TestInterruptedPutWaitsForTheReplyOfASlowLink(t *testing.T) {
 			time.Sleep(17 * time.Second) // the reply is sent when the handler returns
 		}
 	})
+	requirePutRecordsOneObject(ctx, t, f)
+}
+
+func TestInterruptedPutRetriesAfterALostReply(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree("tree", map[string]string{"photo": "content"})
+	ctx, interrupt := context.WithCancel(t.Context())
+	var repliesByKey sync.Map // the fake gateway ignores keys
+	f.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		key := r.Header.Get("Idempotency-Key")
+		reply, isRepeat := repliesByKey.Load(key)
+		if !isRepeat {
+			recorder := httptest.NewRecorder()
+			next.ServeHTTP(recorder, r)
+			repliesByKey.Store(key, recorder.Body.Bytes())
+			interrupt()
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = w.Write(reply.([]byte))
+	})
+	requirePutRecordsOneObject(ctx, t, f)
+}
+
+func requirePutRecordsOneObject(ctx context.Context, t *testing.T, f clientFixture) {
 	root := newRootCommand()
 	root.SetArgs([]string{"put", "tree", "-m", "manifest.csv"})
 	root.SetErr(io.Discard)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,23 +13,32 @@ const interruptTimeout = 15 * time.Second
 
 // newUploadContext returns a context that ends interruptTimeout after interrupt, but not during a request that has been
 // written completely. That one may store an object, so only the client's stall timeout ends the wait for its reply.
-func newUploadContext(interrupt context.Context) (context.Context, context.CancelFunc) {
+// If that reply is lost, only the client's attempts bound the retries.
+func newUploadContext(interrupt context.Context) (_ context.Context, hasLostReply func() bool, _ context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupt))
+	var isReplyPending, isReplyLost atomic.Bool
 	var mutex sync.Mutex
 	var hasTimedOut, isRequestWritten bool
 	setFlag := func(flag *bool, value bool) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if *flag = value; hasTimedOut && !isRequestWritten {
+		if *flag = value; hasTimedOut && !isRequestWritten && !isReplyLost.Load() {
 			cancel()
 		}
 	}
 	stop := context.AfterFunc(interrupt, func() { time.AfterFunc(interruptTimeout, func() { setFlag(&hasTimedOut, true) }) })
 	trace := &httptrace.ClientTrace{
-		GetConn:      func(string) { setFlag(&isRequestWritten, false) },
-		WroteRequest: func(info httptrace.WroteRequestInfo) { setFlag(&isRequestWritten, info.Err == nil) },
+		GetConn: func(string) {
+			isReplyLost.CompareAndSwap(false, isReplyPending.Load())
+			setFlag(&isRequestWritten, false)
+		},
+		WroteRequest: func(info httptrace.WroteRequestInfo) {
+			isReplyPending.Store(info.Err == nil)
+			setFlag(&isRequestWritten, info.Err == nil)
+		},
+		GotFirstResponseByte: func() { isReplyPending.Store(false) },
 	}
-	return httptrace.WithClientTrace(ctx, trace), func() {
+	return httptrace.WithClientTrace(ctx, trace), isReplyLost.Load, func() {
 		stop()
 		cancel()
 	}

@@ -39,7 +39,7 @@ func (b Batch) uploadFile(ctx context.Context, localPath, contentType string, ad
 // uploadContent stops sending when ctx ends, so an incomplete upload stores nothing. A complete one still waits for
 // its ID, without which the object could never be deleted.
 func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType string, addBytes func(int)) (client.ID, error) {
-	callContext, cancel := newUploadContext(ctx)
+	callContext, hasLostReply, cancel := newUploadContext(ctx)
 	defer cancel()
 
 	options := []client.PutOption{client.WithTTL(b.TTL), client.WithIdempotencyKey(b.IdempotencyKey), client.WithUploadURL(b.UploadURL)}
@@ -56,7 +56,7 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	if b.IsResumable {
 		put = b.Client.PutResumable
 	}
-	source := &interruptibleFile{File: file, ctx: ctx, initial: before, addBytes: addBytes}
+	source := &interruptibleFile{File: file, ctx: ctx, hasLostReply: hasLostReply, initial: before, addBytes: addBytes}
 	info, err := put(callContext, source, contentType, options...)
 	if err != nil {
 		return "", err
@@ -73,7 +73,7 @@ func (b Batch) discardObject(ctx context.Context, id client.ID, cause error) err
 	if b.IdempotencyKey != "" || b.UploadURL != "" {
 		return fmt.Errorf("%w; object %s is kept, because an earlier run may have stored it", cause, id)
 	}
-	ctx, cancel := newUploadContext(ctx)
+	ctx, _, cancel := newUploadContext(ctx)
 	defer cancel()
 	if err := b.Client.Delete(ctx, id); err != nil {
 		// Wrapping the 403 of a token without the scope "delete" would end the whole batch.
@@ -102,21 +102,27 @@ type interruptibleFile struct {
 	initial   fs.FileInfo
 	addBytes  func(int)
 	readBytes atomic.Int64
+
+	// If both are true, the object may exist and only a retry returns its ID, so the end of ctx stops no read.
+	hasLostReply func() bool
+	wasSentWhole atomic.Bool
 }
 
 // ReadAt withholds the last bytes of a file that has changed, so that its upload stores nothing.
 func (f *interruptibleFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := f.ctx.Err(); err != nil {
+	if err := f.ctx.Err(); err != nil && (!f.wasSentWhole.Load() || !f.hasLostReply()) {
 		return 0, err
 	}
 	count, err := f.File.ReadAt(buffer, offset)
-	if offset+int64(count) >= f.initial.Size() {
+	isLast := offset+int64(count) >= f.initial.Size()
+	if isLast {
 		if err := f.checkUnchanged(); err != nil {
 			return 0, err
 		}
 	}
 	if f.readBytes.Add(int64(count)) > f.initial.Size() { // the client's first pass only computes the checksum
 		f.addBytes(count)
+		f.wasSentWhole.CompareAndSwap(false, isLast)
 	}
 	return count, err
 }
