@@ -9,5 +9,5 @@ Status: fixed
 - **Fix:** the stores that only the other relay has failed to open come last among the failing stores. A store that is late after it was opened keeps its position,
   so a paused one is still avoided first.
 - **Test:** `TestUploadsResumeWhileTheOtherSiteIsPartitioned`, with 3 to 8 stores. The script passed 6 of 6 runs, with every upload acknowledged.
-- **Limit:** one of a gateway's two relays must reach two stores. A relay is not replaced for reaching none.
+- **Limit:** one of a gateway's two relays must reach two stores. One that reaches none [is replaced](bug-isolated-relays-are-kept.md) if it has the gateway role.
 - **Cost:** none.

@@ -151,6 +151,9 @@ func (n *node) registerReplication() {
 	if n.store != nil {
 		options.Store = n.store
 	}
+	if n.config.EnableGateway {
+		options.IsIsolated = func() bool { return n.gateway.IsIsolated() } // n.gateway is set before the server starts
+	}
 	replication.RegisterHandlers(n.server, options, int(n.config.Gateway.UploadMemory))
 	objects.RegisterConfirmRelay(n.server, n.client)
 }

@@ -22,4 +22,7 @@ func (g *Gateway) CheckLinkReadiness() error {
 	return cmp.Or(g.CheckLink(), g.readiness.CheckIsolation())
 }
 
+// IsIsolated reports whether the gateway reaches no other store of its site.
+func (g *Gateway) IsIsolated() bool { return g.readiness.CheckIsolation() != nil }
+
 func (l uploadLink) GetOutage() error { return cmp.Or(l.Monitor.GetOutage(), l.sender.CheckDataPath()) }

@@ -29,6 +29,8 @@ type Options struct {
 	Logger *slog.Logger
 	// IsCutOff reports whether the node reaches no node of the other site. Only RegisterHandlers needs it.
 	IsCutOff func() bool
+	// IsIsolated is sitelink.Receiver.IsIsolated.
+	IsIsolated func() bool
 }
 
 // server holds the replicas that other processes append to, and relays for the other site.
@@ -49,7 +51,9 @@ func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
 		Options: options, storeMemory: newMemoryBudget(memoryBytes / 2), relayMemory: newMemoryBudget(memoryBytes / 2),
 		replicas: map[cluster.ShardID]*replica{},
 	}
-	sitelink.NewReceiver(s.acceptRelay, options.Logger).RegisterHandlers(rpcServer)
+	receiver := sitelink.NewReceiver(s.acceptRelay, options.Logger)
+	receiver.IsIsolated = options.IsIsolated
+	receiver.RegisterHandlers(rpcServer)
 	if options.Store != nil {
 		rpc.HandleStream(rpcServer, openAppend, s.acceptStream)
 	}

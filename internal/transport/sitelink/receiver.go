@@ -29,8 +29,14 @@ type Handler interface {
 // late, out of order or twice.
 type AcceptFunc func(sendStatus func(status []byte)) Handler
 
+// isolatedSessionCount exceeds any real count, so that senders of every build prefer another relay.
+const isolatedSessionCount = 1 << 20
+
 // Receiver is a relay's end of all sessions.
 type Receiver struct {
+	// IsIsolated, if set, reports whether the relay reaches no other store of its site.
+	IsIsolated func() bool
+
 	accept AcceptFunc
 	logger *slog.Logger
 
@@ -75,8 +81,11 @@ func NewReceiver(accept AcceptFunc, logger *slog.Logger) *Receiver {
 	return &Receiver{accept: accept, logger: logger, sessions: map[uint64]*inboundSession{}}
 }
 
-// CountSessions returns the number of senders that use this relay.
+// CountSessions returns the number of senders that use this relay, or isolatedSessionCount.
 func (r *Receiver) CountSessions() int {
+	if r.IsIsolated != nil && r.IsIsolated() {
+		return isolatedSessionCount
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return len(r.sessions)

@@ -1,0 +1,11 @@
+# A gateway kept two relays that reached no other store of their site
+
+Status: fixed
+
+- **Found by** a model testing the gateway's fixes.
+- **Symptom:** for 70 s, every upload of that gateway got 503, and `/readyz/uploads` answered 200.
+- **Cause:** a sender compares relays only by their latency and their number of sessions.
+- **Fix:** a node whose gateway [is isolated](bug-upload-readiness-ignores-own-site.md) reports a million sessions, so senders replace it. From 30 s after the cut on, 39 of 39 uploads got 201.
+- **Test:** `TestSenderReplacesIsolatedRelays`.
+- **Limit:** from the code, a node without the gateway role makes no probes, and so is not replaced.
+- **Cost:** none. Older senders need no change.
