@@ -73,6 +73,15 @@ func (p Policy) GetEraseTime(volume *state.Volume) time.Time {
 	return since.Add(-offset).Truncate(cycle).Add(cycle).Add(offset)
 }
 
+// getEraseTime converts Policy.GetEraseTime to the clock of Now. The trash that a job keeps is dated by the corrected one.
+func (i *Input) getEraseTime() time.Time {
+	eraseAt := i.Policy.GetEraseTime(i.Volume)
+	if eraseAt.IsZero() {
+		return eraseAt
+	}
+	return eraseAt.Add(-min(i.ClockCorrection, 0))
+}
+
 // ListGarbage returns the needles that a rewrite drops.
 func ListGarbage(volume *state.Volume, tombstones *roaring.Bitmap) *roaring.Bitmap {
 	garbage := tombstones.Clone()

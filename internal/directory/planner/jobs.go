@@ -44,13 +44,13 @@ func (l *layout) planFallbackCompaction(urgency Urgency) *Job {
 }
 
 func (l *layout) isErasureDue() bool {
-	eraseAt := l.Policy.GetEraseTime(l.Volume)
+	eraseAt := l.getEraseTime()
 	return (l.ForceCompact || !eraseAt.IsZero() && !l.Now.Before(eraseAt)) && l.countGarbage(l.kept, l.erasable) > 0
 }
 
 // planDegradedErasure keeps the erase deadline while a holder is unreachable. Other work waits until it returns or is lost.
 func (l *layout) planDegradedErasure() (*Job, time.Time) {
-	eraseAt := l.Policy.GetEraseTime(l.Volume)
+	eraseAt := l.getEraseTime()
 	// An unreachable shard stays kept after the job if it alone has some needle, so its garbage would repeat the job for ever.
 	available := l.filterKept(func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })
 	switch {
@@ -101,7 +101,7 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 	hasGarbage, measured := l.countGarbage(l.kept, l.erasable) > 0, l.getMeasurement()
 	var eraseAt time.Time
 	if hasGarbage {
-		eraseAt = l.Policy.GetEraseTime(l.Volume)
+		eraseAt = l.getEraseTime()
 	}
 	convertAt := l.getConversionTime()
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }

@@ -25,3 +25,14 @@ func TestDeleteUnderAClockThatWasAheadIsTrashOnlyForTheRetention(t *testing.T) {
 		require.Equal(t, expected, trash.Contains(0))
 	}
 }
+
+func TestErasureIsDueByTheTimeThatEndsTheTrash(t *testing.T) {
+	s := newSite(t, 2, true)
+	s.input.Tombstones.Add(0)
+	s.requireJobs()
+	s.advanceTime(s.input.Policy.GetEraseTime(s.getVolume()).Sub(s.machine.Now))
+	s.input.ClockCorrection = -day
+	require.Nil(t, s.decideNext().Job, "the rest of the trash would make the same phase due again")
+	s.advanceTime(day)
+	require.NotNil(t, s.decideNext().Job)
+}
