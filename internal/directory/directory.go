@@ -214,7 +214,9 @@ func (d *Directory) Run(ctx context.Context) error {
 	loops.Go(func() { d.siteTime.Run(ctx, d.options.Directory) })
 	loops.Go(func() { d.peerTime.Run(ctx, d.options.PeerDirectory) })
 	loops.Go(func() { d.elapsedTime.FollowLeaders(ctx, d.options.Directory, d.options.PeerDirectory) })
-	loops.Go(func() { d.elapsedTime.SavePeriodically(ctx) })
+	loops.Go(func() {
+		d.elapsedTime.SavePeriodically(ctx, func() cluster.Version { return d.state.GetMeta().ClusterVersion })
+	})
 	loops.Go(func() { d.feed.publishBatches(ctx) })
 	loops.Go(func() {
 		for ctx.Err() == nil {

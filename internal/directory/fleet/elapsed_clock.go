@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -82,11 +83,12 @@ func (c *ElapsedClock) FollowLeaders(ctx context.Context, directory, peerDirecto
 	}
 }
 
-// SavePeriodically writes the time until ctx ends. A failure only lengthens the next gap.
-func (c *ElapsedClock) SavePeriodically(ctx context.Context) {
+// SavePeriodically writes the time until ctx ends. A failure only lengthens the next gap. Before cluster version 3, a
+// rollback to an older build could leave the file stale.
+func (c *ElapsedClock) SavePeriodically(ctx context.Context, getClusterVersion func() cluster.Version) {
 	for ctx.Err() == nil {
 		delay := protocol.HeartbeatInterval
-		if unixMilli := c.GetUnixMilli(); unixMilli != 0 {
+		if unixMilli := c.GetUnixMilli(); unixMilli != 0 && getClusterVersion() >= cluster.Version3 {
 			delay = elapsedTimeSaveInterval
 			if err := vfs.WriteFileAtomically(c.fileSystem, c.path, encodeElapsedTime(unixMilli)); err != nil {
 				c.logger.Warn("the time was not saved", "error", err)

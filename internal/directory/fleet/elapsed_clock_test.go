@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -22,10 +23,10 @@ func openElapsedClockWithOffset(fileSystem vfs.FS, siteOffset time.Duration) *El
 	return elapsed
 }
 
-func runElapsedClock(t *testing.T, elapsed *ElapsedClock, duration time.Duration) {
-	ctx, cancel := context.WithTimeout(t.Context(), duration+time.Millisecond)
+func runForOneHour(t *testing.T, elapsed *ElapsedClock, version cluster.Version) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour+time.Millisecond)
 	defer cancel()
-	elapsed.SavePeriodically(ctx)
+	elapsed.SavePeriodically(ctx, func() cluster.Version { return version })
 }
 
 func TestElapsedTimeOmitsAGapUntilItIsConfirmedOrAccepted(t *testing.T) {
@@ -48,10 +49,10 @@ func TestElapsedTimeOmitsAGapUntilItIsConfirmedOrAccepted(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			fileSystem := vfs.NewMemory()
 			elapsed := openElapsedClockWithOffset(fileSystem, 0)
-			runElapsedClock(t, elapsed, time.Hour)
+			runForOneHour(t, elapsed, cluster.Version3)
 			for range 2 { // a second restart confirms nothing
 				elapsed = openElapsedClockWithOffset(fileSystem, gap)
-				runElapsedClock(t, elapsed, time.Hour)
+				runForOneHour(t, elapsed, cluster.Version3)
 				require.Equal(t, gap, elapsed.GetGap().Round(time.Second), name)
 				earlier, later := elapsed.GetCorrection(time.Now().Add(gap))
 				require.Equal(t, []time.Duration{-gap, 0}, []time.Duration{earlier.Round(time.Second), later}, name)
@@ -72,4 +73,13 @@ func TestDamagedElapsedTimeIsIgnored(t *testing.T) {
 		require.NoError(t, vfs.WriteFile(fileSystem, "/"+elapsedTimeFileName, damaged))
 		require.Zero(t, OpenElapsedClock(&SteadyClock{}, fileSystem, "/", slog.New(slog.DiscardHandler)).GetUnixMilli())
 	}
+}
+
+func TestRolledBackUpgradeLeavesNoStaleElapsedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMemory()
+		runForOneHour(t, openElapsedClockWithOffset(fileSystem, 0), cluster.Version2)
+		time.Sleep(24 * time.Hour) // the older build runs
+		require.Zero(t, openElapsedClockWithOffset(fileSystem, 0).GetGap())
+	})
 }
