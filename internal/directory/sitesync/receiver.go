@@ -25,6 +25,9 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, request met
 	if err == nil {
 		err = state.ValidateTombstones(request.SyncRecords.Tombstones)
 	}
+	if err == nil {
+		err = reconcileExpiredSummaries(local, request)
+	}
 	if err == nil && (request.IsRepair || request.Page != nil && local.GetMeta().Origin != 0) {
 		request.SyncRecords, err = local.SelectNewSyncRecords(request.SyncRecords)
 	}
@@ -38,4 +41,31 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, request met
 	}
 	meta := local.GetMeta()
 	return protocol.PushSyncRecordsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.SyncRecords, nil
+}
+
+// reconcileExpiredSummaries edits the records of expiring volumes that one site has dropped. A summary has neither the
+// expiry nor the votes, so an older minimum length would revive its needles. Members of all builds must merge alike, so
+// this precedes the proposal.
+func reconcileExpiredSummaries(local *replicated.State, request metadata.SyncBatch) error {
+	sender := request.Sender.Incarnation.GetSite()
+	for index := range request.SyncRecords.Volumes {
+		record := &request.SyncRecords.Volumes[index]
+		if !isEmptySummary(*record) && (record.Volume.ExpiresUnix == 0 || record.MinLength == 0) {
+			continue
+		}
+		switch own, err := local.GetVolume(record.Volume.ID); {
+		case err != nil:
+			return err
+		case own == nil || !own.IsSameVolume(*record):
+		case record.IsSummary && own.Volume.ExpiresUnix != 0:
+			record.ExpiryVotes = 1 << sender // this site's vote still needs both sites' times
+		case isEmptySummary(own.VolumeSyncRecord) || own.HasExpiryVote(sender): // with that vote, it may be dropped at any moment
+			record.MinLength = 0
+		}
+	}
+	return nil
+}
+
+func isEmptySummary(record metadata.VolumeSyncRecord) bool {
+	return record.IsSummary && record.FinalLength == 0
 }
