@@ -38,4 +38,6 @@ type GatewayRecords struct {
 	LogProblem string `cbor:"LogProblem,omitempty"`
 	// CopyLinks replaces Deleted in a page of a log of copy links.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
+	// ClusterVersion, unless zero, is one that the gateway knows to have been committed.
+	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 }

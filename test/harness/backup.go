@@ -15,6 +15,11 @@ func (c *Cluster) SaveBackup() (path string) {
 	c.GetShell().WaitForStatus("the newest cluster version is committed", func(status admin.Status) bool {
 		return status.Sites[cluster.SiteB].ClusterVersion.Committed == cluster.NewestVersion
 	})
+	return c.SaveBackupOfAnyVersion()
+}
+
+// SaveBackupOfAnyVersion is SaveBackup without the wait.
+func (c *Cluster) SaveBackupOfAnyVersion() (path string) {
 	path = c.GetFilePath(backupName)
 	c.GetShell().RunCommand("directory", "backup", "--config", c.GetConfigPath(backupMember), "--output", path)
 	return path

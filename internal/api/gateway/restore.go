@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -23,6 +24,9 @@ func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGat
 	if errors.Is(err, trash.ErrLogIncomplete) { // the restore also reads the stores' tombstones
 		g.options.Logger.Warn("a restore reads an incomplete delete log", "error", err)
 		response.LogProblem, err = err.Error(), nil
+	}
+	if g.options.Registers.GetLayout() != nil {
+		response.ClusterVersion = cluster.Version3
 	}
 	for _, key := range g.routes.ListKeys() {
 		response.Keys = append(response.Keys, key.GetSource())

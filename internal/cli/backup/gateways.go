@@ -72,6 +72,7 @@ func (r *restore) readGatewayLog(ctx context.Context, gateway Store, request pro
 func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.header.ClusterVersion = max(r.header.ClusterVersion, page.ClusterVersion) // the backup may predate an upgrade
 	if page.LogProblem != "" {
 		r.logProblems[gateway.getID().String()] = page.LogProblem
 	}
