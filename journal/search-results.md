@@ -13,6 +13,11 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `4475eda` | 189,560 requests, 160 faults of members and leases | No loss, wrong bytes or served delete. |
 | `4475eda` | A restore of 2,766 volumes; the upgrade from `973e8bc`; name clashes; a read-only start; the `--force` guards; expired internal certificates | No further bug. |
 | `476cd26` | About 224,000 requests in three clusters, each through a rolling upgrade from `4475eda` and then faults | No loss or wrong read. In one run, about 40 retryable failures in restarts that skipped `safe-to-restart`, and 21 tus chunks and 6 objects of failed uploads stayed live. |
+| `69aad90` | 733,790 requests, 248 faults; HTTPS, balancers, clock steps, rollbacks and rebuilds. Five of seven runs were on tmpfs, so they tested no sync. | No loss, wrong bytes, wrong 404, served delete or second ID. The checker found 16 of 16 planted violations. |
+| `69aad90` | About 267,000 requests, 56 faults, 12 of them power losses; random damage of shards; an object of 4 GiB, not by tus | No loss or wrong read. |
+| `69aad90` | Over 140,000 requests during the runbooks, partly with mixed builds | No loss or served delete. |
+| `608c6c4` | 222,872 requests, 48 faults; five rollbacks of a gateway's memory with `ptrace` | No loss or wrong read, and no healthy gateway took itself for rolled back. |
+| `bf364c5`, `bdb9050` | About 143,000 requests: rolling upgrades from `4475eda` and `69aad90`, racks, restores and runbooks | No loss or wrong read. |
 
 ## Settled leads about storage
 
@@ -50,7 +55,7 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 Each had one attempt, or a few.
 
 - A clone beside its original hides manifests from the collector; the collector stays blocked after a restore; a scrub never ends in a mass failure.
-- A relay that is cut off from its own site stalls uploads; exchanged mounts, or a rollback of both directories under uploads, lose objects.
+- Exchanged mounts, or a rollback of both directories under uploads, lose objects.
 - The Go client leaks the losers of hedges; the spool deadlocks; a new cluster's gateway withdraws.
 
 ## Leads about connections
@@ -67,8 +72,17 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 ## Seen, but not examined
 
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
+- Most fault runs left live duplicates of acknowledged keyed or signed uploads, from 1 to about 150. Few were traced to [the known cause](bug-crash-before-201-keeps-object.md).
+- One saturated run had five refusals later than 2 s; 24 cuts aimed at that had none. With frozen disks, two uploads had no answer after 45 s in one of five runs.
+- With 8 disks and 1 GiB, reads of hot clips drew 520 refusals from a store, against 28 before [each disk had its own reply memory](bug-hung-disk-holds-reply-memory.md). No client got an error.
 
 ## From reading only
 
 - A stuck majority that restarts may never grant a lease.
-- Not run: a 4 GiB object, and an expiring volume after an election in a large site.
+- Members that all restart more often than every 72 hours never accept a gap in the elapsed time.
+- A rebuilt directory may commit a version after its minute, although most of its nodes have not registered.
+- A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
+- A flapping node begins a register epoch at each start, which keeps the unsettled duplicates of its whole site. An old `data_dir` may skip its refill under a leader that has not loaded its layout.
+- More than eight overlaps in one tus upload leave `erasure-status` at `pending` for 13 days. Hedged manifests may get no copy link.
+- A restore reads no log of a gateway without a store that joined the other site after the backup.
+- Not run: an expiring volume after an election in a large site.
