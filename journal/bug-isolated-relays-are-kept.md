@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** a sender compares relays only by their latency and their number of sessions.
 - **Fix:** a node whose gateway [is isolated](bug-upload-readiness-ignores-own-site.md) reports a million sessions, so senders replace it. From 30 s after the cut on, 39 of 39 uploads got 201.
 - **Test:** `TestSenderReplacesIsolatedRelays`.
-- **Limit:** from the code, a node without the gateway role makes no probes, and so is not replaced.
+- **Limit:** from the code, a node without the gateway role makes no probes, and so is not replaced. That case is part of [an open bug](bug-isolated-relay-fails-large-upload.md).
 - **Cost:** none. Older senders need no change.
