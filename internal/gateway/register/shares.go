@@ -10,6 +10,8 @@ const (
 	// maxUsedToFreeRatio bounds the bytes of a lifetimeClass by the table's free bytes. So one class takes at most three
 	// quarters of the capacity, and a class that uses little is admitted however many registers the others request.
 	maxUsedToFreeRatio = 3
+	// minShareDivisor gives each lifetimeClass a fraction of the capacity even after transfers have left no free bytes.
+	minShareDivisor = 8
 )
 
 // lifetimeClass groups the registers that compete for one share of a table.
@@ -34,7 +36,7 @@ func classifyLifetime(lifetime time.Duration) lifetimeClass {
 
 // hasCapacityLocked reports whether the table admits a new register with lifetime.
 func (t *Table) hasCapacityLocked(lifetime time.Duration) bool {
-	return t.usedBytesByClass[classifyLifetime(lifetime)] < maxUsedToFreeRatio*(t.capacity-t.usedBytes)
+	return t.usedBytesByClass[classifyLifetime(lifetime)] < max(maxUsedToFreeRatio*(t.capacity-t.usedBytes), t.capacity/minShareDivisor)
 }
 
 func (t *Table) addUsedBytesLocked(class lifetimeClass, byteCount int) {
