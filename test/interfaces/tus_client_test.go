@@ -86,20 +86,23 @@ func (p *stallingProxy) requireResumption(t *testing.T) {
 	require.InEpsilon(t, stalledSize/2, p.resumedOffset.Load(), 0.02, "the bytes before the stall must be kept")
 }
 
+// documentedTusOptions is what docs/uploads.md adds to the defaults of tus-js-client.
+const documentedTusOptions = `{onAfterResponse: (request, response) => { if (request.getMethod() === "HEAD" && response.getStatus() >= 500) throw new Error("retry") }}`
+
 // uploadScript is JavaScript for both runtimes.
-const uploadScript = `(tus, file, endpoint) => new Promise((resolve, reject) => new tus.Upload(file, {
+const uploadScript = `(tus, file, endpoint, options) => new Promise((resolve, reject) => new tus.Upload(file, {
 	endpoint, metadata: {filetype: "video/mp4"}, onError: reject,
-	onAfterResponse: (request, response) => { if (request.getMethod() === "HEAD" && response.getStatus() >= 500) throw new Error("retry") },
+	...options,
 	onSuccess: ({lastResponse}) => resolve(lastResponse.getHeader("Haystore-Object-Id")),
 }).start())`
 
-func uploadInNode(t *testing.T, packageDirectory, filePath, endpoint string) (id string) {
-	script := fmt.Sprintf(`(%s)(require(%q), require("fs").readFileSync(%q), %q).then(console.log)`, uploadScript, packageDirectory, filePath, endpoint)
+func uploadInNode(t *testing.T, packageDirectory, filePath, endpoint, options string) (id string) {
+	script := fmt.Sprintf(`(%s)(require(%q), require("fs").readFileSync(%q), %q, %s).then(console.log)`, uploadScript, packageDirectory, filePath, endpoint, options)
 	output, _ := runProgram(t, "node", "-e", script)
 	return strings.TrimSpace(output)
 }
 
-func uploadInChromium(t *testing.T, packageDirectory, filePath, endpoint string) (id string) {
+func uploadInChromium(t *testing.T, packageDirectory, filePath, endpoint, options string) (id string) {
 	results, mux := make(chan string, 1), http.NewServeMux()
 	mux.Handle("GET /dist/", http.FileServer(http.Dir(packageDirectory)))
 	mux.HandleFunc("GET /file", func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, filePath) })
@@ -108,7 +111,7 @@ func uploadInChromium(t *testing.T, packageDirectory, filePath, endpoint string)
 		// With only a loopback interface Chromium is offline, and tus-js-client then retries nothing.
 		_, _ = fmt.Fprintf(w, `<!doctype html><script src="/dist/tus.js"></script><script>Object.defineProperty(navigator, "onLine", {value: true});
 			fetch("/file").then(r => r.blob())
-			.then(file => (%s)(tus, file, %q)).catch(String).then(result => fetch("/result?" + result))</script>`, uploadScript, endpoint)
+			.then(file => (%s)(tus, file, %q, %s)).catch(String).then(result => fetch("/result?" + result))</script>`, uploadScript, endpoint, options)
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -129,15 +132,17 @@ func TestTusJSClient(t *testing.T) {
 	stallTimeout := min(*stallFlag/3, gateway.DefaultConfig().StallTimeout.Get())
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.cors_origins=*", fmt.Sprint("gateway.stall_timeout=", stallTimeout)}})
 	a := getApplication(c)
-	for name, upload := range map[string]func(*testing.T, string, string, string) string{"node": uploadInNode, "chromium": uploadInChromium} {
-		t.Run(name, func(t *testing.T) {
-			filePath, content := writeRandomFile(t, stalledSize)
-			proxy := startStallingProxy(t, a.url, a.remoteURL, *stallFlag)
-			id := upload(t, packageDirectory, filePath, proxy.url+strings.TrimSpace(c.GetShell().RunCommand("sign", "upload", "--max-size", "4MB")))
-			stored := sendWithHeaders(t, http.MethodGet, a.url+"/v1/objects/"+id, nil)
-			require.Equal(t, "video/mp4", stored.header.Get("Content-Type"), "result: %s", id)
-			require.True(t, bytes.Equal(content, stored.body))
-			proxy.requireResumption(t)
-		})
+	for name, upload := range map[string]func(*testing.T, string, string, string, string) string{"node": uploadInNode, "chromium": uploadInChromium} {
+		for optionsName, options := range map[string]string{"default": "{}", "documented": documentedTusOptions} {
+			t.Run(name+"/"+optionsName, func(t *testing.T) {
+				filePath, content := writeRandomFile(t, stalledSize)
+				proxy := startStallingProxy(t, a.url, a.remoteURL, *stallFlag)
+				id := upload(t, packageDirectory, filePath, proxy.url+strings.TrimSpace(c.GetShell().RunCommand("sign", "upload", "--max-size", "4MB")), options)
+				stored := sendWithHeaders(t, http.MethodGet, a.url+"/v1/objects/"+id, nil)
+				require.Equal(t, "video/mp4", stored.header.Get("Content-Type"), "result: %s", id)
+				require.True(t, bytes.Equal(content, stored.body))
+				proxy.requireResumption(t)
+			})
+		}
 	}
 }

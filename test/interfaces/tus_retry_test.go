@@ -31,5 +31,5 @@ func TestTusJSClientKeepsItsUploadAfterA503ToAHead(t *testing.T) {
 	}))
 	defer server.Close()
 	filePath, _ := writeRandomFile(t, 10)
-	require.Equal(t, "/1", uploadInNode(t, packageDirectory, filePath, server.URL))
+	require.Equal(t, "/1", uploadInNode(t, packageDirectory, filePath, server.URL, documentedTusOptions))
 }
