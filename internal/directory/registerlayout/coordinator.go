@@ -41,6 +41,8 @@ type Coordinator struct {
 	// layout is the committed one. offered is the latest from a node, which is newer after a rebuild or a rollback.
 	layout, offered *metadata.RegisterLayout
 	reports         map[string]report
+	// earlier is the latest layout that a node has offered from before the site loss in layout.
+	earlier *metadata.RegisterLayout
 }
 
 // report is a node's latest.
@@ -71,6 +73,14 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 	if received.Layout.GetRevision() > c.offered.GetRevision() && slices.ContainsFunc(received.Layout.Members, isReporter) {
 		c.offered = received.Layout
 	}
+	if c.precedesSiteLossLocked(received.Revision) &&
+		(received.Layout == nil || slices.ContainsFunc(received.Layout.Members, isReporter) && c.canMergeLocked(received.Layout)) {
+		if received.Layout.GetRevision() > c.earlier.GetRevision() || !c.canMergeLocked(c.earlier) {
+			c.earlier = received.Layout
+		}
+		c.joinedAt = time.Now()
+		return update, nil // revision 0 makes the node keep its layout and offer it
+	}
 	latest, hasReported := c.reports[node.Name]
 	if !hasReported {
 		c.joinedAt = time.Now()
@@ -80,7 +90,8 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 	}
 	c.reports[node.Name] = report{received, latest.votingAt}
 	if update.Revision = c.layout.GetRevision(); c.startedAt.IsZero() {
-		update.Revision = received.Revision
+		// Any revision would become the node's StartRevision, and one that is too low skips its refill.
+		return update, errcode.Errorf(errcode.Conflict, "the leader has not loaded the register layout yet")
 	} else if update.Revision > received.Revision {
 		update.Layout = c.layout
 	}
@@ -136,6 +147,9 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 			return c.layout, c.layout
 		}
 		minRevision = max(minRevision, reportedRevision+1)
+	}
+	if c.canMergeLocked(c.earlier) {
+		return c.layout, PlanLayout(mergeLayouts(c.earlier, c.layout), nodes, minRevision)
 	}
 	next = PlanLayout(c.layout, nodes, minRevision)
 	if meta := c.state.GetMeta(); c.layout == nil && !meta.IsImported() {

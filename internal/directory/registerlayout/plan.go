@@ -71,7 +71,7 @@ func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnix
 	if hasChanged {
 		next.Epochs = append(next.Epochs, revision)
 	}
-	retireEpochs(next, revision)
+	retireEpochs(next, nodes, revision)
 	if len(isMember) == 0 || reflect.DeepEqual(next, current) {
 		return current
 	}
@@ -154,9 +154,30 @@ func listMembers(layout *metadata.RegisterLayout, epoch uint64) (members []*meta
 	return members
 }
 
+// listRefillSources returns the names of the present nodes that have yet to transfer their values of epoch, if one of its
+// members has rejoined. That member's log may be an old copy, so each of them may have the only copy of a value.
+func listRefillSources(layout *metadata.RegisterLayout, nodes map[string]Node, epoch uint64) (names []string) {
+	laterLogIDs, hasRejoined := map[string]uint64{}, false
+	for _, member := range layout.Members {
+		if member.FirstEpoch > epoch {
+			laterLogIDs[member.Name] = member.LogID
+		}
+	}
+	for _, member := range listMembers(layout, epoch) {
+		hasRejoined = hasRejoined || member.LogID != 0 && laterLogIDs[member.Name] == member.LogID
+		if node, isKnown := nodes[member.Name]; isKnown && !node.IsAbsent && !member.IsLost && member.TransferredEpoch <= epoch {
+			names = append(names, member.Name)
+		}
+	}
+	if !hasRejoined {
+		return nil
+	}
+	return names
+}
+
 // retireEpochs drops the earlier epochs whose holders no register needs, and the members of only those. It keeps
 // the record of a loss for maxRegisterLifetime.
-func retireEpochs(layout *metadata.RegisterLayout, nowUnixMilli uint64) {
+func retireEpochs(layout *metadata.RegisterLayout, nodes map[string]Node, nowUnixMilli uint64) {
 	isRecent := func(lossUnixMilli uint64) bool {
 		return lossUnixMilli != 0 && nowUnixMilli < lossUnixMilli+uint64(maxRegisterLifetime.Milliseconds())
 	}
@@ -165,7 +186,8 @@ func retireEpochs(layout *metadata.RegisterLayout, nowUnixMilli uint64) {
 		members := listMembers(layout, epoch)
 		pendingCount, lostCount := metadata.CountUntransferred(members, epoch)
 		majority := min(len(members), minMemberCount)/2 + 1
-		return epoch != currentEpoch && (pendingCount == 0 || pendingCount+lostCount < majority) && !isRecent(metadata.GetLossUnixMilli(members, epoch, majority))
+		return epoch != currentEpoch && (pendingCount == 0 || pendingCount+lostCount < majority) &&
+			!isRecent(metadata.GetLossUnixMilli(members, epoch, majority)) && len(listRefillSources(layout, nodes, epoch)) == 0
 	})
 	layout.Members = slices.DeleteFunc(layout.Members, func(member metadata.RegisterMember) bool {
 		if member.IsSiteLoss() {

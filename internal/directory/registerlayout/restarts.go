@@ -46,12 +46,36 @@ func countRacks(members []*metadata.RegisterMember) int {
 }
 
 // CheckRestart returns an error if stopping the named nodes could leave a register without a quorum. A node may
-// have stopped since its last report, so an approval waits for new reports, for at most reportTimeout.
+// have stopped since its last report, so an approval waits for new reports and for a refill, for at most reportTimeout.
 func (c *Coordinator) CheckRestart(ctx context.Context, stopping []string) error {
 	const pollInterval = 50 * time.Millisecond
-	for startedAt := time.Now(); c.checkReports(stopping, startedAt) != nil; wakeup.Sleep(ctx, pollInterval) {
+	startedAt := time.Now()
+	for ; c.checkReports(stopping, startedAt) != nil; wakeup.Sleep(ctx, pollInterval) {
 		if err := cmp.Or(c.checkReports(stopping, time.Now().Add(-reportTimeout)), ctx.Err()); err != nil {
 			return err
+		}
+	}
+	for ; ; wakeup.Sleep(ctx, planInterval) {
+		if err := c.checkRefills(stopping); err == nil || ctx.Err() != nil || time.Since(startedAt) >= reportTimeout {
+			return err
+		}
+	}
+}
+
+// checkRefills returns an error if one of stopping votes, and may have the only copy of a value.
+func (c *Coordinator) checkRefills(stopping []string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.layout == nil {
+		return nil
+	}
+	nodes := c.listNodesLocked()
+	next := PlanLayout(c.layout, nodes, 0)
+	for _, epoch := range next.Epochs {
+		for _, name := range listRefillSources(next, nodes, epoch) {
+			if slices.Contains(stopping, name) && c.getSilenceLocked(name) < reportTimeout {
+				return fmt.Errorf("%s has not yet transferred its keys, signed paths and tus uploads after a node's restart", name)
+			}
 		}
 	}
 	return nil
