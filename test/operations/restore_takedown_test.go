@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -43,4 +44,20 @@ func TestRestoreReadsTheDeleteLogOfASkippedNodeThatRuns(t *testing.T) {
 	loseTombstones(c)
 	c.RestoreBackup("--skip-store", gateway.Name)
 	c.WaitUntilReadStatus(c.Sites[1].Nodes[0].URL, deleted, http.StatusNotFound)
+}
+
+func TestRestoreKeepsTheTakedownMarkOfAnOriginal(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"directory.trash_retention=72h"}})
+	c.WaitForRegisterHolders(0, 2) // links need cluster version 3
+	c.WaitForRegisterHolders(1, 2)
+	shell, url := c.GetShell(), c.Sites[0].Nodes[0].URL
+	original := c.UploadObject(url, 1000)
+	c.DeleteObject(url, original)
+	recoveredID := objectid.Pattern.FindAllString(shell.RunCommand("admin", "recover", original.ID), 2)[1]
+	c.SaveBackup()
+	shell.RunCommand("admin", "takedown", recoveredID)
+	loseTombstones(c)
+	c.RestoreBackup()
+	c.UploadObject(url, 1000)
+	shell.RequireRefusal("taken down", "admin", "recover", original.ID)
 }

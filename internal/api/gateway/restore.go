@@ -14,13 +14,12 @@ func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGat
 	if request.CopyLinkLogName != "" {
 		return g.listLoggedCopyLinks(request)
 	}
-	request.OmitsFailed = true
-	log := g.deleteLog
+	listTombstones := g.listLoggedDeletes
 	if request.IsTakedownLog {
-		log = log.Takedowns
+		listTombstones = g.deleteLog.Takedowns.ListTakedowns
 	}
-	ids, next, err := log.ListDeletes(request.ListDeletesRequest)
-	response := protocol.GatewayRecords{Next: next}
+	deleted, next, err := listTombstones(request.ListDeletesRequest)
+	response := protocol.GatewayRecords{Deleted: deleted, Next: next}
 	if errors.Is(err, trash.ErrLogIncomplete) { // the restore also reads the stores' tombstones
 		g.options.Logger.Warn("a restore reads an incomplete delete log", "error", err)
 		response.LogProblem, err = err.Error(), nil
@@ -31,10 +30,14 @@ func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGat
 	for _, key := range g.routes.ListKeys() {
 		response.Keys = append(response.Keys, key.GetSource())
 	}
-	for _, id := range ids {
-		if response.Deleted = append(response.Deleted, id.Needle); request.IsTakedownLog {
-			response.Deleted = append(response.Deleted, id.Needle.GetTakedownMark())
-		}
-	}
 	return response, err
+}
+
+func (g *Gateway) listLoggedDeletes(request protocol.ListDeletesRequest) (deleted []cluster.NeedleKey, next string, _ error) {
+	request.OmitsFailed = true
+	ids, next, err := g.deleteLog.ListDeletes(request)
+	for _, id := range ids {
+		deleted = append(deleted, id.Needle)
+	}
+	return deleted, next, err
 }

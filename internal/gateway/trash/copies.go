@@ -29,9 +29,9 @@ func parseCopyIDs(links []metadata.CopyLink) (copies []objectid.ID, _ error) {
 	return copies, nil
 }
 
-// listCopyMarks returns the takedown marks of the linked copies of ids, such as the original of a recovered object. It
-// asks only this site's directory. After an error it returns part of the marks.
-func (s *Service) listCopyMarks(ctx context.Context, ids []verifiedID) (marks []cluster.NeedleKey, err error) {
+// listLinkedCopies returns the linked copies of ids, such as the original of a recovered object. It
+// asks only this site's directory. After an error it returns part of them.
+func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID) (linked []objectid.ID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	sequencesByVolume := map[cluster.VolumeID][]uint32{}
@@ -51,12 +51,10 @@ func (s *Service) listCopyMarks(ctx context.Context, ids []verifiedID) (marks []
 			copies, err := parseCopyIDs(located.CopyLinks)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, id := range copies {
-				marks = append(marks, id.Needle.GetTakedownMark())
-			}
+			linked = append(linked, copies...)
 			return err
 		})
 	}
 	err = calls.Wait()
-	return marks, err
+	return linked, err
 }

@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -67,15 +67,19 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 		return outcomes, err
 	}
 	var ids []objectid.ID
-	marks, copiesErr := s.listCopyMarks(ctx, verified) // a failure must not keep the objects readable
+	copies, copiesErr := s.listLinkedCopies(ctx, verified) // a failure must not keep the objects readable
 	for _, id := range verified {
-		ids, marks = append(ids, id.ID), append(marks, id.Needle.GetTakedownMark())
+		ids = append(ids, id.ID)
+	}
+	var marks []cluster.NeedleKey
+	for _, id := range slices.Concat(copies, ids) {
+		marks = append(marks, id.Needle.GetTakedownMark())
 	}
 	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{Needles: append(s.Objects.ListNeedles(ctx, ids), marks...)})
 	if err != nil {
 		return nil, err
 	}
-	logErr := s.TakedownLog.RecordDeletes(LogEntry{Time: time.Now().UTC(), Status: http.StatusNoContent}, ids)
+	logErr := s.TakedownLog.RecordTakedowns(ids, copies)
 	for _, id := range verified {
 		s.Objects.Reader.MarkDeleted(id.Needle)
 		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {

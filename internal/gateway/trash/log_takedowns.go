@@ -1,0 +1,29 @@
+package trash
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// RecordTakedowns logs ids as deleted and marked, and copies as only marked. A copy may be live, so its entry has
+// status 0, which no build reads as a delete.
+func (l *Log) RecordTakedowns(ids, copies []objectid.ID) error {
+	now := time.Now().UTC()
+	return l.recordLines(now, append(encodeEntries(LogEntry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(LogEntry{Time: now}, copies)...))
+}
+
+// ListTakedowns is ListDeletes for the tombstones and marks of RecordTakedowns.
+func (l *Log) ListTakedowns(request protocol.ListDeletesRequest) (tombstones []cluster.NeedleKey, next string, err error) {
+	request.OmitsFailed = false
+	next, err = l.visitEntries(request, func(entry LogEntry, id objectid.ID) {
+		if entry.Status == http.StatusNoContent {
+			tombstones = append(tombstones, id.Needle)
+		}
+		tombstones = append(tombstones, id.Needle.GetTakedownMark())
+	})
+	return tombstones, next, err
+}
