@@ -34,6 +34,9 @@ func (d *Directory) describeMember() protocol.MemberStatus {
 
 func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
 	status := l.describeSite(request)
+	if err := l.state.View(func(view state.View) error { return l.addRetainedTrash(view, &status) }); err != nil {
+		return status, err
+	}
 	if request.Node == "" {
 		memberWarnings := make(chan []protocol.Warning, 1)
 		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()

@@ -33,6 +33,13 @@ func TestRebuildKeepsTrashUntilItsOwnSiteIsCompacted(t *testing.T) {
 	})
 	require.Len(t, siteA.listFiles(volume), cluster.ReplicasPerSite)
 
+	countShards := func() int64 {
+		return mustCall(siteA, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: holder.node.Name}).Nodes[0].ShardCount
+	}
+	mustCall(siteA, protocol.DrainNode, protocol.DrainNodeRequest{Name: holder.node.Name, Draining: true, Force: true})
+	require.EqualValues(t, 1, countShards(), "the drain must wait for the trash")
+
 	siteA.runOperation(protocol.OperationCompact)
+	require.Zero(t, countShards())
 	waittest.WaitUntil(t, "site a has erased its trash", func() bool { return len(siteA.listFiles(volume)) == 0 })
 }
