@@ -143,6 +143,8 @@ type HeartbeatResponse struct {
 	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 	// PredecessorUnix is until when an earlier gateway of the node's name may have run, or zero. It is nil before the import.
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
+	// SkippedRestoreUnix accompanies InventoryNeeded if a restore skipped the node. It is no earlier than that restore.
+	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
 }
 
 // ReportShardsRequest reports shards on one disk: all of them once per mount, and afterwards those that were

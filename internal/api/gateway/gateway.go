@@ -82,6 +82,8 @@ type Gateway struct {
 	objects   *objects.Service
 	deleteLog *trash.Log
 
+	skippedRestore skippedRestore
+
 	readiness    *readiness.Monitor
 	withdrawal   withdrawal
 	cpu          *cpuLimiter
@@ -201,6 +203,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 	loops.Go(func() { g.link.PersistPeers(ctx, g.options.FS, g.options.DataDirectory) })
 	loops.Go(func() { g.fetchPeerTime(ctx) })
+	loops.Go(func() { g.runLinkReplay(ctx) })
 	loops.Wait()
 	g.deleteLog.Flush()
 }

@@ -66,7 +66,10 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 			}
 		}
 	})
-	return response, nil
+	if len(response.InventoryNeeded) > 0 {
+		response.SkippedRestoreUnix, err = f.findSkippedRestoreUnix(node.Name)
+	}
+	return response, err
 }
 
 // IsSilent reports whether a node has sent no heartbeat for so long that it may be removed.

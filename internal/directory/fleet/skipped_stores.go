@@ -27,6 +27,26 @@ func (f *Fleet) listSkippedStores() (names []string, err error) {
 	return names, err
 }
 
+// findSkippedRestoreUnix returns protocol.HeartbeatResponse.SkippedRestoreUnix.
+func (f *Fleet) findSkippedRestoreUnix(name string) (int64, error) {
+	rebuiltUnix := f.options.State.GetMeta().RebuiltUnix
+	if rebuiltUnix == 0 {
+		return 0, nil
+	}
+	var isSkipped bool
+	err := f.options.State.View(func(view state.View) error {
+		stores, err := view.ListSkippedStores()
+		for _, store := range stores {
+			isSkipped = isSkipped || store.Site == f.options.Site && store.Name == name
+		}
+		return err
+	})
+	if !isSkipped {
+		return 0, err
+	}
+	return rebuiltUnix, err
+}
+
 func (f *Fleet) checkSkippedStores() error {
 	names, err := f.listSkippedStores()
 	if len(names) == 0 {

@@ -1,6 +1,7 @@
 package deletion
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -96,6 +97,11 @@ func (b *Batcher) QueueForwardedLinks(ctx context.Context, links []metadata.Copy
 		return protocol.Empty{}, errcode.Errorf(errcode.Unavailable, "the copy links were not saved within %s", orphanSaveTimeout)
 	}
 	return protocol.Empty{}, nil
+}
+
+// CommitLoggedLinks returns once both directories have links, which it neither logs nor queues.
+func (b *Batcher) CommitLoggedLinks(ctx context.Context, links []metadata.CopyLink) error {
+	return cmp.Or(b.commitCopyLinks(ctx, links), ctx.Err())
 }
 
 func (b *Batcher) commitCopyLinks(ctx context.Context, links []metadata.CopyLink) error {
