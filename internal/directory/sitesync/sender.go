@@ -214,7 +214,11 @@ func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer me
 			s.signal.Wait(ctx, delay)
 			continue
 		}
-		syncRecords.KnownDisks = append(syncRecords.KnownDisks, announcer.listNewDisks()...)
+		gatewayDisks, err := announcer.listNewDisks()
+		if err != nil {
+			return err
+		}
+		syncRecords.KnownDisks = append(syncRecords.KnownDisks, gatewayDisks...)
 		sentAt = time.Now()
 		started, startedAt := &push{end: next, done: make(chan struct{})}, sentAt
 		group.Go(func() error {

@@ -85,6 +85,17 @@ func (v View) ListKnownDiskIDs(site cluster.Site) ([]cluster.DiskID, error) {
 	return v.listDiskIDs(makeKey(prefixKnownDisk, uint64(site)))
 }
 
+// FindGatewayDisk returns the first generation of metadata.NewGatewayDisk that is not destroyed.
+func (v View) FindGatewayDisk(site cluster.Site, nodeName string) (metadata.KnownDisk, error) {
+	for generation := uint32(0); ; generation++ {
+		disk := metadata.NewGatewayDisk(site, nodeName, generation)
+		known, err := getRecord[metadata.KnownDisk](v, makeKey(prefixKnownDisk, uint64(site), uint64(disk.ID)))
+		if err != nil || known == nil || !known.IsDestroyed {
+			return disk, err
+		}
+	}
+}
+
 // ListFormerDiskIDs returns the disks that were abandoned with a shard of volume.
 func (v View) ListFormerDiskIDs(volume cluster.VolumeID) ([]cluster.DiskID, error) {
 	return v.listDiskIDs(makeKey(prefixForgotten, uint64(volume)))
