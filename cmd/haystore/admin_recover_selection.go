@@ -29,13 +29,16 @@ type gatewayKey struct {
 type deleteSelection struct {
 	*adminSession
 	filter protocol.ListDeletesRequest
-	// gateways has those of both sites.
-	gateways []gatewayKey
+	// gateways has those of both sites, and the running nodes without one, which may have the log of a disabled gateway.
+	gateways   []gatewayKey
+	isDisabled map[gatewayKey]bool
+	// rebuiltUnix has admin.Site.RebuiltUnix of each site that has answered.
+	rebuiltUnix []int64
 
 	mutex sync.Mutex
 	// isSelected is false for an object that has been reported as skipped.
 	isSelected map[string]bool
-	// matchedIDs has an element for each log entry that matches filter.
+	// matchedIDs has an element for each log entry that matches filter, and for those of addLaterMatches.
 	matchedIDs map[gatewayKey][]string
 	// failures has an error for each log that is absent or incomplete. The key of a whole site has no name.
 	failures map[gatewayKey]error
@@ -43,18 +46,35 @@ type deleteSelection struct {
 
 // listDeletes returns the objects that only deletes within filter have deleted. The error names the incomplete logs.
 func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDeletesRequest) ([]string, error) {
-	selection := &deleteSelection{adminSession: s, filter: filter, isSelected: map[string]bool{}, matchedIDs: map[gatewayKey][]string{}, failures: map[gatewayKey]error{}}
+	selection := &deleteSelection{
+		adminSession: s, filter: filter, isDisabled: map[gatewayKey]bool{},
+		isSelected: map[string]bool{}, matchedIDs: map[gatewayKey][]string{}, failures: map[gatewayKey]error{},
+	}
 	if err := selection.findGateways(ctx); err != nil {
 		return nil, err
 	}
 	if selection.addMatches(ctx); len(selection.isSelected) > 0 {
-		foldStartUnix, foldEndUnix := state.GetFoldInterval(time.UnixMilli(filter.SinceUnixMilli-1).Unix(), time.Now().Add(logClockMargin).Unix())
-		if selection.skipOtherDeletes(ctx, time.Unix(foldStartUnix, 0).Add(-logClockMargin)); len(selection.failures) > 0 {
-			selection.skipTombstonesBefore(ctx, time.Unix(foldEndUnix, 0))
+		start, end := selection.getUncertainInterval()
+		if selection.skipOtherDeletes(ctx, start); len(selection.failures) > 0 {
+			selection.skipTombstonesBefore(ctx, end)
 		}
 	}
 	maps.DeleteFunc(selection.isSelected, func(_ string, isSelected bool) bool { return !isSelected })
 	return slices.Collect(maps.Keys(selection.isSelected)), errors.Join(slices.Collect(maps.Values(selection.failures))...)
+}
+
+// getUncertainInterval bounds the deletes before the filter's range whose tombstones may be dated within it: they
+// happened from start on, and their tombstones precede end.
+func (s *deleteSelection) getUncertainInterval() (start, end time.Time) {
+	nowUnix := time.Now().Add(logClockMargin).Unix()
+	startUnix, endUnix := state.GetFoldInterval(time.UnixMilli(s.filter.SinceUnixMilli-1).Unix(), nowUnix)
+	start = time.Unix(startUnix, 0).Add(-logClockMargin)
+	// A restore rebuilds both directories, and gives its own time to each delete that its backup lacks.
+	if slices.Min(s.rebuiltUnix) >= max(start.Unix(), 1) {
+		_, restoreEndUnix := state.GetFoldInterval(slices.Max(s.rebuiltUnix), nowUnix)
+		return time.Unix(0, 0), time.Unix(max(endUnix, restoreEndUnix), 0)
+	}
+	return start, time.Unix(endUnix, 0)
 }
 
 func (s *deleteSelection) findGateways(ctx context.Context) error {
@@ -68,9 +88,12 @@ func (s *deleteSelection) findGateways(ctx context.Context) error {
 			if s.failures[gatewayKey{site: site}] = err; slices.Contains(s.sites, site) {
 				return err
 			}
+		} else {
+			s.rebuiltUnix = append(s.rebuiltUnix, status.Sites[site].RebuiltUnix)
 		}
-		for _, node := range slices.DeleteFunc(status.Sites[site].Nodes, func(node admin.Node) bool { return node.URL == "" }) {
-			s.gateways = append(s.gateways, gatewayKey{site, node.Name})
+		for _, node := range slices.DeleteFunc(status.Sites[site].Nodes, func(node admin.Node) bool { return node.URL == "" && node.Health == cluster.Down.String() }) {
+			gateway := gatewayKey{site, node.Name}
+			s.gateways, s.isDisabled[gateway] = append(s.gateways, gateway), node.URL == ""
 		}
 		for _, name := range status.Sites[site].UnregisteredNodes {
 			s.failures[gatewayKey{site, name}] = fmt.Errorf("any deletes through %s are not included: it has not registered with the rebuilt directory of site %s. "+
@@ -89,7 +112,8 @@ func (s *deleteSelection) searchLogs(gateways []gatewayKey, read func(gatewayKey
 			listed, err := read(gateway)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if merge(gateway, listed); err != nil {
+			// Most nodes without a gateway never had one, and those of older builds lack the method.
+			if merge(gateway, listed); err != nil && (!s.isDisabled[gateway] || listed.Problem != "") {
 				s.failures[gateway] = fmt.Errorf("some deletes through %s are not included: %w", gateway.name, err)
 			}
 			return nil
@@ -121,16 +145,28 @@ func (s *deleteSelection) addMatches(ctx context.Context) {
 	}
 }
 
+// addLaterMatches adds the repeats by the filter's token, from the end of its range until endUnixMilli, to matchedIDs.
+func (s *deleteSelection) addLaterMatches(ctx context.Context, endUnixMilli int64) {
+	search := protocol.ListDeletesRequest{SinceUnixMilli: s.filter.BeforeUnixMilli, BeforeUnixMilli: endUnixMilli, TokenName: s.filter.TokenName}
+	s.searchLogs(s.gateways, func(gateway gatewayKey) (protocol.ListDeletesResponse, error) {
+		return s.client.ListDeletesWithRepeats(ctx, gateway.site, gateway.name, search, s.isSelected)
+	}, func(gateway gatewayKey, listed protocol.ListDeletesResponse) {
+		s.matchedIDs[gateway] = slices.Concat(s.matchedIDs[gateway], listed.IDs, listed.AlreadyDeletedIDs)
+	})
+}
+
 // skipOtherDeletes skips each object with a log entry from start on that precedes the filter's range, or has another
 // token. The directory knows no tokens, and a fold may have moved an earlier tombstone into the range.
 func (s *deleteSelection) skipOtherDeletes(ctx context.Context, start time.Time) {
 	search := protocol.ListDeletesRequest{SinceUnixMilli: start.UnixMilli(), BeforeUnixMilli: s.filter.SinceUnixMilli}
 	reason, includesMatches := "its first delete precedes --since", s.filter.TokenName != ""
 	if includesMatches {
-		search.BeforeUnixMilli, reason = s.filter.BeforeUnixMilli, reason+", or another token has deleted it too"
+		search.BeforeUnixMilli, reason = max(s.filter.BeforeUnixMilli, time.Now().UnixMilli()), reason+", or another token has deleted it too"
+		s.addLaterMatches(ctx, search.BeforeUnixMilli)
 	}
+	isSelected := maps.Clone(s.isSelected)
 	s.searchLogs(s.gateways, func(gateway gatewayKey) (protocol.ListDeletesResponse, error) {
-		return s.client.ListDeletesWithRepeats(ctx, gateway.site, gateway.name, search)
+		return s.client.ListDeletesWithRepeats(ctx, gateway.site, gateway.name, search, isSelected)
 	}, func(gateway gatewayKey, listed protocol.ListDeletesResponse) {
 		matchCounts := map[string]int{}
 		if includesMatches {

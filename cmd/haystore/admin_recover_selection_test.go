@@ -30,6 +30,9 @@ type deleteLogFixture struct {
 	machine     *statetest.Machine
 	deletes     []loggedDelete
 	downGateway string
+	rebuiltUnix [2]int64
+	// storeProblem, unless empty, is the response of a-1, which has no gateway. Otherwise it answers like an older build.
+	storeProblem string
 }
 
 func newDeleteLogFixture(t *testing.T) *deleteLogFixture {
@@ -43,7 +46,7 @@ func (f *deleteLogFixture) deleteObject(entry loggedDelete) {
 }
 
 func (f *deleteLogFixture) serveSearch(w http.ResponseWriter, r *http.Request) {
-	if r.PathValue("name") == f.downGateway {
+	if r.PathValue("name") == f.downGateway || r.PathValue("name") == "a-1" && f.storeProblem == "" {
 		http.Error(w, "injected failure", http.StatusConflict)
 		return
 	}
@@ -62,6 +65,9 @@ func (f *deleteLogFixture) serveSearch(w http.ResponseWriter, r *http.Request) {
 			page.AlreadyDeletedIDs = append(page.AlreadyDeletedIDs, id)
 		}
 	}
+	if r.PathValue("name") == "a-1" {
+		page.Problem = f.storeProblem
+	}
 	assert.NoError(f.t, json.NewEncoder(w).Encode(page))
 }
 
@@ -69,7 +75,8 @@ func (f *deleteLogFixture) selectObjects(since time.Time, flags ...string) (ids 
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/admin/sites/{site}/nodes/{name}/delete-searches", f.serveSearch)
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(w, `{"sites": [{"name": "a", "nodes": [{"name": "a-0", "url": "a"}]}, {"name": "b", "nodes": [{"name": "b-0", "url": "b"}]}]}`)
+		fmt.Fprintf(w, `{"sites": [{"name": "a", "rebuilt_unix": %d, "nodes": [{"name": "a-0", "url": "a"}, {"name": "a-1"}]},
+			{"name": "b", "rebuilt_unix": %d, "nodes": [{"name": "b-0", "url": "b"}]}]}`, f.rebuiltUnix[0], f.rebuiltUnix[1])
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()
@@ -121,4 +128,40 @@ func TestRecoveryByTokenSkipsAnObjectThatAnotherTokenDeletedToo(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"2"}, selected)
 	require.Equal(t, 2, strings.Count(progress, "skipped"))
+}
+
+func TestRecoveryByTokenSkipsAnObjectThatAnotherTokenDeletedAfterTheRange(t *testing.T) {
+	f, now := newDeleteLogFixture(t), time.Now()
+	for sequence := range 3 {
+		f.deleteObject(loggedDelete{sequence, "a-0", "job", now.Add(-10 * time.Minute)})
+	}
+	f.deleteObject(loggedDelete{0, "a-0", "app", now.Add(-time.Minute)})
+	for sequence, gateway := range []string{"a-0", "a-0", "b-0"} {
+		f.deleteObject(loggedDelete{sequence, gateway, "job", now.Add(-time.Minute)})
+	}
+	selected, _, err := f.selectObjects(now.Add(-time.Hour), "--before", "5m", "--deleted-by", "job")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1", "2"}, selected)
+}
+
+func TestRecoverySkipsAnEarlierDeleteWhoseTombstoneHasTheTimeOfARestore(t *testing.T) {
+	for downGateway, expected := range map[string][]string{"": {"1", "2"}, "b-0": {"2"}} {
+		f, now := newDeleteLogFixture(t), time.Now()
+		restoredAt := now.Add(-30 * time.Minute)
+		f.downGateway, f.rebuiltUnix = downGateway, [2]int64{restoredAt.Unix(), restoredAt.Unix() + 1}
+		f.deletes = []loggedDelete{{0, "b-0", "app", now.Add(-24 * time.Hour)}}
+		f.deleteObject(loggedDelete{0, "a-0", "job", restoredAt})
+		f.deleteObject(loggedDelete{1, "a-0", "job", restoredAt})
+		f.deleteObject(loggedDelete{2, "a-0", "job", now.Add(-time.Minute)})
+		selected, _, err := f.selectObjects(now.Add(-time.Hour))
+		require.Equal(t, downGateway != "", err != nil, "error: %v", err)
+		require.Equal(t, expected, selected)
+	}
+}
+
+func TestRecoveryFailsForTheLogOfADisabledGateway(t *testing.T) {
+	f := newDeleteLogFixture(t)
+	f.storeProblem = "injected problem"
+	_, _, err := f.selectObjects(time.Now().Add(-time.Hour))
+	require.ErrorContains(t, err, "a-1 are not included: injected problem")
 }

@@ -38,6 +38,7 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 		return status, err
 	}
 	if request.Node == "" {
+		status.RebuiltUnix = l.state.GetMeta().RebuiltUnix
 		memberWarnings := make(chan []protocol.Warning, 1)
 		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()
 		l.fillAuditStatus(ctx, &status)

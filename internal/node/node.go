@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/services"
@@ -94,6 +95,9 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		}
 		adminOptions.CheckLink = n.gateway.CheckLinkReadiness
 		adminOptions.Trash = n.gateway.NewTrashService()
+	} else {
+		deleteLog := trash.NewLog(n.FS, filepath.Join(config.DataDirectory, gatewayDirectoryName), n.logger)
+		rpc.Handle(p.server, protocol.ListDeletes, deleteLog.ReportUnsignedDeletes)
 	}
 	expiryClock := objects.NewExpiryClock(p.Clock) // a node without a gateway lists objects too
 	adminOptions.GetRemainingLifetime = expiryClock.GetRemainingLifetime

@@ -90,6 +90,8 @@ type SiteStatus struct {
 	// UnregisteredNodes names the nodes that this directory knows only as a store that a restore has skipped, or by an
 	// undestroyed disk of an earlier directory.
 	UnregisteredNodes []string `cbor:"UnregisteredNodes,omitempty"`
+	// RebuiltUnix is when the directory replaced an earlier one, or zero.
+	RebuiltUnix int64 `cbor:"RebuiltUnix,omitempty"`
 }
 
 // LinkStatus is the state of this site's pushes to the other directory.

@@ -47,6 +47,8 @@ type Site struct {
 	UnreadableVolumes []string `json:"unreadable_volumes,omitempty"`
 	// UnregisteredNodes is protocol.SiteStatus.UnregisteredNodes.
 	UnregisteredNodes []string `json:"unregistered_nodes,omitempty"`
+	// RebuiltUnix is protocol.SiteStatus.RebuiltUnix.
+	RebuiltUnix int64 `json:"rebuilt_unix,omitempty"`
 }
 
 // Warning is protocol.Warning.
@@ -225,7 +227,7 @@ func convertSite(site protocol.SiteStatus) Site {
 			Completed: jobs.CompletedCount, Failed: jobs.FailedCount, LastFailure: jobs.LastFailure,
 		},
 		Nodes: []Node{}, ClusterVersion: site.Versions, Operations: convertOperations(site.Operations),
-		UnregisteredNodes: site.UnregisteredNodes,
+		UnregisteredNodes: site.UnregisteredNodes, RebuiltUnix: site.RebuiltUnix,
 	}
 	converted.Directory.LeaderAgeSeconds = site.LeaderAge.Seconds()
 	for _, id := range site.UnreadableVolumes {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -174,21 +175,23 @@ func (c *Client) RecoverObjects(ctx context.Context, ids []string) (outcomes []p
 
 // ListDeletes merges all pages of one gateway's delete log. After an error it returns part of them.
 func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (protocol.ListDeletesResponse, error) {
-	return c.searchDeleteLog(ctx, site, node, "", filter)
+	return c.searchDeleteLog(ctx, site, node, "", filter, func(string) bool { return false })
 }
 
-// ListDeletesWithRepeats is ListDeletes without the directory's search for earlier tombstones.
-func (c *Client) ListDeletesWithRepeats(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (protocol.ListDeletesResponse, error) {
-	return c.searchDeleteLog(ctx, site, node, "?with_repeats=true", filter)
+// ListDeletesWithRepeats is ListDeletes without the directory's search for earlier tombstones. It keeps only the IDs in isSelected.
+func (c *Client) ListDeletesWithRepeats(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest, isSelected map[string]bool) (protocol.ListDeletesResponse, error) {
+	return c.searchDeleteLog(ctx, site, node, "?with_repeats=true", filter, func(id string) bool { return !isSelected[id] })
 }
 
-func (c *Client) searchDeleteLog(ctx context.Context, site cluster.Site, node, query string, filter protocol.ListDeletesRequest) (merged protocol.ListDeletesResponse, _ error) {
+func (c *Client) searchDeleteLog(ctx context.Context, site cluster.Site, node, query string, filter protocol.ListDeletesRequest,
+	isOmitted func(id string) bool,
+) (merged protocol.ListDeletesResponse, _ error) {
 	var problem error
 	for {
 		page, err := sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches"+query, filter)
-		merged.IDs, merged.AlreadyDeletedIDs = append(merged.IDs, page.IDs...), append(merged.AlreadyDeletedIDs, page.AlreadyDeletedIDs...)
+		merged.IDs, merged.AlreadyDeletedIDs = append(merged.IDs, slices.DeleteFunc(page.IDs, isOmitted)...), append(merged.AlreadyDeletedIDs, page.AlreadyDeletedIDs...)
 		if page.Problem != "" {
-			problem = errors.New(page.Problem)
+			merged.Problem, problem = page.Problem, errors.New(page.Problem)
 		}
 		if filter.Cursor = page.Next; err != nil || page.Next == "" {
 			return merged, errors.Join(err, problem)
