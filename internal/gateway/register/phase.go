@@ -24,8 +24,8 @@ type phase struct {
 	// value is the latest among the answers.
 	value    []byte
 	isChosen bool
-	// isOnAllHolders is set if each holder has answered with value.
-	isOnAllHolders bool
+	// hasAllAnswers is set if each holder has answered, and isOnAllHolders if each has done so with value.
+	hasAllAnswers, isOnAllHolders bool
 	// isRedirected is set if the phase has ended because the holders have changed.
 	isRedirected bool
 	// err is the failure of some call.
@@ -136,6 +136,7 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 	}
 	if len(answers) > 0 {
 		latest := selectValue(answers)
+		result.hasAllAnswers = len(answers) == cap(replies)
 		result.isOnAllHolders = countAnswers(answers, func(a answer) bool { return bytes.Equal(a.Value, latest.Value) }) == cap(replies)
 		result.value, result.isChosen = latest.Value, latest.Accepted > firstBallot && latest.AcceptedEpoch == r.Holders.Epoch &&
 			hasQuorums(quorums[:1], answers, func(a answer) bool {

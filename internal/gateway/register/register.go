@@ -131,10 +131,10 @@ func (r *Register) UpdateValue(ctx context.Context, change Change) (next []byte,
 }
 
 // takePrepared prepares a ballot, unless PrepareUpdate has promises that are far from their expiry. If a holder
-// failed, it reads again: HasCompleteHistory would need that holder to settle a value proposed from a stale read.
+// did not answer, it reads again: HasCompleteHistory would need that holder to settle a value proposed from a stale read.
 func (r *Register) takePrepared(ctx context.Context) phase {
 	prepared := r.prepared
-	if r.prepared = nil; prepared != nil && prepared.isGranted && prepared.err == nil && time.Now().Before(prepared.usableUntil) {
+	if r.prepared = nil; prepared != nil && prepared.isGranted && prepared.hasAllAnswers && time.Now().Before(prepared.usableUntil) {
 		return *prepared
 	}
 	return r.callHolders(ctx, r.generateBallot(), nil)
