@@ -5,11 +5,13 @@ Models found, fixed and checked all of these.
 ## Open
 
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](bug-balancer-fails-half-closed-upload.md)
+- [A node that loses the other nodes of a small site fails the other site's first uploads](bug-isolated-relay-fails-large-upload.md)
 - [A site that starts from old disks serves deleted objects until it reaches a witness of the delete](bug-isolated-rollback-serves-deleted.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](bug-large-upload-needs-directory.md)
 - [A repeat of a failed keyed upload can get 201 with an ID that has expired](bug-repeat-returns-expired-id.md)
 - [After a restore, `erasure-status` searches every volume for an object that is newer than the backup](bug-restore-erasure-searches-all-volumes.md)
 - [A site with one usable machine keeps deleted bytes beyond `erase_deadline`](bug-single-machine-site-keeps-deleted.md)
+- [After the loss of two holders, a tus upload returns to the third one's earlier state](bug-stale-tus-state-after-loss.md)
 - [A gateway of cluster version 1 answers 404 for the ID of an expiring object](bug-version-1-gateway-answers-404.md)
 
 ## Narrowed
@@ -23,7 +25,10 @@ Models found, fixed and checked all of these.
 - [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](bug-memory-rollback-seals-short.md)
 - [With one holder down, an overtaken repeat left a live duplicate](bug-overlapping-repeat-keeps-duplicate.md)
 - [Overload can outlast its cause, and starved nodes raise a false "link is down"](bug-overload-outlasts-its-cause.md)
+- [`recover --since` succeeds without the deletes that an older copy of a gateway's `data_dir` lacks](bug-recover-omits-rolled-back-log.md)
+- [The refill of a restarted node ended without the only holder of a value](bug-refill-skips-last-holder.md)
 - [A register was taken for unused after its holders had lost their logs](bug-registers-lost-with-their-holders.md)
+- [A gateway that a restore skipped never returned its copy links](bug-restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](bug-saturated-gateway-refuses-late.md)
 - [A live duplicate outlasted its object's delete](bug-tus-retry-leaves-live-duplicate.md)
 - [A tus chunk that a fault leaves unrecorded stays until its upload's expiry](bug-tus-unrecorded-chunk-stays.md)
@@ -76,6 +81,7 @@ Models found, fixed and checked all of these.
 - [Three reads of a deleted object made the Go client avoid a healthy site](bug-deleted-reads-mark-site-down.md)
 - [A gateway's batch of deletes in over 16,384 volumes was refused whole](bug-deletes-exceed-volume-limit.md)
 - [The gateway that acknowledged a delete served the object again after 80,000 further deletes](bug-deleting-gateway-forgets-delete.md)
+- [A drain reported "holds no copies" for the only nodes with a volume's trash](bug-drain-leaves-imported-trash.md)
 - [After an election, long-dead nodes counted as a mass failure, and repair stopped](bug-election-pauses-repair.md)
 - [An election reset the age behind `HaystorePartCollectionBlocked`](bug-election-resets-blocked-collection.md)
 - [A member without state left restarted gateways of the other site without peers](bug-empty-member-gives-no-peers.md)
@@ -149,6 +155,7 @@ Models found, fixed and checked all of these.
 - [A bad sector gave `ENODATA`, which did not count as damage](bug-medium-error-never-repaired.md)
 - [A member whose table writes failed used a core and ignored SIGTERM](bug-member-spins-on-write-error.md)
 - [A min_hedge_delay above 50 ms had no effect on reads](bug-min-hedge-delay-is-capped.md)
+- [A node that restarted during an election could skip its refill](bug-new-leader-skips-refill.md)
 - [nginx ran out of ports at about 470 requests a second for each gateway](bug-nginx-exhausts-ports.md)
 - [Through nginx, an HTTP/1.0 upload without `Content-Length` got 201 for an empty object](bug-nginx-http10-upload-stores-empty.md)
 - [nginx signed no URL while its nearest site was dark](bug-nginx-signing-needs-nearest-site.md)
@@ -179,14 +186,19 @@ Models found, fixed and checked all of these.
 - [A rebuilt directory replaced the gateways' routes by empty ones](bug-rebuild-empties-routes.md)
 - [A rebuilt directory erased its site's trash in volumes that the other site had emptied](bug-rebuild-erases-own-trash.md)
 - [A rebuild or restore gave every delete a new date](bug-rebuild-restarts-erase-deadline.md)
+- [A rebuilt directory that heard first from an empty node declared the site's registers lost](bug-rebuild-takes-new-node-for-lost-site.md)
 - [Stores did not report their tombstones to a rebuilt directory if they had leased from the other site meanwhile](bug-rebuild-undoes-takedown.md)
+- [After a restore, `recover --since` stored an object again that its user had deleted long before that time](bug-recover-after-restore-revives-earlier-delete.md)
+- [`recover --before --deleted-by` stored an object again that another token had deleted after the time range](bug-recover-before-hides-other-token.md)
 - [`recover` failed for trash whose data fragment was unavailable in each site](bug-recover-does-not-decode.md)
 - [`directory recover` gave no leader while a stuck survivor ran](bug-recover-names-stuck-survivor.md)
 - [After a directory rebuild, `recover --since` succeeded without the log of a gateway that was down](bug-recover-omits-gateway-after-rebuild.md)
 - [`recover --since` succeeded without the deletes of a gateway whose `data_dir` was replaced](bug-recover-omits-replaced-data-dir.md)
+- [`confirm-destroyed` of a gateway without a store also covered each later gateway of that name](bug-recover-omits-reused-gateway-name.md)
 - [`recover --since` stored an object again that its user had deleted before that time](bug-recover-restores-earlier-delete.md)
 - [`recover` stored an object twice after a lost response, and printed one ID](bug-recover-retry-leaves-duplicate.md)
 - [`recover` said that the bytes were erased while their holders were starting, or a disk was missing](bug-recover-says-erased-during-mount.md)
+- [A recovered object was reported as erased while an unrecorded tus chunk had its bytes](bug-recovered-object-ignores-unknown-chunk.md)
 - [Orderly restarts and full tables forgot live registers](bug-register-log-drops-live-state.md)
 - [After a rollback of the whole cluster a volume ID was issued twice, and old tombstones deleted new objects](bug-reissued-volume-inherits-tombstones.md)
 - [A relay that answered pings but received no data kept its uploads](bug-relay-mtu-stalls-uploads.md)
@@ -207,6 +219,7 @@ Models found, fixed and checked all of these.
 - [A restore lost the deletes of a volume after 1,024 later volumes of its disks had been emptied](bug-restore-forgets-old-emptied-volumes.md)
 - [A restore did not tell its operator that a gateway's delete log was incomplete](bug-restore-hides-incomplete-delete-log.md)
 - [After a restore, `erasure-status` said `erased` despite a copy, and `recover` published content that was taken down](bug-restore-loses-copy-links.md)
+- [A restore kept a takedown but not its mark on the original, so `recover` published the content](bug-restore-loses-takedown-of-original.md)
 - [The volumes of stores that registered only after a restore stayed unknown](bug-restore-omits-late-stores.md)
 - [After a restore, `admin recover` published an object that had been taken down while its holders were down](bug-restore-permits-recovery-of-takedown.md)
 - [The collector deleted the parts of an object whose manifest was on stores that a restore had skipped](bug-restore-skip-collects-live-parts.md)
@@ -253,6 +266,7 @@ Models found, fixed and checked all of these.
 - [A TLS handshake that timed out with unread input used a core until the process ended](bug-tls-handshake-busy-loop.md)
 - [A token stayed valid after a directory replaced its file](bug-token-file-becomes-directory.md)
 - [A valid token got 401 while the node's token file gave I/O errors](bug-token-io-error-answers-401.md)
+- [Transferred keys left no room for signed paths and tus uploads](bug-transferred-keys-exclude-signed-and-tus.md)
 - [A surplus shard that was kept for its trash kept older deleted bytes beyond `erase_deadline`](bug-trash-keeps-older-deleted-bytes.md)
 - [Each retry of a long last `PATCH` started another copy, and the client never got the ID](bug-tus-completion-retry-storm.md)
 - [tus completions held read memory while they waited for a slow link](bug-tus-completion-starves-reads.md)
