@@ -5,6 +5,7 @@ Models found, fixed and checked all of these.
 ## Open
 
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](bug-balancer-fails-half-closed-upload.md)
+- [A repeat that overlaps the first register layout leaves a duplicate](bug-first-layout-keeps-duplicate.md)
 - [A node that loses the other nodes of a small site fails the other site's first uploads](bug-isolated-relay-fails-large-upload.md)
 - [A site that starts from old disks serves deleted objects until it reaches a witness of the delete](bug-isolated-rollback-serves-deleted.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](bug-large-upload-needs-directory.md)

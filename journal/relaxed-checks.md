@@ -35,5 +35,7 @@ A model that had made none of these changes ran each earlier check against the n
 | One ID for a key or signed URL | A site's second lost register log ended the simulator's check. | Narrowed: only a register that two of its holders may have lost since its first use is excused. The simulator reads the holders from the logs; while fewer than three have the key, any node counts. |
 | The simulator's check of erasure | Its operator deletes the duplicate of a concurrent repeat, if `erasure-status` names it. | **Newly relaxed.** 3 of 45 seeds with lost disks met [that open bug](bug-crash-before-201-keeps-object.md). A duplicate that `erasure-status` does not name still fails the seed. |
 
-`TestIdempotencyKey` waits for the first register layouts. It once found a duplicate after 12 simultaneous repeats, 1.4 s after version 3 was committed. By elimination, that was
-a loser of epoch 0, which [is kept](bug-tus-retry-leaves-live-duplicate.md) because a repeat may have its ID. The failure was not reproduced, and such a loser raises no alert.
+`TestIdempotencyKey` is **newly relaxed**: it waits for the first register layouts, after it had once found a duplicate. [That open bug](bug-first-layout-keeps-duplicate.md) has its own test.
+
+A second reader found two rules of the simulator wider than their reasons. Any later fault of any machine lets the operator delete a named duplicate, for which it also runs `confirm-destroyed`.
+And a replacement of `data_dir` counts as a loss of registers even if the simulator then refuses it. Neither has been narrowed.

@@ -153,6 +153,9 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 		return record, s.isHot.Load(), err
 	})
 	rpc.Handle(server, protocol.AccessRegister, s.serveRegister)
+	rpc.Handle(server, protocol.LocateRegister, func(ctx context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
+		return s.registers.Load().LocateHolders(ctx, key)
+	})
 	rpc.Handle(server, protocol.ConfirmParts, func(_ context.Context, request protocol.PartList) (protocol.ConfirmPartsResponse, error) {
 		response := protocol.ConfirmPartsResponse{Shards: make([]cluster.ShardID, len(request.Parts))}
 		for index, part := range request.Parts {

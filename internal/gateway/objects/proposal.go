@@ -171,6 +171,7 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	}
 	switch {
 	case mayBeAcknowledged:
+		s.Settler.reportKeptObject("needles", u.stored, "slot_object", chosen.ObjectID)
 	case wasProposed && (chosen.IsRevocable || pending.Epoch > 0): // a repeat may have returned the ID
 		withdrawObject()
 	case s.Deletion.DeleteNeedles(ctx, u.stored...) != nil:
