@@ -51,7 +51,10 @@ func (s *testSite) saveBackup(skippedGateways ...string) (restoreBackup func()) 
 
 func (s *testSite) awaitAdoption(id cluster.VolumeID, expectedLength cluster.Sequence) {
 	waittest.WaitUntil(s.t, "the volume is adopted", func() bool {
-		s.listUnderReplicated()
+		if _, err := callSite(s, protocol.AuditVolumes, protocol.PageRequest{}); err != nil {
+			require.ErrorContains(s.t, err, "the restore skipped") // until that store reports
+			return false
+		}
 		volumes := mustCall(s, protocol.ListVolumes, protocol.ListVolumesRequest{}).Volumes
 		return slices.ContainsFunc(volumes, func(volume protocol.VolumeStatus) bool {
 			return volume.Volume.ID == id && volume.FinalLength == expectedLength

@@ -8,7 +8,6 @@ import (
 
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/knownbug"
-	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func TestErasureAfterARestoreSkipsVolumesSealedLongBeforeTheBackup(t *testing.T) {
@@ -24,10 +23,6 @@ func TestErasureAfterARestoreSkipsVolumesSealedLongBeforeTheBackup(t *testing.T)
 	restoreBackup := site.saveBackup()
 	adopted := site.nodes[0].writeVolume().ID
 	restoreBackup()
-	waittest.WaitUntil(t, "the skipped stores have reported", func() bool {
-		_, err := callSite(site, protocol.AuditVolumes, protocol.PageRequest{})
-		return err == nil
-	})
 	site.awaitAdoption(adopted, 100)
 	searched := mustCall(site, protocol.ListConcurrentVolumes, adopted).Volumes
 	knownbug.ExpectFailure(t, "restore-erasure-searches-all-volumes", func(t require.TestingT) { require.NotContains(t, searched, earlier) })
