@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** `TestIdempotencyKey`, once, 1.4 s after a new cluster had committed version 3. Its cause was inferred from the logs, and then staged in a test.
+**Found by** `TestIdempotencyKey`, once, 1.4 s after a new cluster had committed version 3. Its cause was inferred from the logs, and then staged in a test. A model testing the fixes saw such a duplicate in 2 of 11 starts, and did not trace it.
 
 **Cause.** The loser was proposed in epoch 0, whose majorities need not intersect those of the winner. Nothing proves that no repeat has its ID, so it is kept, and gets no copy link.
 

@@ -9,6 +9,7 @@ Models found, fixed and checked all of these.
 - [A node that loses the other nodes of a small site fails the other site's first uploads](bug-isolated-relay-fails-large-upload.md)
 - [A site that starts from old disks serves deleted objects until it reaches a witness of the delete](bug-isolated-rollback-serves-deleted.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](bug-large-upload-needs-directory.md)
+- [A rebuilt directory that hears first from an empty node declares the site's registers lost](bug-rebuild-takes-new-node-for-lost-site.md)
 - [A repeat of a failed keyed upload can get 201 with an ID that has expired](bug-repeat-returns-expired-id.md)
 - [After a restore, `erasure-status` searches every volume for an object that is newer than the backup](bug-restore-erasure-searches-all-volumes.md)
 - [A site with one usable machine keeps deleted bytes beyond `erase_deadline`](bug-single-machine-site-keeps-deleted.md)
@@ -187,7 +188,6 @@ Models found, fixed and checked all of these.
 - [A rebuilt directory replaced the gateways' routes by empty ones](bug-rebuild-empties-routes.md)
 - [A rebuilt directory erased its site's trash in volumes that the other site had emptied](bug-rebuild-erases-own-trash.md)
 - [A rebuild or restore gave every delete a new date](bug-rebuild-restarts-erase-deadline.md)
-- [A rebuilt directory that heard first from an empty node declared the site's registers lost](bug-rebuild-takes-new-node-for-lost-site.md)
 - [Stores did not report their tombstones to a rebuilt directory if they had leased from the other site meanwhile](bug-rebuild-undoes-takedown.md)
 - [After a restore, `recover --since` stored an object again that its user had deleted long before that time](bug-recover-after-restore-revives-earlier-delete.md)
 - [`recover --before --deleted-by` stored an object again that another token had deleted after the time range](bug-recover-before-hides-other-token.md)

@@ -18,6 +18,7 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `69aad90` | Over 140,000 requests during the runbooks, partly with mixed builds | No loss or served delete. |
 | `608c6c4` | 222,872 requests, 48 faults; five rollbacks of a gateway's memory with `ptrace` | No loss or wrong read, and no healthy gateway took itself for rolled back. |
 | `bf364c5`, `bdb9050` | About 143,000 requests: rolling upgrades from `4475eda` and `69aad90`, racks, restores and runbooks | No loss or wrong read. |
+| `862cd89` | 82,349 requests, 33 restarts and faults, through a rolling upgrade from `69aad90` | No loss or wrong read; two duplicates. |
 
 ## Settled leads about storage
 

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"crypto/rand"
 	"net/http"
 	"strings"
 
@@ -31,4 +32,14 @@ func (s *RegisterSet) RequireUnchangedOrRefused(url string) (refusedCount int) {
 func (s *RegisterSet) AddSignedPath(url, path string) {
 	slot := [2]string{strings.TrimSpace(path), "unused"}
 	s.locations[slot] = s.postObject(url, slot)
+}
+
+// CountRefusedKeys uploads with count new keys, and returns how many got 503.
+func (s *RegisterSet) CountRefusedKeys(url string, count int) (refusedCount int) {
+	for range count {
+		if status, _ := s.sendAttempt(http.MethodPost, url+"/v1/objects", "content", "Idempotency-Key", rand.Text()); status == http.StatusServiceUnavailable {
+			refusedCount++
+		}
+	}
+	return refusedCount
 }

@@ -4,7 +4,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -22,5 +25,6 @@ func TestRegistersSurviveARebuildThatStartsWithAnEmptyNode(t *testing.T) {
 	c.StartProcesses(nodes[1:]...)
 	c.WaitForRegisterHolders(cluster.SiteA, nodeCount)
 	registers.RequireUnchanged(url)
-	c.CreateRegisters(url, countPerKind)
+	refusedCount := registers.CountRefusedKeys(url, 40)
+	knownbug.ExpectFailure(t, "rebuild-takes-new-node-for-lost-site", func(t require.TestingT) { require.Zero(t, refusedCount) })
 }

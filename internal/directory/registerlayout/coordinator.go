@@ -41,8 +41,6 @@ type Coordinator struct {
 	// layout is the committed one. offered is the latest from a node, which is newer after a rebuild or a rollback.
 	layout, offered *metadata.RegisterLayout
 	reports         map[string]report
-	// earlier is the latest layout that a node has offered from before the site loss in layout.
-	earlier *metadata.RegisterLayout
 }
 
 // report is a node's latest.
@@ -72,14 +70,6 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 	}
 	if received.Layout.GetRevision() > c.offered.GetRevision() && slices.ContainsFunc(received.Layout.Members, isReporter) {
 		c.offered = received.Layout
-	}
-	if c.precedesSiteLossLocked(received.Revision) &&
-		(received.Layout == nil || slices.ContainsFunc(received.Layout.Members, isReporter) && c.canMergeLocked(received.Layout)) {
-		if received.Layout.GetRevision() > c.earlier.GetRevision() || !c.canMergeLocked(c.earlier) {
-			c.earlier = received.Layout
-		}
-		c.joinedAt = time.Now()
-		return update, nil // revision 0 makes the node keep its layout and offer it
 	}
 	latest, hasReported := c.reports[node.Name]
 	if !hasReported {
@@ -147,9 +137,6 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 			return c.layout, c.layout
 		}
 		minRevision = max(minRevision, reportedRevision+1)
-	}
-	if c.canMergeLocked(c.earlier) {
-		return c.layout, PlanLayout(mergeLayouts(c.earlier, c.layout), nodes, minRevision)
 	}
 	next = PlanLayout(c.layout, nodes, minRevision)
 	if meta := c.state.GetMeta(); c.layout == nil && !meta.IsImported() {
