@@ -64,6 +64,7 @@ Models found, fixed and checked all of these.
 - [409, 415, 422 and redirects were counted as 500](bug-client-errors-count-as-500.md)
 - [The client took 2 s to fall back from IPv6 to IPv4](bug-client-loses-ipv4-fallback.md)
 - [After an outage of both directories, a volume was rewritten for each delete](bug-clock-gap-repeats-rewrites.md)
+- [A volume that closed while a relay opened its replica left that replica open for a minute](bug-close-during-open-keeps-replica.md)
 - [A register's timeout counted as success](bug-concurrent-slot-takes-many.md)
 - [Before cluster version 3 was committed, one lost log could free a contended key](bug-contended-register-stays-on-two-holders.md)
 - [A site refused a small correction of its clocks, although the other site agreed with it](bug-corrected-clock-refused-despite-peer.md)

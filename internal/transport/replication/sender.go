@@ -100,7 +100,16 @@ type streamDestination struct{ stream *rpc.Stream }
 
 func newStreamOpener(client *rpc.Client, endpoint cluster.Endpoint, request openRequest) openFunc {
 	return func(ctx context.Context, observe protocol.AppendObserver) (destination, error) {
-		stream, err := rpc.OpenStream(ctx, client, endpoint, openAppend, request)
+		// Without frameFinish, a store that has opened the replica would keep it for reattachTimeout.
+		openCtx, cancelOpen := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancelOpen()
+		defer context.AfterFunc(ctx, func() {
+			if errors.Is(context.Cause(ctx), errFinished) {
+				wakeup.Sleep(openCtx, finishTimeout)
+			}
+			cancelOpen()
+		})()
+		stream, err := rpc.OpenStream(openCtx, client, endpoint, openAppend, request)
 		if err != nil {
 			return nil, err
 		}
