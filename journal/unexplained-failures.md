@@ -57,3 +57,5 @@ They ran on several builds from `69aad90` to about `838a47c`.
 | `expiry-clock-step`, before its fixes | 24 | Seven: [a late vote](bug-backward-step-postpones-expiry.md), [a restarted gateway](bug-restarted-gateway-trusts-its-clock.md) and [duplicates](bug-wrong-clock-keeps-duplicates.md). |
 | the same after them, 40 also with cuts and pauses | 100 | None. |
 | the same with `-bug site-time-follows-steps` | 16 | All; two of them only by unerased bytes, which the late vote may have caused. |
+
+`TestPanicEndsOnlyItsCall` counted its connections before a background dial had ended, in 70 of 3,600 runs on three busy cores. It waits for that dial, and passed 3,600.

@@ -23,6 +23,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -217,6 +218,7 @@ func TestPanicEndsOnlyItsCall(t *testing.T) {
 		require.ErrorContains(t, err, "panic in rpc "+method.Name)
 		require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
 	}
+	waittest.WaitUntil(t, "the background dial for bulk calls has ended", func() bool { return testCluster.Network.DialCount.Load() >= 3 })
 	require.EqualValues(t, 3, testCluster.Network.DialCount.Load())
 }
 
