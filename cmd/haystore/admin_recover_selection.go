@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -30,7 +29,8 @@ type deleteSelection struct {
 	*adminSession
 	filter protocol.ListDeletesRequest
 	// gateways has those of both sites, and the running nodes without one, which may have the log of a disabled gateway.
-	gateways   []gatewayKey
+	gateways []gatewayKey
+	// isDisabled has each registered node.
 	isDisabled map[gatewayKey]bool
 	// rebuiltUnix has admin.Site.RebuiltUnix of each site that has answered.
 	rebuiltUnix []int64
@@ -55,9 +55,12 @@ func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDele
 	}
 	if selection.addMatches(ctx); len(selection.isSelected) > 0 {
 		start, end := selection.getUncertainInterval()
+		selection.verifyCheckpoints(ctx, start, []cluster.Site{cluster.SiteA, cluster.SiteB})
 		if selection.skipOtherDeletes(ctx, start); len(selection.failures) > 0 {
 			selection.skipTombstonesBefore(ctx, end)
 		}
+	} else {
+		selection.verifyCheckpoints(ctx, time.UnixMilli(filter.SinceUnixMilli), s.sites)
 	}
 	maps.DeleteFunc(selection.isSelected, func(_ string, isSelected bool) bool { return !isSelected })
 	return slices.Collect(maps.Keys(selection.isSelected)), errors.Join(slices.Collect(maps.Values(selection.failures))...)
@@ -91,9 +94,11 @@ func (s *deleteSelection) findGateways(ctx context.Context) error {
 		} else {
 			s.rebuiltUnix = append(s.rebuiltUnix, status.Sites[site].RebuiltUnix)
 		}
-		for _, node := range slices.DeleteFunc(status.Sites[site].Nodes, func(node admin.Node) bool { return node.URL == "" && node.Health == cluster.Down.String() }) {
+		for _, node := range status.Sites[site].Nodes {
 			gateway := gatewayKey{site, node.Name}
-			s.gateways, s.isDisabled[gateway] = append(s.gateways, gateway), node.URL == ""
+			if s.isDisabled[gateway] = node.URL == ""; node.URL != "" || node.Health != cluster.Down.String() {
+				s.gateways = append(s.gateways, gateway)
+			}
 		}
 		for _, name := range status.Sites[site].UnregisteredNodes {
 			s.failures[gatewayKey{site, name}] = fmt.Errorf("any deletes through %s are not included: it has not registered with the rebuilt directory of site %s. "+

@@ -33,6 +33,8 @@ type deleteLogFixture struct {
 	rebuiltUnix [2]int64
 	// storeProblem, unless empty, is the response of a-1, which has no gateway. Otherwise it answers like an older build.
 	storeProblem string
+	// checkpoints has those that b-0 holds.
+	checkpoints []protocol.LogCheckpoint
 }
 
 func newDeleteLogFixture(t *testing.T) *deleteLogFixture {
@@ -67,6 +69,8 @@ func (f *deleteLogFixture) serveSearch(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.PathValue("name") == "a-1" {
 		page.Problem = f.storeProblem
+	} else if r.PathValue("name") == "b-0" && r.URL.Query().Has("checkpoints") {
+		page.Checkpoints = f.checkpoints
 	}
 	assert.NoError(f.t, json.NewEncoder(w).Encode(page))
 }
@@ -164,4 +168,32 @@ func TestRecoveryFailsForTheLogOfADisabledGateway(t *testing.T) {
 	f.storeProblem = "injected problem"
 	_, _, err := f.selectObjects(time.Now().Add(-time.Hour))
 	require.ErrorContains(t, err, "a-1 are not included: injected problem")
+}
+
+func TestRecoveryFailsUnlessEachCheckpointHasItsEntry(t *testing.T) {
+	deletedAt := time.Now().Add(-time.Minute)
+	newCheckpoint := func(node string, previousOffsetMilli, offsetMilli int64) protocol.LogCheckpoint {
+		position := protocol.LogPosition{Site: cluster.SiteA, Node: node, UnixMilli: deletedAt.UnixMilli() + offsetMilli}
+		return protocol.LogCheckpoint{Position: position, PreviousUnixMilli: deletedAt.UnixMilli() + previousOffsetMilli}
+	}
+	for name, testCase := range map[string]struct {
+		checkpoint    protocol.LogCheckpoint
+		expectedError string
+	}{
+		"predecessor":             {newCheckpoint("a-0", -3, -2), ""},
+		"removed gateway":         {newCheckpoint("a-9", -2, -1), ""},
+		"rollback of the memory":  {newCheckpoint("a-0", -2, -1), "its log lacks a delete"},
+		"silent disabled gateway": {newCheckpoint("a-1", -2, -1), "some deletes through a-1 are not included"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDeleteLogFixture(t)
+			f.deleteObject(loggedDelete{1, "a-0", "job", deletedAt})
+			f.checkpoints = []protocol.LogCheckpoint{newCheckpoint("a-0", -2, 0), testCase.checkpoint}
+			if _, _, err := f.selectObjects(deletedAt.Add(-time.Hour)); testCase.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, testCase.expectedError)
+			}
+		})
+	}
 }

@@ -128,6 +128,28 @@ type ListDeletesRequest struct {
 	Cursor    string `json:"cursor"`
 	// OmitsFailed omits the deletes whose outcome is unknown.
 	OmitsFailed bool `json:"omits_failed,omitempty"`
+	// ListsCheckpoints selects ListDeletesResponse.Checkpoints in place of the deletes.
+	ListsCheckpoints bool `cbor:"ListsCheckpoints,omitempty" json:"-"`
+}
+
+// LogPosition names an entry of a gateway's delete log by its time.
+type LogPosition struct {
+	Site      cluster.Site `json:"site"`
+	Node      string       `json:"node"`
+	UnixMilli int64        `json:"unix_milli"`
+}
+
+// LogCheckpoint is another gateway's record that the entry at Position was durable. It reveals a rollback of that log.
+type LogCheckpoint struct {
+	Position LogPosition `json:"position"`
+	// PreviousUnixMilli is the time of an earlier checkpoint of the same process, or zero.
+	PreviousUnixMilli int64 `json:"previous_unix_milli"`
+}
+
+// GetPrevious returns the position of PreviousUnixMilli.
+func (c LogCheckpoint) GetPrevious() LogPosition {
+	c.Position.UnixMilli = c.PreviousUnixMilli
+	return c.Position
 }
 
 // ListDeletesResponse is the last page if Next is empty.
@@ -138,6 +160,8 @@ type ListDeletesResponse struct {
 	Problem string `json:"problem,omitempty"`
 	// AlreadyDeletedIDs has the objects that IDs omits, because their first delete precedes the time range.
 	AlreadyDeletedIDs []string `json:"already_deleted_ids,omitempty"`
+	// Checkpoints has those of other gateways' logs.
+	Checkpoints []LogCheckpoint `json:"checkpoints,omitempty"`
 }
 
 // ObjectOutcome is the result of an administrative request for one object.

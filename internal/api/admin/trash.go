@@ -28,6 +28,7 @@ const (
 	// maxTakedownAttempts bounds the gateways of one site that may refuse a takedown.
 	maxTakedownAttempts = 3
 	codeNoGateway       = "no_gateway"
+	withRepeatsQuery    = "?with_repeats=true"
 )
 
 var errNoGateway = errors.New("no gateway")
@@ -63,6 +64,7 @@ func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	request.ListsCheckpoints = r.URL.Query().Get("checkpoints") == "true"
 	status, err := rpc.CallDirectory(r.Context(), directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: r.PathValue("name")})
 	if err != nil {
 		return nil, err
@@ -180,7 +182,11 @@ func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string
 
 // ListDeletesWithRepeats is ListDeletes without the directory's search for earlier tombstones. It keeps only the IDs in isSelected.
 func (c *Client) ListDeletesWithRepeats(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest, isSelected map[string]bool) (protocol.ListDeletesResponse, error) {
-	return c.searchDeleteLog(ctx, site, node, "?with_repeats=true", filter, func(id string) bool { return !isSelected[id] })
+	return c.searchDeleteLog(ctx, site, node, withRepeatsQuery, filter, func(id string) bool { return !isSelected[id] })
+}
+
+func (c *Client) getDeleteLogPage(ctx context.Context, site cluster.Site, node, query string, filter protocol.ListDeletesRequest) (protocol.ListDeletesResponse, error) {
+	return sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches"+query, filter)
 }
 
 func (c *Client) searchDeleteLog(ctx context.Context, site cluster.Site, node, query string, filter protocol.ListDeletesRequest,
@@ -188,7 +194,8 @@ func (c *Client) searchDeleteLog(ctx context.Context, site cluster.Site, node, q
 ) (merged protocol.ListDeletesResponse, _ error) {
 	var problem error
 	for {
-		page, err := sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches"+query, filter)
+		page, err := c.getDeleteLogPage(ctx, site, node, query, filter)
+		merged.Checkpoints = append(merged.Checkpoints, page.Checkpoints...)
 		merged.IDs, merged.AlreadyDeletedIDs = append(merged.IDs, slices.DeleteFunc(page.IDs, isOmitted)...), append(merged.AlreadyDeletedIDs, page.AlreadyDeletedIDs...)
 		if page.Problem != "" {
 			merged.Problem, problem = page.Problem, errors.New(page.Problem)

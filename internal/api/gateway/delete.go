@@ -121,6 +121,9 @@ func (g *Gateway) deleteObjects(request *fasthttp.RequestCtx, ids ...objectid.ID
 
 // listDeletes serves protocol.ListDeletes.
 func (g *Gateway) listDeletes(_ context.Context, request protocol.ListDeletesRequest) (response protocol.ListDeletesResponse, _ error) {
+	if request.ListsCheckpoints {
+		return g.deleteLog.ListCheckpoints(request)
+	}
 	ids, next, err := g.deleteLog.ListDeletes(request)
 	if errors.Is(err, trash.ErrLogIncomplete) {
 		response.Problem, err = err.Error(), nil

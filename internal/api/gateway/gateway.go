@@ -204,6 +204,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	loops.Go(func() { g.link.PersistPeers(ctx, g.options.FS, g.options.DataDirectory) })
 	loops.Go(func() { g.fetchPeerTime(ctx) })
 	loops.Go(func() { g.runLinkReplay(ctx) })
+	loops.Go(func() { g.deleteLog.SendCheckpoints(ctx, g.options.Node, g.sendCheckpoint) })
 	loops.Wait()
 	g.deleteLog.Flush()
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
@@ -43,6 +44,8 @@ type LogEntry struct {
 	DroppedSince time.Time `json:"dropped_since,omitzero"`
 	// CopyOf is set in a log of copy links, where Object is the copy.
 	CopyOf cluster.NeedleKey `json:"copy_of,omitzero"`
+	// Checkpoint is set in the log of checkpoints, where Time and Object are those of another gateway's entry.
+	Checkpoint protocol.LogCheckpoint `json:"checkpoint,omitzero"`
 }
 
 // Log records a gateway's deletes in one file per day.
@@ -51,6 +54,8 @@ type Log struct {
 	Takedowns *Log
 	// So are these. chunkLinks has the links whose copies expire soon.
 	copyLinks, chunkLinks *Log
+	// checkpoints has those of other gateways' delete logs.
+	checkpoints *Log
 
 	fileSystem      vfs.FS
 	name, directory string
@@ -59,6 +64,7 @@ type Log struct {
 	forward         ForwardFunc
 	queue           entryQueue
 	creation        logCreation
+	tail            logTail
 }
 
 // NewLog returns the log below dataDirectory, without reading it.
@@ -69,10 +75,13 @@ func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 	l := newLog("deletes", logRetention)
 	l.Takedowns = newLog("takedowns", logRetention)
 	l.copyLinks, l.chunkLinks = newLog(protocol.CopyLogName, logRetention), newLog(protocol.ChunkLogName, chunkLogRetention)
+	l.checkpoints, l.tail.changed = newLog("checkpoints", checkpointRetention), wakeup.NewSignal()
 	return l
 }
 
-func (l *Log) listLogs() []*Log { return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks} }
+func (l *Log) listLogs() []*Log {
+	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks, l.checkpoints}
+}
 
 // FindLog returns l or one of its other logs, or nil.
 func (l *Log) FindLog(name string) *Log {

@@ -49,6 +49,8 @@ func (l *Log) AppendForwardedLines(_ context.Context, request protocol.LogLines)
 	err := log.queue.getFailure()
 	if err == nil {
 		_, err = log.writeLines(time.Now().UTC(), request.Lines)
+	} else {
+		log.requestWrite() // only a write ends the failure
 	}
 	return protocol.Empty{}, err
 }

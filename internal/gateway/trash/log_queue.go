@@ -63,10 +63,13 @@ func (l *Log) writeLines(entryTime time.Time, lines []byte) (isQueued bool, _ er
 func (l *Log) Flush() { _ = l.flushWithin(logSyncTimeout) }
 
 func (l *Log) flushWithin(timeout time.Duration) error {
+	return l.queue.awaitWrite(l.requestWrite(), timeout)
+}
+
+func (l *Log) requestWrite() <-chan struct{} {
 	l.queue.mutex.Lock()
-	written := l.requestWriteLocked()
-	l.queue.mutex.Unlock()
-	return l.queue.awaitWrite(written, timeout)
+	defer l.queue.mutex.Unlock()
+	return l.requestWriteLocked()
 }
 
 func (l *Log) requestWriteLocked() <-chan struct{} {
@@ -113,6 +116,7 @@ func (l *Log) writeQueue() {
 		}
 		q.mutex.Lock()
 		if err == nil {
+			l.tail.recordWrite(lines[:byteCount])
 			if q.lines = slices.Clone(q.lines[byteCount:]); q.gap == gap {
 				q.gap = LogEntry{}
 			}
