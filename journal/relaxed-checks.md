@@ -37,5 +37,13 @@ A model that had made none of these changes ran each earlier check against the n
 
 `TestIdempotencyKey` is **newly relaxed**: it waits for the first register layouts, after it had once found a duplicate. [That open bug](bug-first-layout-keeps-duplicate.md) has its own test.
 
-A second reader found two rules of the simulator wider than their reasons. Any later fault of any machine lets the operator delete a named duplicate, for which it also runs `confirm-destroyed`.
-And a replacement of `data_dir` counts as a loss of registers even if the simulator then refuses it. Neither has been narrowed.
+## Excuses that were wider than their reasons
+
+A second reader found them. 45 seeds aimed at lost and old disks pass with the narrower rules.
+
+| excuse | state |
+|---|---|
+| A replacement of `data_dir` excused lost registers, duplicates and gaps in the delete log, even if the simulator then skipped it. | Only a replacement that happens counts. Skipped damage to a file had the same mistake. |
+| Any later fault of any machine let the operator delete a named duplicate. | The fault must hit the gateway's site before one second after the response, and end at most 20 s before the request. |
+| `navigator.onLine` was always forced. | It is forced only on a machine without a network address, where Chromium is offline. The test passes on both kinds. |
+| The checker permits 400 `invalid_ttl`. | Left. The manual of `4475eda` already has that error, so its check cannot return. The excuse needs a TTL, a request that lasted that long, and the message for that case. |

@@ -102,16 +102,31 @@ func uploadInNode(t *testing.T, packageDirectory, filePath, endpoint, options st
 	return strings.TrimSpace(output)
 }
 
+// getOnlineOverride returns JavaScript only on a machine without a network address. Chromium is offline there, and
+// tus-js-client then retries nothing.
+func getOnlineOverride(t *testing.T) string {
+	interfaces, err := net.Interfaces()
+	require.NoError(t, err)
+	for _, networkInterface := range interfaces {
+		addresses, err := networkInterface.Addrs()
+		require.NoError(t, err)
+		if len(addresses) > 0 && networkInterface.Flags&(net.FlagRunning|net.FlagLoopback|net.FlagPointToPoint) == net.FlagRunning {
+			return ""
+		}
+	}
+	return `Object.defineProperty(navigator, "onLine", {value: true});`
+}
+
 func uploadInChromium(t *testing.T, packageDirectory, filePath, endpoint, options string) (id string) {
+	onlineOverride := getOnlineOverride(t)
 	results, mux := make(chan string, 1), http.NewServeMux()
 	mux.Handle("GET /dist/", http.FileServer(http.Dir(packageDirectory)))
 	mux.HandleFunc("GET /file", func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, filePath) })
 	mux.HandleFunc("GET /result", func(_ http.ResponseWriter, r *http.Request) { results <- r.URL.RawQuery })
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		// With only a loopback interface Chromium is offline, and tus-js-client then retries nothing.
-		_, _ = fmt.Fprintf(w, `<!doctype html><script src="/dist/tus.js"></script><script>Object.defineProperty(navigator, "onLine", {value: true});
+		_, _ = fmt.Fprintf(w, `<!doctype html><script src="/dist/tus.js"></script><script>%s
 			fetch("/file").then(r => r.blob())
-			.then(file => (%s)(tus, file, %q, %s)).catch(String).then(result => fetch("/result?" + result))</script>`, uploadScript, endpoint, options)
+			.then(file => (%s)(tus, file, %q, %s)).catch(String).then(result => fetch("/result?" + result))</script>`, onlineOverride, uploadScript, endpoint, options)
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -85,6 +85,7 @@ func (f *fault) damageFile(m *machine, suffix string, damage func(files vfs.FS, 
 		id, _ := findVolume(path)
 		f.lossyVolumes[id.String()] = true
 		f.hasCorruption, target.corruptVolumes[id] = true, true
+		m.recordDiskFault(target)
 		f.recordChange("damages %s on %s at offset %d", path, m, offset)
 	}
 }
@@ -126,7 +127,7 @@ func flipBits(f *fault) {
 // hideSectors makes one sector of each target unreadable for a while.
 func hideSectors(f *fault) {
 	f.applyFault(f.pickNodes(drawTargetCount()), func(m *machine) func() {
-		target, bad := m.pickDisk(), &badSector{}
+		target, bad := m.pickFaultyDisk(), &badSector{}
 		bad.path, bad.offset = f.pickByte(target, "")
 		if target.badSectors = append(target.badSectors, bad); drawChance(0.5) {
 			m.restartProcess()
@@ -190,12 +191,14 @@ func (f *fault) replaceDisks(m *machine, getFiles func(*disk) *vfs.Memory) {
 		if files == nil || !drawChance(0.8) {
 			continue
 		}
+		loss := f.newRegisterLoss(m)
+		if !f.tryReplaceFiles(m.disks[name], files) {
+			continue
+		}
+		f.recordChange("replaces /%s on %s", name, m)
 		if name == dataMount {
 			m.recordDataDirectoryFault()
-			f.declareRegisterLoss(m)
-		}
-		if f.tryReplaceFiles(m.disks[name], files) {
-			f.recordChange("replaces /%s on %s", name, m)
+			f.registerLosses = append(f.registerLosses, loss)
 		}
 	}
 }

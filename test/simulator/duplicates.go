@@ -4,6 +4,7 @@ import (
 	"context"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/history"
@@ -15,18 +16,33 @@ var (
 	departedDiskPattern = regexp.MustCompile(`confirm-destroyed (\S+) --only-site (\w)`)
 )
 
+// duplicateSettlementTime bounds how long after its response a gateway without faults settles a duplicate.
+const duplicateSettlementTime = time.Second
+
+// hasFaultDuringSettlement reports whether a machine of the gateway's site had a fault, or was within settlingTime of
+// its end, between the start of request and the settlement of its object.
+func (s *simulation) hasFaultDuringSettlement(request history.Event) bool {
+	isInSite := func(target *machine) bool {
+		return slices.ContainsFunc(s.listNodes(target.site), func(m *machine) bool { return m.getURL() == request.URL })
+	}
+	return slices.ContainsFunc(s.endedFaults, func(f *fault) bool {
+		return f.startedAt.Before(request.End.Add(duplicateSettlementTime)) && f.endedAt.Add(settlingTime).After(request.Start) &&
+			slices.ContainsFunc(f.targets, isInSite)
+	})
+}
+
 // deleteNamedDuplicates deletes the copies that erasure-status names, but only for deleted objects whose upload had a
-// concurrent repeat before the end of the last fault. The loser stays if a holder of its register restarts.
+// concurrent repeat during a fault. The loser stays if a holder of its register restarts before the settlement.
 func (s *simulation) deleteNamedDuplicates() {
 	events := s.getEvents()
 	_, deleted := history.SplitUploads(events)
 	var ids []string
 	for _, upload := range deleted {
-		isConcurrentRepeat := func(other history.Event) bool {
-			return other.Kind == history.Repeat && other.ID == upload.ID && other.Start.Before(upload.End)
+		mayLeaveDuplicate := func(other history.Event) bool {
+			return other.Kind == history.Repeat && other.ID == upload.ID && other.Start.Before(upload.End) &&
+				(s.hasFaultDuringSettlement(upload) || s.hasFaultDuringSettlement(other))
 		}
-		hasLaterFault := func(m *machine) bool { return m.faultEndedAt.After(upload.Start) }
-		if slices.ContainsFunc(s.machines, hasLaterFault) && slices.ContainsFunc(events, isConcurrentRepeat) {
+		if slices.ContainsFunc(events, mayLeaveDuplicate) {
 			ids = append(ids, upload.ID)
 		}
 	}

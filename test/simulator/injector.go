@@ -117,6 +117,7 @@ type injector struct {
 	copiedIDs        map[string]bool
 	largeUploadCount int
 	registerLosses   []registerLoss
+	endedFaults      []*fault
 }
 
 // fault is one fault in progress.
@@ -129,7 +130,7 @@ type fault struct {
 	// wasHealthy is set if the cluster had recovered from all earlier faults.
 	wasHealthy bool
 	// endedAt is zero while the fault is in progress.
-	endedAt time.Time
+	startedAt, endedAt time.Time
 }
 
 func drawKinds(list string) []string {
@@ -217,9 +218,10 @@ func (s *simulation) observeOperation(m *machine, operation vfs.Operation) {
 }
 
 func (f *fault) run(inject func(*fault)) {
+	f.startedAt = time.Now()
 	inject(f)
 	f.recordChange("has ended")
-	f.endedAt = time.Now()
+	f.endedAt, f.endedFaults = time.Now(), append(f.endedFaults, f)
 	for _, m := range f.targets {
 		m.faultCount, m.faultEndedAt = m.faultCount-1, time.Now()
 	}

@@ -35,14 +35,18 @@ func (m *machine) readRegisterLog() []byte {
 
 // declareRegisterLoss must precede the change of the machine's data_dir.
 func (f *fault) declareRegisterLoss(m *machine) {
-	if !m.isNode() {
-		return
+	if m.isNode() {
+		f.registerLosses = append(f.registerLosses, f.newRegisterLoss(m))
 	}
+}
+
+// newRegisterLoss reads the current register logs of the node's site.
+func (f *fault) newRegisterLoss(m *machine) registerLoss {
 	loss := registerLoss{node: m, fault: f, startedAt: time.Now(), ownLog: m.readRegisterLog()}
 	for _, other := range f.listNodes(m.site) {
 		loss.siteLogs = append(loss.siteLogs, other.readRegisterLog())
 	}
-	f.registerLosses = append(f.registerLosses, loss)
+	return loss
 }
 
 // mayAffectRegister reports whether the node may have been a holder of the register during the loss. While fewer than

@@ -48,21 +48,30 @@ func addTemporarily[Number int | float64 | time.Duration](total *Number, amount 
 
 // pickDisk takes a node's data_dir less often than its other disks.
 func (m *machine) pickDisk() *disk {
-	name := pickElement(slices.Concat(m.listStoreMounts(), m.listStoreMounts(), slices.Sorted(maps.Keys(m.disks))))
-	if name == dataMount {
+	return m.disks[pickElement(slices.Concat(m.listStoreMounts(), m.listStoreMounts(), slices.Sorted(maps.Keys(m.disks))))]
+}
+
+// pickFaultyDisk is pickDisk for a fault that cannot be skipped.
+func (m *machine) pickFaultyDisk() *disk {
+	picked := m.pickDisk()
+	m.recordDiskFault(picked)
+	return picked
+}
+
+func (m *machine) recordDiskFault(target *disk) {
+	if target == m.disks[dataMount] {
 		m.recordDataDirectoryFault()
 	}
-	return m.disks[name]
 }
 
 func slowDisk(m *machine) func() {
-	return addTemporarily(&m.pickDisk().extraDelay, drawDuration(20*time.Millisecond, 3*time.Second))
+	return addTemporarily(&m.pickFaultyDisk().extraDelay, drawDuration(20*time.Millisecond, 3*time.Second))
 }
 
-func hangDisk(m *machine) func() { return addTemporarily(&m.pickDisk().hangCount, 1) }
+func hangDisk(m *machine) func() { return addTemporarily(&m.pickFaultyDisk().hangCount, 1) }
 
 func fillDisk(m *machine) func() {
-	filled := m.pickDisk()
+	filled := m.pickFaultyDisk()
 	subtract := addTemporarily(&filled.fullCount, 1)
 	filled.updateCapacity()
 	return func() { subtract(); filled.updateCapacity() }
@@ -70,12 +79,12 @@ func fillDisk(m *machine) func() {
 
 // makeDiskReadOnly and failDisk end with a restart, as the repair of a file system does.
 func makeDiskReadOnly(m *machine) func() {
-	subtract := addTemporarily(&m.pickDisk().readOnlyCount, 1)
+	subtract := addTemporarily(&m.pickFaultyDisk().readOnlyCount, 1)
 	return func() { subtract(); m.restartProcess() }
 }
 
 func failDisk(m *machine) func() {
-	subtract := addTemporarily(&m.pickDisk().failureCount, 1)
+	subtract := addTemporarily(&m.pickFaultyDisk().failureCount, 1)
 	return func() { subtract(); m.restartProcess() }
 }
 
