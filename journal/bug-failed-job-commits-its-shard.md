@@ -9,6 +9,6 @@ That did not recur in 300 runs, but did at once with the cancellation suppressed
 
 **Fix.** The target reports to the coordinator once more after its last write, and aborts if that fails. A job that fails during the final sync still leaves a surplus shard, which the target reports to the directory.
 
-**Test.** `TestHungTargetEndsTheJob`, which also passes with the cancellation suppressed.
+**Test.** `TestTargetCommitsNoShardOfAFailedJobWithoutACancellation`, which fails without the fix.
 
 **Cost.** One call for each shard that a job builds.

@@ -44,6 +44,10 @@ Each fix was undone by a mutation.
 |---|---|
 | the lookup that outlives its dial, the rank of a store on probation, `isUnconfirmedTail` | The tests fail, but covered only the new functions. New tests cover their callers, and fail without them. |
 | the late heartbeat, the slowest body's slot, a power loss of all holders, a restart beside an absent holder | The tests fail. |
+| [`accept-loss` without the other site](bug-accept-loss-omits-acknowledged.md) | The test fails. |
+| [upload readiness](bug-upload-readiness-ignores-own-site.md) | Both tests fail, but passed when `/readyz/uploads` ignored the result. A new test covers that, and fails without it. |
+| [unrecorded tus chunks](bug-tus-unrecorded-chunk-stays.md): the settlement, the token's removal, the link, `pending` | Each fails its own test. |
+| [memory rollbacks](bug-memory-rollback-seals-short.md): the leader's comparison, the gateway's, the log's, and the writer's history | Each fails its own test. |
 | the registers' process tests: racks, two drains, a slow link, a stopped holder, the upgrade, a rebuild | The tests fail. That of the rebuild passed without the adoption of the nodes' layout, which `TestRebuiltDirectoryAdoptsTheNodesRegisterLayout` covers. |
 
 ## New seeds of the simulator
