@@ -6,6 +6,6 @@ Status: fixed
 - **Symptom:** for 70 s, every upload of that gateway got 503, and `/readyz/uploads` answered 200.
 - **Cause:** a sender compares relays only by their latency and their number of sessions.
 - **Fix:** a node whose gateway [is isolated](bug-upload-readiness-ignores-own-site.md) reports a million sessions, so senders replace it. From 30 s after the cut on, 39 of 39 uploads got 201.
-- **Test:** `TestSenderReplacesIsolatedRelays`.
-- **Limit:** from the code, a node without the gateway role makes no probes, and so is not replaced. That case is part of [an open bug](bug-isolated-relay-fails-large-upload.md).
+  A node without the gateway role makes no probes. So any relay also reports that count for a minute once its attempts to open replicas on two stores got no answer, or until one gets an answer.
+- **Test:** `TestSenderReplacesIsolatedRelays`, `TestRelayWithoutAGatewayReportsItsIsolation`.
 - **Cost:** none. Older senders need no change.

@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** only `/readyz` used the probes of the site's stores.
 - **Fix:** once those have reached no other store for 10 s, `/readyz/uploads` and that gateway's `status` say so.
 - **Test:** `TestGatewayThatReachesNoStoreOfItsSiteIsNotReadyForUploads`, `TestOnlyLastingIsolationWithdrawsAGatewayFromUploads`, and `TestIsolationIsDetectedIfTheOwnStoreHoldsEveryVolume` for a case that the first fix missed.
+  `TestIsolationIsDetectedIfTheOwnStoreIsTheFirstHolderOfEveryVolume` has another, found by reading. It did not show on real sites of two nodes, which withdrew with and without its fix.
 - **Cost:** a gateway also withdraws from uploads if every probed store takes over 0.5 s for that long.

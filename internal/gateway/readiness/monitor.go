@@ -97,6 +97,9 @@ func (m *Monitor) runRound(ctx context.Context) {
 		round = &probeRound{} // load alone never withdraws a gateway
 	}
 	problem, mayWithdraw := m.findProblem(ctx, round)
+	if round.volumeCount > 0 && round.callCount == 0 && problem == "" { // the own store has every volume, but uploads need a second
+		m.probeRandomStores(ctx, round)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !round.isUnanswered() {

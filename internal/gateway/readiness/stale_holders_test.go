@@ -57,3 +57,21 @@ func TestIsolationIsDetectedIfTheOwnStoreHoldsEveryVolume(t *testing.T) {
 		require.Empty(t, monitor.GetReadProblem())
 	})
 }
+
+func TestIsolationIsDetectedIfTheOwnStoreIsTheFirstHolderOfEveryVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ownIndex = sampleSize - 1
+		var current atomic.Pointer[conditions]
+		current.Store(&conditions{silentCount: ownIndex})
+		monitor := newMonitor(&current)
+		monitor.Routes, monitor.Endpoint = singleVolumeRoutes{volume: ownIndex}, newNode(cluster.SiteA, ownIndex).Endpoint
+		go monitor.Run(t.Context())
+		time.Sleep(2 * isolationTimeout)
+		require.EqualError(t, monitor.CheckIsolation(), isolationProblem)
+		require.True(t, monitor.IsHealthy())
+
+		current.Store(&conditions{})
+		time.Sleep(3 * probeInterval)
+		require.NoError(t, monitor.CheckIsolation())
+	})
+}

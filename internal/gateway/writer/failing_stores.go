@@ -10,7 +10,7 @@ import (
 // failingStore is a store that is late in a volume, or has ended one.
 type failingStore struct {
 	node cluster.Node
-	// isRelaySuspect means that the relay with relayIndex has not opened the replica, so another relay may reach the store.
+	// isRelaySuspect means that the relay with relayIndex has not opened the replica or gets no answer from it, so another relay may reach the store.
 	isRelaySuspect bool
 	relayIndex     int
 }
@@ -19,12 +19,27 @@ func (m *maintainer) listFailingStores(volume volumeStatus, replicas replication
 	remoteSite := m.options.Node.Endpoint.Site.GetPeer()
 	for _, node := range volume.listStores(replicas) {
 		position := slices.Index(volume.endpoints[remoteSite][:], node.Endpoint)
-		stores = append(stores, failingStore{node, position >= 0 && volume.Unopened[remoteSite][position], volume.relayIndex})
+		isRelaySuspect := position >= 0 && (volume.Unopened[remoteSite][position] || volume.Failure == nil)
+		stores = append(stores, failingStore{node, isRelaySuspect, volume.relayIndex})
 	}
 	return stores
 }
 
-// orderFailingStores moves the stores that only the other relay could not open to the end, where a small site's directory
+// chooseRelay returns preferredIndex, unless several stores fail behind that relay and fewer behind the other.
+func chooseRelay(stores []failingStore, remoteSite cluster.Site, preferredIndex int) int {
+	names := [2]map[string]bool{{}, {}}
+	for _, store := range stores {
+		if store.node.Endpoint.Site == remoteSite {
+			names[store.relayIndex][store.node.Name] = true
+		}
+	}
+	if len(names[preferredIndex]) > max(len(names[1-preferredIndex]), 1) {
+		return 1 - preferredIndex
+	}
+	return preferredIndex
+}
+
+// orderFailingStores moves the stores that only the other relay does not reach to the end, where a small site's directory
 // still uses them. In a partitioned site, each relay would otherwise keep getting the stores that only the other reaches.
 func orderFailingStores(stores []failingStore, relayIndex int) (ordered []cluster.Node) {
 	var trailing []cluster.Node

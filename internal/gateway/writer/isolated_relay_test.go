@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/sys/buffer"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/replication"
 )
 
@@ -48,14 +48,23 @@ func (f *fixture) prepareIsolatedRelay(storeIndex, relayIndex int) *atomic.Bool 
 }
 
 func TestUploadAvoidsAnIsolatedRelayOfASmallSite(t *testing.T) {
-	runWithWriter(t, func(t *testing.T, f *fixture) {
-		const clipBytes = 2 << 20
-		isCut := f.prepareIsolatedRelay(1, 1)
-		_, err := f.tryAppend(clipBytes)
-		require.NoError(t, err)
-		time.Sleep(time.Second)
-		isCut.Store(true)
-		_, err = f.tryAppend(clipBytes)
-		knownbug.ExpectFailure(t, "isolated-relay-fails-large-upload", func(t require.TestingT) { require.NoError(t, err) })
-	})
+	for storeIndex := range 3 {
+		for relayIndex := range 2 {
+			for _, contentBytes := range []int{1, 2 << 20} {
+				t.Run(fmt.Sprint(storeIndex, relayIndex, contentBytes), func(t *testing.T) {
+					runWithWriter(t, func(t *testing.T, f *fixture) {
+						isCut := f.prepareIsolatedRelay(storeIndex, relayIndex)
+						for range 60 {
+							start := time.Now()
+							_, err := f.tryAppend(contentBytes)
+							require.NoError(t, err)
+							require.Less(t, time.Since(start), 10*time.Second)
+							time.Sleep(time.Second)
+							isCut.Store(true)
+						}
+					})
+				})
+			}
+		}
+	}
 }

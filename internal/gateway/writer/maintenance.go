@@ -60,9 +60,9 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 		m.closeExpiredVolumes(now, idleTime)
 		// A volume pool without uploads replaces nothing, since the new volumes might stay empty.
 		isActive := idleTime < min(volumeWaitTimeout, m.getIdleTimeout(now))
-		if request, isNeeded := m.planAllocation(now); isNeeded && isActive && !m.lastOutageAt.Equal(now) {
+		if request, relayIndex, isNeeded := m.planAllocation(now); isNeeded && isActive && !m.lastOutageAt.Equal(now) {
 			if delay = m.backoff - now.Sub(m.lastFailureAt); delay <= 0 {
-				m.addVolume(ctx, request)
+				m.addVolume(ctx, request, relayIndex)
 			}
 		}
 		if isActive || len(m.volumes) > 0 {
@@ -109,7 +109,7 @@ func (l *volumePool) isStalled(volume volumeStatus, now time.Time) bool {
 
 // planAllocation returns the request for the volume that the volume pool lacks. A late volume is not replaced while another
 // can take its uploads, so a store's pause leaves no small volume behind.
-func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVolumeRequest, isNeeded bool) {
+func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVolumeRequest, relayIndex int, isNeeded bool) {
 	all := m.listVolumes()
 	var lateStores []cluster.Node
 	var failing []failingStore
@@ -122,13 +122,15 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	volumes := slices.DeleteFunc(slices.Clone(all), func(volume volumeStatus) bool { return volume.IsNearlyFull })
 	hasTimelyVolume := slices.ContainsFunc(volumes, func(volume volumeStatus) bool { return !volume.hasAnyStore(lateStores) })
 	if len(volumes) >= 2 && hasTimelyVolume || len(all) >= maxVolumesPerPool {
-		return request, false
+		return request, 0, false
 	}
 	self := m.options.Node
 	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.volumePool == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
 	request.ExpiresUnix, request.CommitsManifests = m.expiresUnix, true
+	failing = append(failing, m.failedStores...)
+	relayIndex = chooseRelay(failing, self.Endpoint.Site.GetPeer(), m.getRelayIndex(request.Spare))
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
-	avoided := orderFailingStores(append(failing, m.failedStores...), m.getRelayIndex(request.Spare))
+	avoided := orderFailingStores(failing, relayIndex)
 	for _, store := range avoided {
 		request.FailingCounts[store.Endpoint.Site]++
 	}
@@ -141,7 +143,7 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	for site := range cluster.Site(2) {
 		request.Avoid[site] = append(request.Avoid[site], m.options.Peers.ListImpaired(site)...)
 	}
-	return request, true
+	return request, relayIndex, true
 }
 
 // getRelayIndex differs between the primaries of the two volume pools, and between a primary and its spare.
@@ -153,8 +155,8 @@ func (m *maintainer) getRelayIndex(isSpare bool) int {
 }
 
 // addVolume does not wait for the replicas, whose creation the first appends follow.
-func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVolumeRequest) {
-	if relay := m.options.Transport.PrepareRelay(int(m.class)); !request.Spare && m.class == sitelink.Bulk {
+func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVolumeRequest, relayIndex int) {
+	if relay := m.options.Transport.PrepareRelay(relayIndex); !request.Spare && m.class == sitelink.Bulk {
 		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
 		request.RemoteNode = relay
 	}
@@ -167,7 +169,7 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 		}
 		return
 	}
-	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: m.getRelayIndex(request.Spare)}
+	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: relayIndex}
 	index := slices.IndexFunc(m.volumes, func(volume *openVolume) bool { return volume.isSpare })
 	if request.Spare || index < 0 {
 		index = len(m.volumes)

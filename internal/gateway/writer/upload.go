@@ -116,8 +116,11 @@ func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.
 			return -overdueTime
 		}
 		lateStores := latest.volume.listStores(late.Unconfirmed)
+		stalledAt := now.Add(-latest.volume.getStatus().getStallTime(now))
 		isEligible = func(volume volumeStatus) bool {
-			return u.isUntried(volume) && !volume.hasAnyStore(lateStores) && l.getOverdueTime(volume.Oldest, now) < 0
+			// If the late stores have since opened a volume through the other relay, the first relay is the cause.
+			hasOtherPath := volume.relayIndex != latest.volume.relayIndex && !volume.isOpening() && volume.openedAt.After(stalledAt)
+			return u.isUntried(volume) && (hasOtherPath || !volume.hasAnyStore(lateStores)) && l.getOverdueTime(volume.Oldest, now) < 0
 		}
 	}
 	volume := l.chooseVolume(now, isEligible)

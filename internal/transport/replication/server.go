@@ -38,6 +38,7 @@ type server struct {
 	Options
 	// Records wait at a relay for a store's memory, so the two must not share it.
 	storeMemory, relayMemory *memoryBudget
+	unreachable              unreachableStores
 
 	mutex    sync.Mutex
 	replicas map[cluster.ShardID]*replica
@@ -52,7 +53,7 @@ func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
 		replicas: map[cluster.ShardID]*replica{},
 	}
 	receiver := sitelink.NewReceiver(s.acceptRelay, options.Logger)
-	receiver.IsIsolated = options.IsIsolated
+	receiver.IsIsolated = func() bool { return s.unreachable.isIsolated() || options.IsIsolated != nil && options.IsIsolated() }
 	receiver.RegisterHandlers(rpcServer)
 	if options.Store != nil {
 		rpc.HandleStream(rpcServer, openAppend, s.acceptStream)
