@@ -80,8 +80,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 ## From reading only
 
 - A stuck majority that restarts may never grant a lease.
-- Members that all restart more often than every 72 hours never accept a gap in the elapsed time.
-- A rebuilt directory may commit a version after its minute, although most of its nodes have not registered.
+- A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
 - A flapping node begins a register epoch at each start, which keeps the unsettled duplicates of its whole site. An old `data_dir` may skip its refill under a leader that has not loaded its layout.
 - More than eight overlaps in one tus upload leave `erasure-status` at `pending` for 13 days. Hedged manifests may get no copy link.

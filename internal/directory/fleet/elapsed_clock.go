@@ -43,6 +43,7 @@ type ElapsedClock struct {
 	sample *clock.Sample
 	// gapSeenAt is zero unless the site's time is over maxIgnoredGap ahead.
 	gapSeenAt    time.Time
+	savedGap     savedGap
 	hasAskedPeer bool
 }
 
@@ -54,11 +55,15 @@ func OpenElapsedClock(site *SteadyClock, fileSystem vfs.FS, dataDirectory string
 		logger.Warn("the saved time is ignored, and a leader's is used", "error", err)
 	}
 	c.advanceTo(unixMilli)
+	c.savedGap = c.loadGap()
 	return c
 }
 
 func encodeElapsedTime(unixMilli int64) []byte {
-	line := fmt.Appendf(nil, elapsedTimeFormat, unixMilli)
+	return appendChecksum(fmt.Appendf(nil, elapsedTimeFormat, unixMilli))
+}
+
+func appendChecksum(line []byte) []byte {
 	return fmt.Appendf(line, " %08x\n", needle.UpdateChecksum(0, line))
 }
 
@@ -90,7 +95,7 @@ func (c *ElapsedClock) SavePeriodically(ctx context.Context, getClusterVersion f
 		delay := protocol.HeartbeatInterval
 		if unixMilli := c.GetUnixMilli(); unixMilli != 0 && getClusterVersion() >= cluster.Version3 {
 			delay = elapsedTimeSaveInterval
-			if err := vfs.WriteFileAtomically(c.fileSystem, c.path, encodeElapsedTime(unixMilli)); err != nil {
+			if err := errors.Join(c.saveGap(), vfs.WriteFileAtomically(c.fileSystem, c.path, encodeElapsedTime(unixMilli))); err != nil {
 				c.logger.Warn("the time was not saved", "error", err)
 			}
 		}
@@ -145,7 +150,8 @@ func (c *ElapsedClock) readTime() (unixMilli int64, gap time.Duration) {
 		if c.gapSeenAt.IsZero() {
 			c.gapSeenAt = time.Now()
 		}
-		if gap = c.sample.GetStep(siteTime); gap <= maxIgnoredGap || time.Since(c.gapSeenAt) >= gapAcceptanceDelay {
+		gap = c.sample.GetStep(siteTime)
+		if gap <= maxIgnoredGap || time.Since(c.gapSeenAt) >= gapAcceptanceDelay || c.savedGap.isAccepted(gap, c.sample.GetTime()) {
 			c.sample, c.gapSeenAt, gap = c.site.Local.NewSample(siteTime), time.Time{}, 0
 		}
 	}

@@ -40,9 +40,9 @@ func TestElapsedTimeOmitsAGapUntilItIsConfirmedOrAccepted(t *testing.T) {
 			return openElapsedClockWithOffset(fileSystem, maxIgnoredGap/2)
 		},
 		"the acceptance delay passes": func(t *testing.T, _ vfs.FS, elapsed *ElapsedClock) *ElapsedClock {
-			time.Sleep(gapAcceptanceDelay - 2*time.Hour)
+			time.Sleep(gapAcceptanceDelay - 2*time.Hour - time.Second) // the gap is two hours old
 			require.Positive(t, elapsed.GetGap())
-			time.Sleep(time.Hour)
+			time.Sleep(2 * maxIgnoredGap)
 			return elapsed
 		},
 	} {
