@@ -40,11 +40,17 @@ func (c *Cluster) CreateRegisters(url string, count int) *RegisterSet {
 // RequireUnchanged checks each register at the gateway with url.
 func (s *RegisterSet) RequireUnchanged(url string) {
 	s.cluster.T.Helper()
-	for slot, expected := range s.locations {
-		require.Equal(s.cluster.T, expected, s.postObject(url, slot), "repeat of %q", slot)
-	}
+	s.RequireSlotsUnchanged(url)
 	for _, upload := range s.uploads {
 		require.Equal(s.cluster.T, "5", s.sendRequest(http.MethodHead, url+upload, "", "Tus-Resumable", "1.0.0").Get("Upload-Offset"))
+	}
+}
+
+// RequireSlotsUnchanged is RequireUnchanged for the keys and signed paths.
+func (s *RegisterSet) RequireSlotsUnchanged(url string) {
+	s.cluster.T.Helper()
+	for slot, expected := range s.locations {
+		require.Equal(s.cluster.T, expected, s.postObject(url, slot), "repeat of %q", slot)
 	}
 }
 

@@ -35,7 +35,8 @@ func TestRegistersSurviveARebuildWithoutTwoNodes(t *testing.T) {
 	c.DestroyProcesses(append(c.Sites[0].Nodes[3:5:5], c.Sites[0].Directory...)...)
 	c.BootstrapDirectory(cluster.SiteA)
 	c.WaitForRegisterHolders(cluster.SiteA, 3)
-	registers.RequireUnchanged(url)
+	registers.RequireSlotsUnchanged(url)
+	registers.RequireUnchangedOrRefused(url) // a tus upload may have lost two holders
 }
 
 func TestRegistersWorkAcrossASlowLink(t *testing.T) {

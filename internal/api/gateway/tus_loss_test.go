@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,17 +11,15 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/signedurl"
-	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/gateway/resumable"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
-func TestTusOffsetDoesNotDecreaseAfterARecordedLoss(t *testing.T) {
-	f := newSlotFixture(t)
-	f.stores[0].registerFault.Store(new(registerFault(failAllCalls)))
-	location := f.createTusUpload(signedurl.UploadsPath)
-	f.setRegisterFault(nil)
-	f.stores[2].registerFault.Store(new(registerFault(failChunkRecords)))
-	f.sendFirstPatch(location, "1").requireOffset(t, 1)
-
+// loseTwoRegisterLogs empties the tables of stores 0 and 1, and records that in the gateway's layout.
+func (f *fixture) loseTwoRegisterLogs() {
 	lossEpoch := uint64(time.Now().UnixMilli())
 	layout := &metadata.RegisterLayout{Revision: lossEpoch, Epochs: []uint64{1, lossEpoch}, Members: slices.Clone(f.objects.Registers.GetLayout().Members)}
 	for index, store := range f.stores[:2] {
@@ -29,9 +28,45 @@ func TestTusOffsetDoesNotDecreaseAfterARecordedLoss(t *testing.T) {
 		layout.Members = append(layout.Members, metadata.RegisterMember{Name: store.node.Name, Endpoint: store.node.Endpoint, FirstEpoch: lossEpoch})
 	}
 	f.objects.Registers.SetLayout(layout)
-	head := f.sendRequest(http.MethodHead, location, nil, headerTusResumable, tusVersion)
-	require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, head.status)
-	knownbug.ExpectFailure(t, "stale-tus-state-after-loss", func(t require.TestingT) {
-		require.NotEqual(t, "0", head.header.Get(headerUploadOffset))
-	})
+}
+
+func TestTusOffsetDoesNotDecreaseAfterARecordedLoss(t *testing.T) {
+	f := newSlotFixture(t)
+	f.stores[0].registerFault.Store(new(registerFault(failAllCalls)))
+	location, completed := f.createTusUpload(signedurl.UploadsPath), f.createTusUpload(signedurl.UploadsPath)
+	f.sendLastPatch(completed).requireOffset(t, 2)
+	f.setRegisterFault(nil)
+	f.stores[2].registerFault.Store(new(registerFault(failChunkRecords)))
+	f.sendFirstPatch(location, "1").requireOffset(t, 1)
+	inProgress, err := resumable.Open(t.Context(), f.objects, strings.TrimPrefix(location, signedurl.UploadsPath+"/"))
+	require.NoError(t, err)
+
+	f.loseTwoRegisterLogs()
+	f.setRegisterFault(nil)
+	for _, store := range f.stores {
+		store.registers.Load().SetLayout(f.objects.Registers.GetLayout())
+	}
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(http.MethodHead, location, nil, headerTusResumable, tusVersion).status)
+	require.Equal(t, http.StatusServiceUnavailable, f.sendLastPatch(location).status)
+	require.ErrorIs(t, inProgress.Terminate(t.Context()), register.ErrMayBeLost)
+	require.Equal(t, "2", f.sendRequest(http.MethodHead, completed, nil, headerTusResumable, tusVersion).header.Get(headerUploadOffset))
+	f.sendLastPatch(f.createTusUpload(signedurl.UploadsPath)).requireOffset(t, 2) // within protocol.ClockTolerance of the loss
+}
+
+func TestRepeatGetsNoRevokedIDAfterARecordedLoss(t *testing.T) {
+	f := newSlotFixture(t)
+	f.setRegisterFault(newLostAcceptFault())
+	require.Equal(t, http.StatusServiceUnavailable, f.sendWithKey().status)
+	f.stores[2].registerFault.Store(new(registerFault(func(request protocol.RegisterRequest, serve func() error) error {
+		if record, _ := objects.DecodeRecord[map[int]any](request.Value, nil); record[7] != nil { // slotRecord.RevocationCount
+			return errInjectedHolderFailure
+		}
+		return serve()
+	})))
+	f.stores[0].registerFault.Store(nil)
+	f.stores[1].registerFault.Store(nil)
+	waittest.WaitUntil(t, "the revoked object is deleted", func() bool { return f.isAppendDeleted(0) })
+
+	f.loseTwoRegisterLogs()
+	require.Equal(t, http.StatusServiceUnavailable, f.sendWithKey().status)
 }

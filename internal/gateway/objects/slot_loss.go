@@ -12,13 +12,15 @@ import (
 // Without that record, a loss would block such URLs for signedurl.MaxLifetime.
 const firstUseThreshold = 10 * time.Minute
 
-// checkSlotLoss returns register.ErrMayBeLost if current may lack an object only because holders have lost their logs.
+// checkSlotLoss returns register.ErrMayBeLost if current may lack an object, or have a revoked one, only because holders have lost their logs.
 func (s *Service) checkSlotLoss(ctx context.Context, slot Slot, opened *register.Register, current slotRecord) error {
 	now, firstUseUnix := s.Clock.GetWallTime(), slot.IssuedUnix
 	if slot.IsKey {
 		firstUseUnix = now.Add(-slot.Lifetime).Unix()
 	}
-	if current.ObjectID != "" || firstUseUnix == 0 {
+	if current.ObjectID != "" {
+		return s.checkLostRevocation(ctx, opened, current)
+	} else if firstUseUnix == 0 {
 		return nil
 	}
 	if err := opened.CheckLoss(firstUseUnix, now); err == nil || slot.UndatedExpiresUnix == 0 {
@@ -34,6 +36,18 @@ func (s *Service) checkSlotLoss(ctx context.Context, slot Slot, opened *register
 		firstUseUnix = getEarliestUnrecordedUse(slot, firstUse, now)
 	}
 	return opened.CheckLoss(firstUseUnix, now)
+}
+
+// checkLostRevocation returns register.ErrMayBeLost if the object of current is unreadable, and lost holders may have
+// revoked or overruled it.
+func (s *Service) checkLostRevocation(ctx context.Context, opened *register.Register, current slotRecord) error {
+	if opened.CheckLoss(current.ProposedUnix, s.Clock.GetWallTime()) == nil {
+		return nil
+	}
+	if id, err := s.SignRecordedID(current.ObjectID); err != nil || s.CheckObject(ctx, id) != nil {
+		return register.ErrMayBeLost
+	}
+	return nil
 }
 
 // recordFirstUse must precede each change of slot.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/register"
 )
 
 const (
@@ -66,7 +67,7 @@ func (u *Upload) queueSettlement(token uint64, chunk objectid.ID) {
 	background := *u
 	background.register = new(*u.register)
 	u.objects.Settler.QueueChunk(chunk.Needle, func(ctx context.Context) error {
-		if _, err := background.settleChunk(ctx, token, chunk); !errors.Is(err, ErrNotFound) {
+		if _, err := background.settleChunk(ctx, token, chunk); !errors.Is(err, ErrNotFound) && !errors.Is(err, register.ErrMayBeLost) {
 			return err
 		}
 		return nil // the chunk expires

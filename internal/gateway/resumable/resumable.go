@@ -63,6 +63,8 @@ type State struct {
 	PendingChunks []uint64 `cbor:"13,keyasint,omitempty"`
 	// UnusedChunks has the unsigned IDs of discarded chunks, which the completion links to the object.
 	UnusedChunks []string `cbor:"14,keyasint,omitempty"`
+	// PriorLossUnix is the register's LossUnix at the upload's creation. That loss cannot affect the upload.
+	PriorLossUnix int64 `cbor:"20,keyasint,omitempty"`
 }
 
 // Upload is one request's view of a resumable upload.
@@ -75,6 +77,8 @@ type Upload struct {
 
 	objects  *objects.Service
 	register *register.Register
+	// openedAt is the confirmed time of Create or Open.
+	openedAt time.Time
 }
 
 // Create starts an upload in the gateway's site. It takes the fields of initial up to Slot, which may be zero.
@@ -85,7 +89,7 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	}
 	name := objects.RegisterName{Site: service.Client.GetIdentity().Site}
 	_, _ = rand.Read(name.Key[:]) // documented never to fail
-	u := &Upload{State: initial, ID: fmt.Sprintf("%s%x", name.Site, name.Key), objects: service}
+	u := &Upload{State: initial, ID: fmt.Sprintf("%s%x", name.Site, name.Key), objects: service, openedAt: now}
 	u.ExpiresUnix = now.Add(Lifetime).Unix()
 	if u.Slot == (objects.Slot{}) {
 		u.Slot = objects.Slot{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
@@ -97,6 +101,7 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	if err = u.openRegister(ctx, name); err != nil {
 		return nil, err
 	}
+	u.PriorLossUnix = u.register.Holders.LossUnix
 	encoded := objects.EncodeRecord(u.State)
 	if _, err = u.register.UpdateValue(ctx, func([]byte, bool) ([]byte, error) { return encoded, nil }); err == nil && u.Length == 0 {
 		err = u.completeObject(ctx, strings.NewReader(""), func() bool { return true })
@@ -117,7 +122,7 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 	if err != nil {
 		return nil, err
 	}
-	u := &Upload{ID: id, objects: service}
+	u := &Upload{ID: id, objects: service, openedAt: now}
 	if err = u.openRegister(ctx, name); err != nil {
 		return nil, err
 	}
@@ -125,9 +130,7 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		if u.ExpiresUnix == 0 {
 			u.discardRecordedChunks(ctx) // the termination may have had an unknown outcome
 		}
-		if err = ErrNotFound; u.Slot == (objects.Slot{}) {
-			err = cmp.Or(u.register.CheckLoss(now.Add(-Lifetime).Unix(), now), err)
-		}
+		err = ErrNotFound
 	}
 	if err == nil {
 		// If the slot has no object of the upload or does not answer, the client resumes at Offset.
@@ -164,6 +167,8 @@ func (u *Upload) loadState(value []byte, err error) error {
 	state, err := objects.DecodeRecord[State](value, err)
 	if err != nil {
 		return err
+	} else if err = u.checkLoss(state); err != nil {
+		return err
 	}
 	if state.ObjectID != "" {
 		id, err := u.objects.SignRecordedID(state.ObjectID)
@@ -188,7 +193,7 @@ func (u *Upload) reloadState(ctx context.Context) error {
 func (u *Upload) updateState(ctx context.Context, change func(*State) error) error {
 	return u.loadState(u.register.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) {
 		state, err := objects.DecodeRecord[State](current, nil)
-		if err != nil || state.ExpiresUnix == 0 {
+		if err = cmp.Or(err, u.checkLoss(state)); err != nil || state.ExpiresUnix == 0 {
 			return nil, cmp.Or(err, ErrNotFound)
 		}
 		err = change(&state)
