@@ -35,8 +35,6 @@ A model that had made none of these changes ran each earlier check against the n
 | One ID for a key or signed URL | A site's second lost register log ended the simulator's check. | Narrowed: only a register that two of its holders may have lost since its first use is excused. The simulator reads the holders from the logs; while fewer than three have the key, any node counts. |
 | The simulator's check of erasure | Its operator deletes the duplicate of a concurrent repeat, if `erasure-status` names it. | **Newly relaxed.** 3 of 45 seeds with lost disks met [that open bug](bug-crash-before-201-keeps-object.md). A duplicate that `erasure-status` does not name still fails the seed. |
 
-`TestIdempotencyKey` is **newly relaxed**: it waits for the first register layouts, after it had once found a duplicate. [That open bug](bug-first-layout-keeps-duplicate.md) has its own test.
-
 ## Excuses that were wider than their reasons
 
 A second reader found them. 45 seeds aimed at lost and old disks pass with the narrower rules.

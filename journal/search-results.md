@@ -82,7 +82,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 - A stuck majority that restarts may never grant a lease.
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
-- A flapping node begins a register epoch at each start, which keeps the unsettled duplicates of its whole site. An old `data_dir` may skip its refill under a leader that has not loaded its layout.
+- A flapping node begins a register epoch at each start, which keeps the unsettled duplicates of its whole site.
 - More than eight overlaps in one tus upload leave `erasure-status` at `pending` for 13 days. Hedged manifests may get no copy link.
 - A restore reads no log of a gateway without a store that joined the other site after the backup.
 - Not run: an expiring volume after an election in a large site.

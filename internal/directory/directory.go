@@ -25,6 +25,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/leases"
+	"github.com/mipic/haystore/internal/directory/registerlayout"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/rollback"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -78,7 +79,8 @@ type Directory struct {
 	peerTime    fleet.PolledClock
 	elapsedTime *fleet.ElapsedClock
 	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
-	nodeHandoverAt time.Time
+	nodeHandoverAt       time.Time
+	registerLogPositions registerlayout.LogPositions
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -153,6 +155,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 
 	handleAsLeader(d, server, protocol.Heartbeat, (*leader).serveHeartbeat)
 	handleAsLeader(d, server, protocol.SyncRegisterLayout, (*leader).syncRegisterLayout)
+	handleAsLeader(d, server, protocol.ExchangeRegisterLogPosition, (*leader).exchangeRegisterLogPosition)
 	handleAsLeader(d, server, protocol.DigestInventory, (*leader).DigestInventory)
 	handleAsLeader(d, server, protocol.ReportShards, (*leader).HandleShardReport)
 	handleAsLeader(d, server, protocol.ForwardPeerReports, (*leader).HandlePeerReports)

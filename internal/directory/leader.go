@@ -45,6 +45,8 @@ type leader struct {
 	writerIndex writerIndex
 	// heartbeatAt is the time of the last heartbeat from any node, or the start of the term.
 	heartbeatAt atomic.Pointer[time.Time]
+	// importingAt is when recordImportProgress last found the import incomplete, or nil.
+	importingAt atomic.Pointer[time.Time]
 	// upgrades tracks the builds of the processes.
 	upgrades *upgrade.Coordinator
 	auditor  *fleet.Auditor
@@ -76,6 +78,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	l := d.newLeader(term)
 	l.endTerm = endTerm
 	l.heartbeatAt.Store(new(time.Now()))
+	l.recordImportProgress()
 	d.leader.Store(l)
 	defer d.leader.Store(nil)
 	var loops sync.WaitGroup
@@ -122,7 +125,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 	}
 	l.countReportLimiter = rate.NewLimiter(maxCountReportRate, maxCountReportRate)
 	l.upgrades = d.newUpgradeCoordinator()
-	l.registers = registerlayout.NewCoordinator(d.state, options.Clock, options.Logger)
+	l.registers = registerlayout.NewCoordinator(d.state, options.Clock, options.Logger, l.listUnregisteredNodes)
 	l.Scheduler = scheduler.New(term, scheduler.Options{
 		Clock: d.options.Clock, Site: options.Endpoint.Site,
 		Policy: planner.Policy{
@@ -144,6 +147,10 @@ func (d *Directory) newLeader(term context.Context) *leader {
 
 func (l *leader) syncRegisterLayout(_ context.Context, report protocol.RegisterReport) (protocol.RegisterLayoutUpdate, error) {
 	return l.registers.SyncLayout(report)
+}
+
+func (l *leader) exchangeRegisterLogPosition(_ context.Context, position protocol.RegisterLogPosition) (int64, error) {
+	return l.registerLogPositions.ExchangePosition(position), nil
 }
 
 // handleAsLeader registers a handler whose context ends with the call or the term. What it proposes therefore

@@ -70,11 +70,25 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	if siteUnixMilli := l.getSiteUnixMilli(); l.peerTime.HasPolled() { // until then, a gateway would consider the other site unreachable
 		response.SiteUnixMilli, response.PeerUnixMilli = siteUnixMilli, l.peerTime.GetUnixMilli(time.Now())
 	}
-	response.Site = l.getSiteCondition()
+	response.Site, response.ExpectsVersion3 = l.getSiteCondition(), l.expectsVersion3()
 	if response.ClusterVersion = version; version < cluster.OldestWritableVersion {
 		response.InventoryNeeded = nil
 	}
 	return response, err
+}
+
+// expectsVersion3 returns protocol.HeartbeatResponse.ExpectsVersion3.
+func (l *leader) expectsVersion3() bool {
+	const commitTimeout = 5 * time.Second
+	l.recordImportProgress()
+	importingAt, limit := l.importingAt.Load(), cluster.Version(l.options.Config.MaxClusterVersion)
+	return (limit == 0 || limit >= cluster.Version3) && importingAt != nil && time.Since(*importingAt) < commitTimeout
+}
+
+func (l *leader) recordImportProgress() {
+	if meta := l.state.GetMeta(); !meta.IsImported() {
+		l.importingAt.Store(new(time.Now()))
+	}
 }
 
 func (l *leader) getSiteTime(context.Context, protocol.Empty) (int64, error) {

@@ -36,6 +36,8 @@ type node struct {
 	linkBudget  *sitelink.Budget
 	siteProbe   siteProbe
 	registers   *register.LayoutFollower
+	// rollbackDetector checks the log of registers.
+	rollbackDetector *register.RollbackDetector
 	// store and gateway are nil if their role is off.
 	store    *store.Store
 	services *services.Services
@@ -195,5 +197,5 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 	if n.store != nil {
 		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.runChecks)}
 	}
-	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.registers.Run), adaptLoop(n.runGCTuner)), runStore}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.registers.Run), adaptLoop(n.rollbackDetector.Run), adaptLoop(n.runGCTuner)), runStore}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"path/filepath"
 
 	"github.com/mipic/haystore/internal/config/units"
@@ -15,6 +16,8 @@ const registersFileName = "registers"
 func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	table := register.NewTable(int(memoryLimit), n.Clock.GetWallTime(), n.registry)
 	closeLog = table.OpenLog(n.FS, filepath.Join(n.config.DataDirectory, registersFileName), n.logger)
+	table.SuspendEpoch0()
+	n.rollbackDetector = register.NewRollbackDetector(table, n.logger, bindPositionExchange(n.directory), bindPositionExchange(n.peerDirectory))
 	rpc.Handle(n.server, protocol.AccessRegister, table.ServeRequest)
 	rpc.Handle(n.server, protocol.TransferRegisters, table.ServeTransfer)
 	if !n.config.EnableGateway {
@@ -24,4 +27,12 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	n.heartbeater.handlers = append(n.heartbeater.handlers, n.registers.HandleHeartbeat)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, table.FillHeartbeat)
 	return closeLog
+}
+
+func bindPositionExchange(directory *rpc.DirectoryClient) register.ExchangePosition {
+	return func(ctx context.Context, position protocol.RegisterLogPosition) (int64, error) {
+		ctx, cancel := context.WithTimeout(ctx, register.CallTimeout)
+		defer cancel()
+		return rpc.CallDirectory(ctx, directory, protocol.ExchangeRegisterLogPosition, position)
+	}
 }

@@ -145,6 +145,8 @@ type HeartbeatResponse struct {
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
 	// SkippedRestoreUnix accompanies InventoryNeeded if a restore skipped the node. It is no earlier than that restore.
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
+	// ExpectsVersion3 is set during the first seconds of a new directory that may commit cluster version 3.
+	ExpectsVersion3 bool `cbor:"ExpectsVersion3,omitempty"`
 }
 
 // ReportShardsRequest reports shards on one disk: all of them once per mount, and afterwards those that were

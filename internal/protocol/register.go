@@ -17,6 +17,8 @@ var (
 	TransferRegisters = NewNodeMethod[RegisterTransfer, Empty]("TransferRegisters", AllowLocalNode)
 	// SyncRegisterLayout reports a node's registers and fetches the layout, from cluster version 3 on.
 	SyncRegisterLayout = NewDirectoryMethod[RegisterReport, RegisterLayoutUpdate]("SyncRegisterLayout", AllowLocalNode|LeaderOnly)
+	// ExchangeRegisterLogPosition returns the greatest SyncedUnix that the leader's process has been sent for the log.
+	ExchangeRegisterLogPosition = NewDirectoryMethod[RegisterLogPosition, int64]("ExchangeRegisterLogPosition", AllowNodes|LeaderOnly)
 )
 
 // RegisterKey names a register. It must be random or a hash.
@@ -106,4 +108,11 @@ type RegisterReport struct {
 type RegisterLayoutUpdate struct {
 	Revision uint64                   `cbor:"Revision"`
 	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`
+}
+
+// RegisterLogPosition says how far a log of registers is durable.
+type RegisterLogPosition struct {
+	LogID uint64 `cbor:"LogID"`
+	// SyncedUnix is the holder's time at the log's last write. It follows no wall clock, and never decreases.
+	SyncedUnix int64 `cbor:"SyncedUnix"`
 }

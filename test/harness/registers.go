@@ -30,11 +30,16 @@ func (c *Cluster) CreateRegisters(url string, count int) *RegisterSet {
 		for _, slot := range [][2]string{{path, "unused"}, {"/v1/objects", rand.Text()}} {
 			s.locations[slot] = s.postObject(url, slot)
 		}
-		upload := s.sendRequest(http.MethodPost, url+"/v1/uploads", "", "Tus-Resumable", "1.0.0", "Upload-Length", "10").Get("Location")
-		s.sendRequest(http.MethodPatch, url+upload, "chunk", "Tus-Resumable", "1.0.0", "Upload-Offset", "0", "Content-Type", "application/offset+octet-stream")
-		s.uploads = append(s.uploads, upload)
+		s.AddTusUpload(url)
 	}
 	return s
+}
+
+// AddTusUpload adds a half-finished upload to the set.
+func (s *RegisterSet) AddTusUpload(url string) {
+	upload := s.sendRequest(http.MethodPost, url+"/v1/uploads", "", "Tus-Resumable", "1.0.0", "Upload-Length", "10").Get("Location")
+	s.sendRequest(http.MethodPatch, url+upload, "chunk", "Tus-Resumable", "1.0.0", "Upload-Offset", "0", "Content-Type", "application/offset+octet-stream")
+	s.uploads = append(s.uploads, upload)
 }
 
 // RequireUnchanged checks each register at the gateway with url.

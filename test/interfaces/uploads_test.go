@@ -23,7 +23,6 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/api/clusterfile"
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/lab/history"
@@ -81,9 +80,6 @@ func countObjectsSince(c *harness.Cluster, start time.Time) int {
 
 func TestIdempotencyKey(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{})
-	for site := range cluster.Site(2) { // a loser that was proposed before the first layout is kept
-		c.WaitForRegisterHolders(site, 3)
-	}
 	nodes, content, start := c.Sites[0].Nodes, needletest.GenerateContent(1, 5000), time.Now()
 	post := func(node int, key string, body []byte, headers ...string) reply {
 		return sendWithHeaders(t, http.MethodPost, nodes[node%3].URL+"/v1/objects", body, append(headers, "Idempotency-Key", key, "Authorization", "Bearer "+c.GetDescription().Token)...)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -21,10 +20,10 @@ func TestRegistersSurviveARebuildThatStartsWithAnEmptyNode(t *testing.T) {
 	c.DestroyProcesses(append(nodes[:1:1], c.Sites[0].Directory...)...)
 	c.StartProcesses(nodes[0])
 	c.BootstrapDirectory(cluster.SiteA)
-	c.WaitForRegisterHolders(cluster.SiteA, 1)
+	require.NoError(t, c.WaitUntilReady(t.Context(), nodes[0].Name))
+	require.Equal(t, 1, registers.CountRefusedKeys(url, 1))
 	c.StartProcesses(nodes[1:]...)
 	c.WaitForRegisterHolders(cluster.SiteA, nodeCount)
 	registers.RequireUnchanged(url)
-	refusedCount := registers.CountRefusedKeys(url, 40)
-	knownbug.ExpectFailure(t, "rebuild-takes-new-node-for-lost-site", func(t require.TestingT) { require.Zero(t, refusedCount) })
+	require.Zero(t, registers.CountRefusedKeys(url, 40))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/gateway/objects"
@@ -66,6 +67,9 @@ func TestRepeatGetsNoRevokedIDAfterARecordedLoss(t *testing.T) {
 	f.stores[0].registerFault.Store(nil)
 	f.stores[1].registerFault.Store(nil)
 	waittest.WaitUntil(t, "the revoked object is deleted", func() bool { return f.isAppendDeleted(0) })
+	for _, store := range f.stores {
+		store.failure.Store(errcode.ErrDeleted)
+	}
 
 	f.loseTwoRegisterLogs()
 	require.Equal(t, http.StatusServiceUnavailable, f.sendWithKey().status)

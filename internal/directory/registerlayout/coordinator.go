@@ -34,10 +34,16 @@ type Coordinator struct {
 	state  *replicated.State
 	clock  clock.Clock
 	logger *slog.Logger
+	// listUnregisteredNodes returns the nodes of an earlier directory. Run's goroutine keeps its result in earlierNodes.
+	listUnregisteredNodes func() ([]string, error)
+	earlierNodes          []string
+	hasEarlierNodes       bool
 
 	mutex sync.Mutex
 	// startedAt is zero until Run has loaded layout. joinedAt is when the last node first reported.
 	startedAt, joinedAt time.Time
+	// usableAt is when minUploadNodeCount nodes had reported.
+	usableAt time.Time
 	// layout is the committed one. offered is the latest from a node, which is newer after a rebuild or a rollback.
 	layout, offered *metadata.RegisterLayout
 	reports         map[string]report
@@ -51,8 +57,8 @@ type report struct {
 }
 
 // NewCoordinator returns the coordinator for a term that begins now.
-func NewCoordinator(replicatedState *replicated.State, wallClock clock.Clock, logger *slog.Logger) *Coordinator {
-	return &Coordinator{state: replicatedState, clock: wallClock, logger: logger, reports: map[string]report{}}
+func NewCoordinator(replicatedState *replicated.State, wallClock clock.Clock, logger *slog.Logger, listUnregisteredNodes func() ([]string, error)) *Coordinator {
+	return &Coordinator{state: replicatedState, clock: wallClock, logger: logger, listUnregisteredNodes: listUnregisteredNodes, reports: map[string]report{}}
 }
 
 // SyncLayout serves protocol.SyncRegisterLayout.
@@ -73,7 +79,9 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 	}
 	latest, hasReported := c.reports[node.Name]
 	if !hasReported {
-		c.joinedAt = time.Now()
+		if c.joinedAt = time.Now(); len(c.reports) < minUploadNodeCount {
+			c.usableAt = c.joinedAt
+		}
 	}
 	if received.Layout = nil; !received.IsFailing {
 		latest.votingAt = time.Now()
@@ -94,6 +102,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 		if isLoaded = isLoaded || c.loadLayout() == nil; !isLoaded {
 			continue
 		}
+		c.loadEarlierNodes()
 		current, next := c.planRevision()
 		if next == current {
 			continue
@@ -142,6 +151,9 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 	if meta := c.state.GetMeta(); c.layout == nil && !meta.IsImported() {
 		return nil, nil
 	} else if c.layout == nil && next != nil && meta.RebuiltUnix > 0 {
+		if c.awaitsEarlierNodesLocked(nodes) {
+			return nil, nil
+		}
 		RecordSiteLoss(next, meta.RebuiltUnix)
 	}
 	return c.layout, next

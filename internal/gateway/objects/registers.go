@@ -40,7 +40,7 @@ func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (
 	if err == nil && s.layoutSeenAt.Load() == nil {
 		s.layoutSeenAt.Store(new(time.Now()))
 	}
-	if err == nil || !s.HasAllNodes() {
+	if err == nil || !s.HasAllNodes() || s.Registers.IsEpoch0Suspended() {
 		return holders, err
 	}
 	if holders.Endpoints = register.ChooseHolders(key, s.ListNodes()); len(holders.Endpoints) == 0 {
@@ -53,14 +53,14 @@ func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (
 // OpenRegister returns a register that is kept for lifetime after each change.
 func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (opened *register.Register, err error) {
 	opened = &register.Register{Key: name.Key, Lifetime: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister)}
-	// A gateway that has just started may lack its peers, or its site's nodes.
-	for deadline := time.Now().Add(locateRetryTimeout); ; wakeup.Sleep(ctx, locateRetryDelay) {
+	// A gateway that has just started may lack its peers, its site's nodes, or a layout.
+	for start := time.Now(); ; wakeup.Sleep(ctx, locateRetryDelay) {
 		if name.Site == s.Client.GetIdentity().Site {
 			opened.Holders, err = s.LocateHolders(ctx, name.Key)
 		} else {
 			opened.Holders, err = s.locateRemoteHolders(ctx, opened)
 		}
-		if err == nil || ctx.Err() != nil || s.Link.GetOutage() != nil || time.Now().After(deadline) {
+		if err == nil || ctx.Err() != nil || s.Link.GetOutage() != nil || time.Since(start) > locateRetryTimeout && !s.Registers.IsFirstLayoutDue(start) {
 			return opened, err
 		}
 	}

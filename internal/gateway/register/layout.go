@@ -57,6 +57,9 @@ type LayoutFollower struct {
 
 // HandleHeartbeat takes the committed cluster version.
 func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	if !f.isEnabled.Load() {
+		f.Table.updateEpoch0Suspension(response)
+	}
 	if response.ClusterVersion >= cluster.Version3 && !f.isEnabled.Swap(true) {
 		f.Table.layoutOutdated.Notify()
 	}
@@ -67,6 +70,7 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
 	t, polled := f.Table, wakeup.NewSignal()
+	t.awaitRollbackCheck(ctx) // the transfer of an old copy must not count
 	transfers.Go(func() {
 		for ; ctx.Err() == nil; polled.WaitIndefinitely(ctx) {
 			f.transferIfDue(ctx)
@@ -96,7 +100,7 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 
 // GetReport returns the fields of a report that describe the table.
 func (t *Table) GetReport() protocol.RegisterReport {
-	return protocol.RegisterReport{LogID: t.logID, IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
+	return protocol.RegisterReport{LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
 }
 
 func (f *LayoutFollower) transferIfDue(ctx context.Context) {

@@ -47,11 +47,16 @@ type acceptLog struct {
 	syncedNumber atomic.Uint64
 	// isFailing is set after a failed write, and during one that exceeds CallTimeout.
 	isFailing atomic.Bool
+	// loaded is the position at OpenLog.
+	loaded protocol.RegisterLogPosition
 
 	// The table's mutex guards the fields below.
 	pending       []byte
 	next          *logBatch
 	needsSnapshot bool
+	// positionListeners are notified when synced changes.
+	synced            protocol.RegisterLogPosition
+	positionListeners []wakeup.Signal
 }
 
 // OpenLog loads the votes of earlier processes, and logs further ones to path until closeLog is called. It must
@@ -62,7 +67,7 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 	defer t.mutex.Unlock()
 	if err := errors.Join(t.loadFileLocked(fileSystem, path+previousFileSuffix), t.loadFileLocked(fileSystem, path)); err != nil {
 		logger.Warn("cannot load all registers; their other holders will transfer them", "error", err)
-		t.logID = cluster.NewRandomID[uint64]()
+		t.logID.Store(cluster.NewRandomID[uint64]())
 	}
 	if t.startedAt = time.Now(); t.epoch > 0 {
 		t.silence = 0
@@ -72,7 +77,7 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 	for _, loaded := range t.entries {
 		loaded.batch = firstBatch
 	}
-	t.log = l
+	t.log, l.loaded = l, protocol.RegisterLogPosition{LogID: t.logID.Load(), SyncedUnix: t.startUnix}
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
 	writer.Go(func() { t.flushRecords(ctx, logger) })
@@ -129,9 +134,11 @@ func (t *Table) flushRecords(ctx context.Context, logger *slog.Logger) {
 		l.hasPending.WaitIndefinitely(ctx)
 		isLast = ctx.Err() != nil
 		overdue := time.AfterFunc(CallTimeout, func() { l.isFailing.Store(true) })
+		position := protocol.RegisterLogPosition{LogID: t.logID.Load(), SyncedUnix: t.getUnixTime()} // at most that of the batch's header
 		batch, err := t.writeBatch()
 		if overdue.Stop(); err == nil {
 			l.syncedNumber.Store(batch.number)
+			t.recordSyncedPosition(position)
 		}
 		wasFailing := l.isFailing.Swap(err != nil)
 		if close(batch.ended); err == nil {

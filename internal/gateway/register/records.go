@@ -80,7 +80,7 @@ func appendLayout(encoded []byte, layout *metadata.RegisterLayout) []byte {
 }
 
 func (t *Table) encodeHeaderLocked() []byte {
-	return appendExtension(nil, kindHeader, nil, t.logID, t.epoch, uint64(t.getUnixTime()))
+	return appendExtension(nil, kindHeader, nil, t.logID.Load(), t.epoch, uint64(t.getUnixTime()))
 }
 
 // loadRecordLocked applies a record of the log.
@@ -94,7 +94,8 @@ func (t *Table) loadRecordLocked(record entry) {
 		}
 		t.putEntryLocked(record)
 	case kind == kindHeader && len(value) == 24:
-		t.logID, t.epoch, t.startUnix = getField(0), getField(1), int64(getField(2))
+		t.logID.Store(getField(0))
+		t.epoch, t.startUnix = getField(1), int64(getField(2))
 	case (kind == kindEntry || kind == kindTransferredEntry) && len(value) >= 48:
 		state := protocol.RegisterState{Promised: getField(0), Accepted: getField(1), AcceptedEpoch: getField(2), Value: bytes.Clone(value[48:]), IsTransferred: kind != kindEntry}
 		t.putEntryLocked(entry{key: protocol.RegisterKey(value[32:]), state: state, expiresUnix: int64(getField(3))})

@@ -28,17 +28,18 @@ const testLogPath = "/registers"
 // testNode is a holder with its disk.
 type testNode struct {
 	registerlayout.Node
-	table    atomic.Pointer[Table]
-	disk     *vfs.Memory
-	closeLog func()
+	table                  atomic.Pointer[Table]
+	disk                   *vfs.Memory
+	closeLog, stopDetector func()
 	// isSilent makes the node answer nothing, and isSyncFailing makes its syncs fail.
 	isSilent, isSyncFailing atomic.Bool
 }
 
 // site is nodes behind a network with random delays, and the directory's layout of them.
 type site struct {
-	t        *testing.T
-	capacity int
+	t           *testing.T
+	capacity    int
+	directories []ExchangePosition
 	// syncDelay is a time.Duration that every sync takes.
 	syncDelay atomic.Int64
 	nodes     map[string]*testNode
@@ -50,8 +51,8 @@ type site struct {
 }
 
 // newSite returns nodes "0", "1" and "2" in epoch 0.
-func newSite(t *testing.T, seed uint64) *site {
-	s := &site{t: t, capacity: 1 << 20, random: rand.New(rand.NewPCG(seed, 0)), maxDelay: time.Millisecond << (seed % 6), nodes: map[string]*testNode{}}
+func newSite(t *testing.T, seed uint64, directories ...ExchangePosition) *site {
+	s := &site{t: t, directories: directories, capacity: 1 << 20, random: rand.New(rand.NewPCG(seed, 0)), maxDelay: time.Millisecond << (seed % 6), nodes: map[string]*testNode{}}
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // ends the late calls
 	s.addNodes(holderCount)
 	return s
@@ -78,6 +79,10 @@ func (s *site) startNode(name string, disk *vfs.Memory) {
 		return nil
 	}))
 	s.t.Cleanup(node.closeLog)
+	ctx, cancel := context.WithCancel(s.t.Context())
+	if node.stopDetector = cancel; len(s.directories) > 0 {
+		go NewRollbackDetector(table, slog.New(slog.DiscardHandler), s.directories...).Run(ctx)
+	}
 	node.table.Store(table)
 }
 
@@ -88,6 +93,7 @@ func openTestLog(table *Table, fileSystem vfs.FS) (closeLog func()) {
 func (s *site) cutPower(names ...string) {
 	for _, name := range names {
 		s.nodes[name].table.Store(nil)
+		s.nodes[name].stopDetector()
 		s.startNode(name, s.nodes[name].disk.CloneAfterPowerLoss(0, 0))
 	}
 }
@@ -98,7 +104,7 @@ func (s *site) listNames() []string { return slices.Sorted(maps.Keys(s.nodes)) }
 func (s *site) planLayout() {
 	nodes := map[string]registerlayout.Node{}
 	for name, node := range s.nodes {
-		node.LogID = node.table.Load().logID
+		node.LogID = node.table.Load().logID.Load()
 		nodes[name] = node.Node
 	}
 	s.layout.Store(registerlayout.PlanLayout(s.layout.Load(), nodes, 0))

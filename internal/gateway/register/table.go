@@ -58,12 +58,17 @@ type Table struct {
 	// version 2 log none, and in epoch 0 no proposer notices a lost log.
 	silence time.Duration
 	// logID changes whenever the node may have lost a vote.
-	logID uint64
+	logID atomic.Uint64
+	// rollbackCheck is done once the log may vote. It is nil without a RollbackDetector.
+	rollbackCheck context.Context
 	// log is nil without OpenLog.
 	log *acceptLog
 	// placement is nil until the site has a layout. layoutOutdated is notified when a request has a later epoch.
 	placement      atomic.Pointer[placement]
 	layoutOutdated wakeup.Signal
+	// layoutExpectedAt is when a heartbeat last announced the first layout while isEpoch0Suspended, or nil.
+	layoutExpectedAt  atomic.Pointer[time.Time]
+	isEpoch0Suspended atomic.Bool
 
 	mutex   sync.Mutex
 	entries map[protocol.RegisterKey]*entry
@@ -77,12 +82,13 @@ type Table struct {
 // NewTable returns a table that refuses new registers beyond capacity bytes.
 func NewTable(capacity int, wallTime time.Time, registerer prometheus.Registerer) *Table {
 	t := &Table{
-		capacity: capacity, startUnix: wallTime.Unix(), startedAt: time.Now(), silence: operationTimeout, logID: cluster.NewRandomID[uint64](),
+		capacity: capacity, startUnix: wallTime.Unix(), startedAt: time.Now(), silence: operationTimeout,
 		entries: map[protocol.RegisterKey]*entry{}, layoutOutdated: wakeup.NewSignal(),
 		refusals: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "haystore_register_evictions_total", Help: "New idempotency keys, signed paths and resumable uploads refused for lack of memory.",
 		}),
 	}
+	t.logID.Store(cluster.NewRandomID[uint64]())
 	registerGauge := func(name, help string, count func(epochCount, memberCount int) int) {
 		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			return float64(count(cmp.Or(t.GetLayout(), &metadata.RegisterLayout{}).CountActive()))
@@ -95,12 +101,15 @@ func NewTable(capacity int, wallTime time.Time, registerer prometheus.Registerer
 
 func (t *Table) getUnixTime() int64 { return t.startUnix + int64(time.Since(t.startedAt)/time.Second) }
 
-// IsReady reports whether the silence after the table's start has ended.
-func (t *Table) IsReady() bool { return time.Since(t.startedAt) >= t.silence }
+// IsReady reports whether the silence after the table's start and its rollback check have ended.
+func (t *Table) IsReady() bool {
+	return time.Since(t.startedAt) >= t.silence && (t.rollbackCheck == nil || t.rollbackCheck.Err() != nil)
+}
 
 // ServeRequest serves protocol.AccessRegister. It answers only with a durable state.
 func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterRequest) (protocol.RegisterState, error) {
 	if !t.IsReady() {
+		t.awaitRollbackCheck(ctx)
 		if wakeup.Sleep(ctx, t.silence-time.Since(t.startedAt)); ctx.Err() != nil {
 			return protocol.RegisterState{}, context.Cause(ctx)
 		}
@@ -152,7 +161,7 @@ func (t *Table) applyRequest(request protocol.RegisterRequest) (entry, error) {
 
 // enterEpochLocked admits a request. The next write of the log makes a later epoch durable.
 func (t *Table) enterEpochLocked(epoch, logID uint64) error {
-	if epoch < t.epoch || logID != 0 && logID != t.logID {
+	if epoch < t.epoch || logID != 0 && logID != t.logID.Load() {
 		return errStaleHolders
 	}
 	if epoch > t.epoch {

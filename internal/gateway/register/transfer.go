@@ -94,7 +94,7 @@ func (t *Table) planTransfers(p *placement) (targets map[protocol.RegisterHolder
 		sets, hasMoved := p.listHolderSets(held.key), false
 		for index, members := range sets[:last] {
 			hasMoved = hasMoved || !slices.Equal(members, sets[last]) && slices.ContainsFunc(members, func(member *metadata.RegisterMember) bool {
-				return (member.LogID == t.logID || member.LogID == 0) && member.TransferredEpoch <= p.Epochs[index]
+				return (member.LogID == t.logID.Load() || member.LogID == 0) && member.TransferredEpoch <= p.Epochs[index]
 			})
 		}
 		if !hasMoved || len(held.state.Value) == 0 {

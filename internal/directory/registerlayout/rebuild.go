@@ -1,0 +1,33 @@
+package registerlayout
+
+import "time"
+
+// minUploadNodeCount is how many nodes a site needs to take uploads.
+const minUploadNodeCount = 2
+
+// loadEarlierNodes sets earlierNodes once, if the directory is rebuilt and has no layout.
+func (c *Coordinator) loadEarlierNodes() {
+	if c.hasEarlierNodes || c.layout != nil || c.state.GetMeta().RebuiltUnix == 0 {
+		return
+	}
+	names, err := c.listUnregisteredNodes()
+	c.earlierNodes, c.hasEarlierNodes = names, err == nil
+}
+
+// awaitsEarlierNodesLocked reports whether a rebuilt directory delays its first layout, which would record the loss of
+// the site, because most nodes have not reported and may still offer their layout.
+func (c *Coordinator) awaitsEarlierNodesLocked(nodes map[string]Node) bool {
+	missingCount := 0
+	for _, name := range c.earlierNodes {
+		if _, isRegistered := nodes[name]; !isRegistered {
+			missingCount++
+		}
+	}
+	for _, node := range nodes {
+		if node.LogID == 0 && !node.IsRemoved {
+			missingCount++
+		}
+	}
+	hasTimedOut := len(c.reports) >= minUploadNodeCount && time.Since(c.usableAt) >= absenceTimeout
+	return !c.hasEarlierNodes || missingCount >= len(c.reports) && !hasTimedOut
+}

@@ -1,0 +1,33 @@
+package registerlayout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/testing/knownbug"
+)
+
+// isFirstLayoutDelayed decides for a site that had the nodes "0" to "4", at age after the reports of the named empty nodes.
+func isFirstLayoutDelayed(age time.Duration, names ...string) bool {
+	c := Coordinator{earlierNodes: []string{"0", "1", "2", "3", "4"}, hasEarlierNodes: true, reports: map[string]report{}, usableAt: time.Now().Add(-age)}
+	nodes := map[string]Node{}
+	for _, name := range names {
+		c.reports[name], nodes[name] = report{}, Node{LogID: 1}
+	}
+	return c.awaitsEarlierNodesLocked(nodes)
+}
+
+func TestRebuiltDirectoryWaitsForMostOfItsEarlierNodes(t *testing.T) {
+	require.True(t, isFirstLayoutDelayed(time.Hour, "0"))
+	require.True(t, isFirstLayoutDelayed(0, "new-0", "new-1", "new-2", "new-3", "new-4"))
+	require.False(t, isFirstLayoutDelayed(absenceTimeout, "new-0", "new-1"))
+	require.False(t, isFirstLayoutDelayed(0, "0", "1", "2"))
+}
+
+func TestRebuiltDirectoryRecordsNoLossBeforeLateNodesReturn(t *testing.T) {
+	knownbug.ExpectFailure(t, "rebuild-takes-new-node-for-lost-site", func(t require.TestingT) {
+		require.True(t, isFirstLayoutDelayed(2*absenceTimeout, "0", "new-0"))
+	})
+}
