@@ -71,6 +71,9 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		response.SiteUnixMilli, response.PeerUnixMilli = siteUnixMilli, l.peerTime.GetUnixMilli(time.Now())
 	}
 	response.Site, response.ExpectsVersion3 = l.getSiteCondition(), l.expectsVersion3()
+	if meta := l.state.GetMeta(); meta.IsImported() {
+		response.RebuiltUnix = new(meta.RebuiltUnix)
+	}
 	if response.ClusterVersion = version; version < cluster.OldestWritableVersion {
 		response.InventoryNeeded = nil
 	}

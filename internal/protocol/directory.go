@@ -147,6 +147,8 @@ type HeartbeatResponse struct {
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
 	// ExpectsVersion3 is set during the first seconds of a new directory that may commit cluster version 3.
 	ExpectsVersion3 bool `cbor:"ExpectsVersion3,omitempty"`
+	// RebuiltUnix is when the directory replaced an earlier one, or zero. It is nil before the import.
+	RebuiltUnix *int64 `cbor:"RebuiltUnix,omitempty"`
 }
 
 // ReportShardsRequest reports shards on one disk: all of them once per mount, and afterwards those that were

@@ -97,11 +97,21 @@ type RegisterReport struct {
 	// IsFailing is set while the log cannot be written.
 	IsFailing        bool   `cbor:"IsFailing"`
 	TransferredEpoch uint64 `cbor:"TransferredEpoch"`
+	// CompleteSinceUnix, unless zero, is a time after which the node has cast no vote that its log lacks.
+	CompleteSinceUnix int64 `cbor:"CompleteSinceUnix,omitempty"`
 	// StartRevision is that of the first RegisterLayoutUpdate that the process received.
 	StartRevision uint64 `cbor:"StartRevision,omitempty"`
 	// Revision is that of the node's layout. Layout is set only for a directory that has an older one.
 	Revision uint64                   `cbor:"Revision"`
 	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`
+}
+
+// GetLossUnix returns until when the log may lack values of a site whose directory was rebuilt at rebuiltUnix.
+func (r RegisterReport) GetLossUnix(rebuiltUnix int64) int64 {
+	if r.CompleteSinceUnix == 0 || r.Revision != 0 { // values of an epoch above 0 are found only with their layout
+		return rebuiltUnix
+	}
+	return min(r.CompleteSinceUnix, rebuiltUnix)
 }
 
 // RegisterLayoutUpdate has the revision of the directory's layout, and the layout if the node's is older.

@@ -1,9 +1,6 @@
 package recovery
 
 import (
-	"bytes"
-	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,15 +13,7 @@ func TestBackupFromBeforeTheUpgradeRemembersSkippedStores(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Settings: []string{"directory.max_cluster_version=2"}})
 	c.UploadObject(c.Sites[0].Nodes[0].URL, 1000)
 	c.SaveBackupOfAnyVersion()
-	members := slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)
-	c.KillProcesses(members...)
-	for _, member := range members {
-		config, err := os.ReadFile(c.GetConfigPath(member.Name))
-		require.NoError(t, err)
-		config = bytes.Replace(config, []byte("max_cluster_version = 2"), []byte("max_cluster_version = 3"), 1)
-		require.NoError(t, os.WriteFile(c.GetConfigPath(member.Name), config, 0o600))
-	}
-	c.StartProcesses(members...)
+	c.PermitVersion3()
 	c.WaitForRegisterHolders(cluster.SiteA, 3)
 
 	c.DestroyDirectories()

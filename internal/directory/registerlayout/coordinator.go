@@ -154,7 +154,7 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 		if c.awaitsEarlierNodesLocked(nodes) {
 			return nil, nil
 		}
-		RecordSiteLoss(next, meta.RebuiltUnix)
+		RecordSiteLoss(next, c.getSiteLossUnixLocked(meta.RebuiltUnix))
 	}
 	return c.layout, next
 }

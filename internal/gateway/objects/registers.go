@@ -46,7 +46,7 @@ func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (
 	if holders.Endpoints = register.ChooseHolders(key, s.ListNodes()); len(holders.Endpoints) == 0 {
 		return holders, err
 	}
-	holders.LossUnix = s.GetRebuiltUnix() // only a layout can show that the logs have outlasted the directory
+	holders.LossUnix = s.Registers.GetReport().GetLossUnix(s.GetRebuiltUnix())
 	return holders, nil
 }
 

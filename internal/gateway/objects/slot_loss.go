@@ -23,6 +23,9 @@ func (s *Service) checkSlotLoss(ctx context.Context, slot Slot, opened *register
 	} else if firstUseUnix == 0 {
 		return nil
 	}
+	if err := s.Registers.CheckEpoch0Loss(firstUseUnix, now); err != nil && slot.IsKey { // a key of epoch 0 was in its gateway's site
+		return err
+	}
 	if err := opened.CheckLoss(firstUseUnix, now); err == nil || slot.UndatedExpiresUnix == 0 {
 		return err
 	}

@@ -100,7 +100,9 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 
 // GetReport returns the fields of a report that describe the table.
 func (t *Table) GetReport() protocol.RegisterReport {
-	return protocol.RegisterReport{LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
+	return protocol.RegisterReport{
+		LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision(), CompleteSinceUnix: t.completeSinceUnix.Load(),
+	}
 }
 
 func (f *LayoutFollower) transferIfDue(ctx context.Context) {

@@ -68,6 +68,7 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 	if err := errors.Join(t.loadFileLocked(fileSystem, path+previousFileSuffix), t.loadFileLocked(fileSystem, path)); err != nil {
 		logger.Warn("cannot load all registers; their other holders will transfer them", "error", err)
 		t.logID.Store(cluster.NewRandomID[uint64]())
+		t.completeSinceUnix.Store(0)
 	}
 	if t.startedAt = time.Now(); t.epoch > 0 {
 		t.silence = 0
@@ -96,6 +97,7 @@ func (t *Table) loadFileLocked(fileSystem vfs.FS, path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	t.completeSinceUnix.Store(earliestUnix) // for a file of an earlier build, which has no kindCompleteSince
 	if validBytes := parseRecords(encoded, t.loadRecordLocked); hasHeaderRecord(encoded[validBytes:]) {
 		return fmt.Errorf("%s is damaged at offset %d", path, validBytes)
 	}
@@ -170,7 +172,7 @@ func (t *Table) writeBatch() (*logBatch, error) {
 	if !isSnapshot {
 		return batch, l.writeRecords(append(header, records...))
 	}
-	snapshot := slices.Clone(header)
+	snapshot := t.appendCompleteSince(slices.Clone(header))
 	if layout := t.GetLayout(); layout != nil {
 		snapshot = appendLayout(snapshot, layout)
 	}

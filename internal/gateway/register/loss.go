@@ -3,19 +3,53 @@ package register
 import (
 	"errors"
 	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // maxLossLead bounds how far a loss may be ahead of the clock. A later one was dated by a wrong clock, and would
 // otherwise block its registers until that time.
 const maxLossLead = 24 * time.Hour
 
+// earliestUnix precedes every rebuild, and differs from the zero value.
+const earliestUnix = 1
+
 // ErrMayBeLost means that a register cannot be told from one whose value was lost with its holders' logs.
 var ErrMayBeLost = errors.New("a majority of the register's holders have lost their logs since its earliest possible use")
 
 // CheckLoss returns ErrMayBeLost if the last operation may have missed a change that was made at or after sinceUnix.
 func (r *Register) CheckLoss(sinceUnix int64, now time.Time) error {
-	if lossUnix := r.Holders.LossUnix; lossUnix != 0 && sinceUnix < lossUnix && lossUnix < now.Add(maxLossLead).Unix() {
+	return checkLossTime(r.Holders.LossUnix, sinceUnix, now)
+}
+
+// CheckEpoch0Loss is Register.CheckLoss for the loss of the table's site under cluster version 2.
+func (t *Table) CheckEpoch0Loss(sinceUnix int64, now time.Time) error {
+	if p := t.placement.Load(); p != nil {
+		return checkLossTime(min(p.siteLossUnix, t.completeSinceUnix.Load()), sinceUnix, now)
+	}
+	return nil
+}
+
+func checkLossTime(lossUnix, sinceUnix int64, now time.Time) error {
+	if lossUnix != 0 && sinceUnix < lossUnix && lossUnix < now.Add(maxLossLead).Unix() {
 		return ErrMayBeLost
 	}
 	return nil
+}
+
+// RecordCompleteSince dates a new log under cluster version 2, when no layout can show that it has outlasted a directory.
+// isFirstLog is set for a used data_dir without a log: builds of version 2 create one only with their first vote.
+func (t *Table) RecordCompleteSince(response protocol.HeartbeatResponse, isFirstLog bool) {
+	sinceUnix := int64(earliestUnix)
+	if response.ClusterVersion >= cluster.Version3 || response.RebuiltUnix == nil && !isFirstLog {
+		return
+	} else if !isFirstLog {
+		sinceUnix = max(sinceUnix, *response.RebuiltUnix)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.completeSinceUnix.CompareAndSwap(0, sinceUnix) {
+		t.log.addRecords(t.appendCompleteSince(nil))
+	}
 }

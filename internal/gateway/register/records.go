@@ -22,6 +22,7 @@ const (
 	kindEntry
 	kindLayout
 	kindTransferredEntry
+	kindCompleteSince
 )
 
 var (
@@ -79,6 +80,10 @@ func appendLayout(encoded []byte, layout *metadata.RegisterLayout) []byte {
 	return appendExtension(encoded, kindLayout, value)
 }
 
+func (t *Table) appendCompleteSince(encoded []byte) []byte {
+	return appendExtension(encoded, kindCompleteSince, nil, uint64(t.completeSinceUnix.Load()))
+}
+
 func (t *Table) encodeHeaderLocked() []byte {
 	return appendExtension(nil, kindHeader, nil, t.logID.Load(), t.epoch, uint64(t.getUnixTime()))
 }
@@ -99,6 +104,8 @@ func (t *Table) loadRecordLocked(record entry) {
 	case (kind == kindEntry || kind == kindTransferredEntry) && len(value) >= 48:
 		state := protocol.RegisterState{Promised: getField(0), Accepted: getField(1), AcceptedEpoch: getField(2), Value: bytes.Clone(value[48:]), IsTransferred: kind != kindEntry}
 		t.putEntryLocked(entry{key: protocol.RegisterKey(value[32:]), state: state, expiresUnix: int64(getField(3))})
+	case kind == kindCompleteSince && len(value) == 8:
+		t.completeSinceUnix.Store(int64(getField(0)))
 	case kind == kindLayout:
 		if layout := new(metadata.RegisterLayout); codec.DecodeRecord(value, layout) == nil && len(layout.Epochs) > 0 {
 			t.placement.Store(newPlacement(layout))

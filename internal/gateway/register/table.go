@@ -59,6 +59,8 @@ type Table struct {
 	silence time.Duration
 	// logID changes whenever the node may have lost a vote.
 	logID atomic.Uint64
+	// completeSinceUnix is that of protocol.RegisterReport.
+	completeSinceUnix atomic.Int64
 	// rollbackCheck is done once the log may vote. It is nil without a RollbackDetector.
 	rollbackCheck context.Context
 	// log is nil without OpenLog.
