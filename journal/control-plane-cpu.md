@@ -84,7 +84,7 @@ A key exchange without ML-KEM would make them cheaper, but was not tried, becaus
 - **256 deleters took 92 to 115 ms.** The benchmark's client synced its history file before each delete and kept 16 connections. On a busy machine, 256 connections took the median from 99 to 77 ms, and
   the public client to 64. On a quiet one it is 34 ms. Spacing calls and commits by 2 ms instead of 5 gave 31 ms, for up to 2.5 times the commits, and was dropped.
 - **The idle leader of the simulated fleet was not idle.** The model put shards of a volume in one rack, so the planner kept starting jobs that the simulated nodes refuse. With that fixed and
-  the new transport, a leader takes 0.7 cores idle and 1.8 at 2,000 deletes/s, on one machine. It still logs some failed removals there, which were not examined.
+  the new transport, a leader takes 0.7 cores idle and 1.8 at 2,000 deletes/s, on one machine. It still logs some failed removals there, because [those nodes cannot inspect a shard](unexplained-failures.md#earlier-runs).
 
 ## Single operations before these changes
 

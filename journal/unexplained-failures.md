@@ -23,18 +23,22 @@ A model repeated them at `69aad90` and just after it, on 32 cores with a load av
 
 ## Earlier runs
 
-Their logs are lost, so none has an established cause.
+Their logs are lost, so only a repetition can show a cause.
 
 | failure | attempt |
 |---|---|
 | [`safe-to-restart --wait` hung](seal-quorum.md#a-hang-that-was-not-reproduced) | The suspected cause does not apply to this build: it approves while another of the three nodes is on probation. `TestRunbookRollingRestart` passed 5 of 5 runs. |
 | [A simulated node refused connections for good](simulator.md) | It did not recur in over 500 seeds. |
 | [The first load on a cold cluster](scaling-runs.md) | 2 x 40 local nodes missed 8% of 3,000 requests/s, and none of 200/s right afterwards. So they recover; 2 x 500 were not run. |
-| [Failures on 2 x 500 separate machines](../docs/scaling.md), [153 timeouts](scaling-runs.md), [1.9% failed reads](background-pacing.md) | Not run: they need separate machines. |
-| [66 failures with one slow store](gray-store.md) | Not rerun. `probation-defeats-hedging` above shows how a lack of CPU can cause such failures. |
+| [Failures on 2 x 500 separate machines](../docs/scaling.md) | Not reproduced at `fe31f6b` by `scripts/large-cluster-faults.sh` on 2 x 40 local nodes. No request of the generator failed with 5% of the nodes paused or killed, or a rack killed, and the history had no violation. With 3,000 requests in each phase, the run could miss the original rates. The script had called `haystore history`, which is a command of `haystore-lab`. |
+| [153 timeouts](scaling-runs.md), [1.9% failed reads](background-pacing.md) | Not run: they need separate machines. |
+| [66 failures with one slow store](gray-store.md) | None in four runs of `BenchmarkStoreFault/slow-network` at `fe31f6b`, with a quarter of the original load. `probation-defeats-hedging` above shows how a lack of CPU can cause such failures. |
 | [A 503 after a dead flash disk](flash-tier.md), [three after a power loss](power-loss.md) | `TestVolumesStayOnFlashUntilADiskIsLost` and `TestPowerLossLosesNothing` each passed 5 of 5 runs. They have less load than the original runs. |
 | `haystore bench --rate 1000` timed out, and a node exited, on two cores | Not reproduced in one run. It ended after 41 s with one 503 and a median of 3 s, because those cores served about 540 requests/s. |
-| [5% failures after an overload](limiter.md), failed uploads in two closed loops, 414 "fenced" warnings, [failed removals](control-plane-cpu.md), [exits of members](size-limits.md), [an error in a dark site](dark-site.md) | Not examined. |
+| [5% failures after an overload](limiter.md) | None in three runs of `BenchmarkOverloadAtCapacity/once` at `fe31f6b`, with the nodes on three shared cores. |
+| [An error in a dark site](dark-site.md) | None in one run of `BenchmarkScreensInDarkSite` for each front end at `fe31f6b`, with 21 screens/s. |
+| [Failed removals in the simulated fleet](control-plane-cpu.md) | Reproduced on 2 x 60 simulated nodes. All 774 failed because such a node does not serve `InspectShard`, which a removal needs for its proof. |
+| Failed uploads in two closed loops, 414 "fenced" warnings, [exits of members](size-limits.md) | Not examined. |
 
 ## Tests that had never been seen to fail
 

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Injects faults into a large local cluster under the verified mix, and checks the history. See docs/scaling.md.
 # Usage: large-cluster-faults.sh HAYSTORE DIR, while "haystore dev --dir DIR --nodes-per-site 500 --racks 20" runs.
+# HAYSTORE is the path of haystore, and haystore-lab must be beside it.
 set -u
 haystore=$1 directory=$2 rate=${RATE:-400} seconds=${PHASE_SECONDS:-12} rack_count=20
 entry=$directory/cluster.json
@@ -31,7 +32,7 @@ cut_link_briefly() { set_link cut "$@" && sleep 5 && set_link heal; }
 restart_racks() { for rack in $(seq 0 $((rack_count - 1))); do list_names b $rack_count "$rack" | restart_nodes; done; }
 
 for site in a b; do
-	"$haystore" history record --cluster "$entry" --site $site --rate 50 --max-live-size 128MiB --duration 1h \
+	"$haystore-lab" history record --cluster "$entry" --site $site --rate 50 --max-live-size 128MiB --duration 1h \
 		--output "$directory/load-$site.jsonl" &
 	recorders+=($!)
 done
@@ -54,5 +55,5 @@ run_phase "site b restarted rack by rack" "$(list_names b 1 0)" restart_racks
 
 kill -INT "${recorders[@]}"
 wait
-"$haystore" history audit --cluster "$entry" --output "$directory/audit.jsonl" "$directory"/load-?.jsonl
-"$haystore" history check "$directory"/load-?.jsonl "$directory/audit.jsonl"
+"$haystore-lab" history audit --cluster "$entry" --output "$directory/audit.jsonl" "$directory"/load-?.jsonl
+"$haystore-lab" history check "$directory"/load-?.jsonl "$directory/audit.jsonl"
