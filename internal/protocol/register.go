@@ -51,6 +51,10 @@ type RegisterState struct {
 	Lifetime time.Duration `cbor:"Lifetime,omitempty"`
 	// Uptime is the time since the holder loaded its log, which may have been an old copy. Only reads get it.
 	Uptime time.Duration `cbor:"Uptime,omitempty"`
+	// From HoldingEpoch to LayoutEpoch, which is that of its layout, the holder has been a member and has seen no node
+	// leave the site. Only reads get them.
+	HoldingEpoch uint64 `cbor:"HoldingEpoch,omitempty"`
+	LayoutEpoch  uint64 `cbor:"LayoutEpoch,omitempty"`
 }
 
 // RegisterHolders are the nodes that hold a register.

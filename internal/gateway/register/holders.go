@@ -24,6 +24,10 @@ func newCandidate(member *metadata.RegisterMember) candidate {
 	return candidate{member, uint64(crc32.ChecksumIEEE([]byte(member.Name)))}
 }
 
+func (c candidate) getScore(key protocol.RegisterKey) uint64 {
+	return rand.NewPCG(binary.LittleEndian.Uint64(key[:]), c.nameHash).Uint64()
+}
+
 // selectCandidates selects a register's holders by rendezvous hashing: in distinct racks if spreadsRacks is set and
 // there are enough, and otherwise on distinct machines if possible.
 func selectCandidates(key protocol.RegisterKey, candidates []candidate, spreadsRacks bool) (selected []candidate) {
@@ -32,9 +36,7 @@ func selectCandidates(key protocol.RegisterKey, candidates []candidate, spreadsR
 		var best candidate
 		bestDistance, bestScore := sameNode, uint64(0)
 		for _, next := range candidates {
-			var mixer rand.PCG
-			mixer.Seed(binary.LittleEndian.Uint64(key[:]), next.nameHash)
-			distance, score := otherRack, mixer.Uint64()
+			distance, score := otherRack, next.getScore(key)
 			if bestDistance == otherRack && score <= bestScore {
 				continue
 			}
@@ -79,6 +81,8 @@ type placement struct {
 	stable, changing []candidate
 	// siteLossUnix is when the site was rebuilt without any log, or zero.
 	siteLossUnix int64
+	// departureEpoch is the result of findDepartureEpoch, and holdingEpoch is protocol.RegisterState.HoldingEpoch.
+	departureEpoch, holdingEpoch uint64
 }
 
 func newPlacement(layout *metadata.RegisterLayout) *placement {

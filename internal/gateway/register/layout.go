@@ -31,7 +31,7 @@ func (t *Table) SetLayout(layout *metadata.RegisterLayout) {
 	defer t.mutex.Unlock()
 	if layout.GetRevision() > t.GetLayout().GetRevision() {
 		t.epoch = max(t.epoch, layout.GetEpoch())
-		t.placement.Store(newPlacement(layout))
+		t.storePlacementLocked(layout)
 		t.log.addRecords(appendLayout(nil, layout))
 	}
 }

@@ -108,7 +108,7 @@ func (t *Table) loadRecordLocked(record entry) {
 		t.completeSinceUnix.Store(int64(getField(0)))
 	case kind == kindLayout:
 		if layout := new(metadata.RegisterLayout); codec.DecodeRecord(value, layout) == nil && len(layout.Epochs) > 0 {
-			t.placement.Store(newPlacement(layout))
+			t.storePlacementLocked(layout)
 		}
 	}
 }

@@ -30,6 +30,8 @@ var ErrNoQuorum = errors.New("a majority of the register's holders did not answe
 
 var errAmbiguousUptime = errors.New("the call's latency hides whether the holder was running at start")
 
+var errLayoutBehind = errors.New("the holder lacks the layout of the current epoch")
+
 // Register is a handle of one register, for one goroutine at a time.
 type Register struct {
 	Key protocol.RegisterKey
@@ -55,24 +57,28 @@ func (r *Register) ReadValue(ctx context.Context) ([]byte, error) {
 	return r.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) { return current, nil })
 }
 
-// HasCompleteHistory reports whether the register cannot have lost a change since start, other than by expiry: it is
-// still in epoch, and none of its holders has restarted. It returns an error if that depends on a holder that fails.
+// HasCompleteHistory reports whether the register cannot have lost a change since start, other than by expiry: it has
+// had the same holders since epoch, and none has restarted. It returns an error if that depends on a holder that fails.
 func (r *Register) HasCompleteHistory(ctx context.Context, epoch uint64, start time.Time) (isComplete bool, err error) {
 	if r.Holders.Epoch < epoch {
 		return false, errStaleHolders
-	} else if epoch == 0 || r.Holders.Epoch > epoch {
+	} else if epoch == 0 {
 		return false, nil
 	}
 	ageAtCall := time.Since(start)
-	replies := r.startCalls(r.listQuorums()[:1], protocol.RegisterRequest{Key: r.Key, Epoch: epoch})
+	replies := r.startCalls(r.listQuorums()[:1], protocol.RegisterRequest{Key: r.Key, Epoch: r.Holders.Epoch})
 	for range cap(replies) {
 		select {
 		case reply := <-replies:
-			switch {
+			switch hasLaterEpoch := r.Holders.Epoch > epoch; {
 			case reply.err != nil:
 				err = reply.err
 			case reply.Uptime < ageAtCall:
 				return false, nil
+			case hasLaterEpoch && (reply.LayoutEpoch == 0 || reply.HoldingEpoch > epoch): // earlier builds send zero
+				return false, nil
+			case hasLaterEpoch && reply.LayoutEpoch < r.Holders.Epoch:
+				err = errLayoutBehind
 			case reply.Uptime < time.Since(start):
 				err = errAmbiguousUptime
 			}

@@ -126,6 +126,9 @@ func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterReque
 	state := t.exportState(&current)
 	if request.Ballot == 0 {
 		state.Uptime = time.Since(t.startedAt)
+		if p := t.placement.Load(); p != nil {
+			state.LayoutEpoch, state.HoldingEpoch = p.GetEpoch(), p.holdingEpoch
+		}
 	}
 	return state, nil
 }
