@@ -91,6 +91,9 @@ func (t *Table) planTransfers(p *placement) (targets map[protocol.RegisterHolder
 	t.mutex.Unlock()
 	targets = map[protocol.RegisterHolder]*transferTarget{}
 	for _, held := range entries {
+		if p.hasStableHolders(held.key) {
+			continue
+		}
 		sets, hasMoved := p.listHolderSets(held.key), false
 		for index, members := range sets[:last] {
 			hasMoved = hasMoved || !slices.Equal(members, sets[last]) && slices.ContainsFunc(members, func(member *metadata.RegisterMember) bool {
