@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -199,6 +200,11 @@ func (d *fakeDirectory) withLock(run func()) {
 	run()
 }
 
+func (d *fakeDirectory) listCopyLinks(object cluster.NeedleKey) (links []metadata.CopyLink) {
+	d.withLock(func() { links = slices.Clone(d.copyLinks) })
+	return slices.DeleteFunc(links, func(link metadata.CopyLink) bool { return link.Object != object })
+}
+
 func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere func(cluster.NeedleKey)) {
 	rpc.Handle(server, protocol.FollowRoutes, func(ctx context.Context, request protocol.FollowRoutesRequest) (page protocol.FollowRoutesResponse, err error) {
 		if request.Cursor.Version > 0 {
@@ -218,7 +224,8 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 		return response, nil
 	})
 	rpc.Handle(server, protocol.LocateDeleted, func(_ context.Context, request protocol.VolumeNeedles) (response protocol.LocateDeletedResponse, _ error) {
-		if d.tombstones.hasNeedle(cluster.NeedleKey{Volume: request.Volume, Sequence: cluster.Sequence(request.Needles.ToBitmap().Minimum())}) {
+		key := cluster.NeedleKey{Volume: request.Volume, Sequence: cluster.Sequence(request.Needles.ToBitmap().Minimum())}
+		if response.CopyLinks = d.listCopyLinks(key); d.tombstones.hasNeedle(key) {
 			response.Deleted = request.Needles
 		}
 		return response, nil

@@ -1,6 +1,7 @@
 package resumable
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,13 +12,17 @@ import (
 )
 
 const (
-	// maxListedChunks bounds State.PendingChunks and State.UnusedChunks.
-	maxListedChunks = 8
-	// overflowToken replaces the tokens beyond maxListedChunks, and is never removed.
+	// maxListedChunks bounds State.UnusedChunks, and maxTokenCount bounds State.PendingChunks.
+	maxListedChunks, maxTokenCount = 8, 32
+	// overflowToken replaces the tokens beyond maxTokenCount, and is never removed.
 	overflowToken = 0
+	// movedChunksToken stands for the chunks of moveUnusedChunks. Random tokens are odd.
+	movedChunksToken = 2
 	// maxVolumeExpiryDelay is how long a volume may outlast its expiring objects.
 	maxVolumeExpiryDelay = 12 * 24 * time.Hour
 )
+
+var errMovedChunksUnknown = errors.New("the directory has no link to the moved chunks")
 
 // announceChunk must precede the append of a chunk, so that the completion knows of it even after a crash.
 func (u *Upload) announceChunk(ctx context.Context, token uint64) error {
@@ -25,7 +30,7 @@ func (u *Upload) announceChunk(ctx context.Context, token uint64) error {
 		if state.ObjectID != "" || slices.Contains(state.PendingChunks, token) {
 			return nil
 		}
-		if len(state.PendingChunks) >= maxListedChunks {
+		if len(state.PendingChunks) >= maxTokenCount {
 			state.PendingChunks = []uint64{overflowToken}
 		}
 		state.PendingChunks = append(state.PendingChunks, token)
@@ -48,11 +53,60 @@ func (u *Upload) settleChunk(ctx context.Context, token uint64, chunk objectid.I
 		}
 		return nil
 	})
+	if err == nil && slices.Contains(u.PendingChunks, token) {
+		if err = u.moveUnusedChunks(ctx); err == nil {
+			return u.settleChunk(ctx, token, chunk)
+		}
+	}
 	if err != nil || !slices.Contains(u.UnusedChunks, own) {
 		return false, err
 	}
 	u.discardUnusedChunk(ctx, chunk)
 	return true, nil
+}
+
+// moveUnusedChunks shortens a full State.UnusedChunks to its first chunk, to which it links the others in the directories.
+func (u *Upload) moveUnusedChunks(ctx context.Context) error {
+	chunks, err := parseChunks(u.UnusedChunks)
+	if err != nil {
+		return err
+	}
+	if err = u.objects.Deletion.CommitCopies(ctx, chunks[0].Needle, chunks[1:]...); err != nil {
+		return err
+	}
+	moved := u.UnusedChunks[1:]
+	return u.updateState(ctx, func(state *State) error {
+		state.UnusedChunks = slices.DeleteFunc(state.UnusedChunks, func(unused string) bool { return slices.Contains(moved, unused) })
+		if !slices.Contains(state.PendingChunks, movedChunksToken) {
+			state.PendingChunks = append(state.PendingChunks, movedChunksToken)
+		}
+		return nil
+	})
+}
+
+func parseChunks(unsignedIDs []string) (chunks []objectid.ID, _ error) {
+	for _, unsigned := range unsignedIDs {
+		chunk, err := objectid.Parse(unsigned)
+		if err != nil {
+			return chunks, err
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks, nil
+}
+
+// listUnusedChunks includes those of moveUnusedChunks. After an error it returns part of them.
+func (u *Upload) listUnusedChunks(ctx context.Context) ([]objectid.ID, error) {
+	chunks, err := parseChunks(u.UnusedChunks)
+	if err != nil || len(chunks) == 0 || !slices.Contains(u.PendingChunks, movedChunksToken) {
+		return chunks, err
+	}
+	movedIDs, err := u.objects.Deletion.ListCopies(ctx, chunks[0].Needle)
+	if len(movedIDs) == 0 {
+		return chunks, cmp.Or(err, errMovedChunksUnknown)
+	}
+	moved, err := parseChunks(movedIDs)
+	return append(chunks, moved...), err
 }
 
 func (u *Upload) discardUnusedChunk(ctx context.Context, chunk objectid.ID) {
@@ -77,13 +131,8 @@ func (u *Upload) queueSettlement(token uint64, chunk objectid.ID) {
 // linkUnrecordedChunks makes the erasure check of the object id cover the chunks outside the chain. For those with
 // unknown IDs, it links the object to its own needle, with the time by which their volumes have expired.
 func (u *Upload) linkUnrecordedChunks(ctx context.Context, id objectid.ID) {
-	var copies []objectid.ID
-	for _, unused := range u.UnusedChunks {
-		if chunk, err := objectid.Parse(unused); err == nil {
-			copies = append(copies, chunk)
-		}
-	}
-	if marker := id; len(u.PendingChunks) > 0 {
+	copies, err := u.listUnusedChunks(ctx)
+	if marker := id; err != nil || slices.ContainsFunc(u.PendingChunks, func(token uint64) bool { return token != movedChunksToken }) {
 		// A directory keeps the link to a manifest even after that volume has expired.
 		marker.IsManifest, marker.ExpiresUnix = true, uint32(time.Unix(u.ExpiresUnix, 0).Add(maxVolumeExpiryDelay).Unix())
 		copies = append(copies, marker)
