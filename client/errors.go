@@ -58,6 +58,9 @@ type StatusError struct {
 	Code, Message string
 	// RetryAfter is how long the gateway asked the client to wait, or 0.
 	RetryAfter time.Duration
+
+	// isKeyUnused is set if no attempt has recorded an object under the refused idempotency key.
+	isKeyUnused bool
 }
 
 func (e *StatusError) Error() string {
@@ -94,10 +97,13 @@ func readFailure(gateway gateway, method string, response *http.Response) error 
 }
 
 func readStatusError(gatewayURL string, response *http.Response) *StatusError {
-	var body struct{ Code, Message string }
+	var body struct {
+		Code, Message string
+		IsKeyUnused   bool `json:"key_unused"`
+	}
 	encoded, _ := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
 	_ = json.Unmarshal(encoded, &body) // a proxy's error page is not JSON, and the status is enough
-	err := &StatusError{GatewayURL: gatewayURL, StatusCode: response.StatusCode, Code: body.Code, Message: body.Message}
+	err := &StatusError{GatewayURL: gatewayURL, StatusCode: response.StatusCode, Code: body.Code, Message: body.Message, isKeyUnused: body.IsKeyUnused}
 	retryAfter := response.Header.Get("Retry-After")
 	if seconds, parseError := strconv.ParseUint(retryAfter, 10, 32); parseError == nil {
 		err.RetryAfter = time.Duration(seconds) * time.Second

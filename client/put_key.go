@@ -27,6 +27,8 @@ func (t *keyTracker) replaceRefusedKey(settings *putSettings, err error, isBodyS
 	if status, isStatus := errors.AsType[*StatusError](err); !isStatus || status.Code != codeKeyUnavailable {
 		t.mayBeRecorded = t.mayBeRecorded || isBodySent && (!isStatus || status.Code != codeOverloaded)
 		return false
+	} else if status.isKeyUnused {
+		t.mayBeRecorded = false
 	}
 	if t.mayBeRecorded || settings.hasCallerKey || settings.idempotencyKey == "" {
 		return false

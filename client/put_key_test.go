@@ -15,19 +15,20 @@ import (
 )
 
 func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
-	const refused, lost, last = "idempotency_key_unavailable", "", "too_large"
+	const refused, unused, lost, last = "idempotency_key_unavailable", "key_unused", "", "too_large"
 	for name, test := range map[string]struct {
 		callerKey string
 		codes     []string
 		// expectedKeys has the index of the first attempt with each attempt's key, or -1 for no key.
 		expectedKeys []int
 	}{
-		"refused twice":               {"", []string{refused, refused, last}, []int{0, 1, -1}},
-		"caller's key":                {"key", []string{refused, refused, last}, []int{0, 0, 0}},
-		"after a lost response":       {"", []string{lost, refused, last}, []int{0, 0, 0}},
-		"after an unknown outcome":    {"", []string{"unavailable", refused, last}, []int{0, 0, 0}},
-		"after an overload":           {"", []string{"overloaded", refused, last}, []int{0, 0, 2}},
-		"lost response without a key": {"", []string{refused, refused, lost, last}, []int{0, 1, -1}},
+		"refused twice":                {"", []string{refused, refused, last}, []int{0, 1, -1}},
+		"caller's key":                 {"key", []string{refused, refused, last}, []int{0, 0, 0}},
+		"after a lost response":        {"", []string{lost, refused, last}, []int{0, 0, 0}},
+		"after an unknown outcome":     {"", []string{"unavailable", refused, last}, []int{0, 0, 0}},
+		"unused after a lost response": {"", []string{lost, unused, refused, last}, []int{0, 0, 2, -1}},
+		"after an overload":            {"", []string{"overloaded", refused, last}, []int{0, 0, 2}},
+		"lost response without a key":  {"", []string{refused, refused, lost, last}, []int{0, 1, -1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,6 +40,9 @@ func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
 					panic(http.ErrAbortHandler)
 				} else if code == last {
 					status = http.StatusRequestEntityTooLarge
+				} else if code == unused {
+					http.Error(w, fmt.Sprintf(`{"code":%q,"key_unused":true}`, refused), status)
+					return
 				}
 				writeInjectedError(w, status, code)
 			}))

@@ -49,6 +49,7 @@ paths:
                   code: {type: string}
                   message: {type: string}
                   request_id: {type: string}
+                  key_unused: {type: boolean, description: No attempt has recorded an object under the refused Idempotency-Key.}
         "401": *error
         "403": *error
         "408": {description: The body arrived too slowly., content: *errorContent}

@@ -114,10 +114,11 @@ func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err e
 	}
 	conn.ExpectUnreadInput() // with ambiguous framing, a body may follow a parsed length of zero
 	respondJSON(request, classified.status, struct {
-		Code      string `json:"code"`
-		Message   string `json:"message"`
-		RequestID string `json:"request_id"`
-	}{classified.code, classified.message, string(assignRequestID(request))})
+		Code        string `json:"code"`
+		Message     string `json:"message"`
+		RequestID   string `json:"request_id"`
+		IsKeyUnused bool   `json:"key_unused,omitempty"`
+	}{classified.code, classified.message, string(assignRequestID(request)), classified == errKeyUnavailable && errors.Is(err, register.ErrUnused)})
 }
 
 // jsonBody is an httpserver.Body of one piece. It is pooled, since an overloaded gateway sends mostly refusals.

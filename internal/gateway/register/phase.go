@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,11 @@ import (
 
 // lastHolderTimeout is how long the last holder may take after a majority has answered.
 const lastHolderTimeout = 20 * time.Millisecond
+
+// ErrUnused accompanies ErrNoQuorum if a majority of the holders have no entry for the register, and no capacity for one.
+var ErrUnused = errors.New("the register has no chosen value")
+
+var errVersion2Holder = errors.New("the holder runs a build of cluster version 2, which has no values after epoch 0")
 
 // phase is the outcome of one request to all holders: a read, a prepare or an accept.
 type phase struct {
@@ -66,6 +72,12 @@ func countAnswers(answers []answer, isCounted func(answer) bool) (count int) {
 	return count
 }
 
+// isTableFull compares the message, since other overloads have the same code.
+func isTableFull(failure answer) bool {
+	coded, isCoded := errors.AsType[*errcode.Error](failure.err)
+	return isCoded && *coded == *errTableFull
+}
+
 func compareAccepted(first, second protocol.RegisterState) int {
 	return cmp.Or(cmp.Compare(first.AcceptedEpoch, second.AcceptedEpoch), cmp.Compare(first.Accepted, second.Accepted))
 }
@@ -98,6 +110,10 @@ func (r *Register) startCalls(quorums []protocol.RegisterQuorum, request protoco
 			ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
 			defer cancel()
 			state, err := call(ctx, holder.Endpoint, addressed)
+			// Later builds set Uptime in the reply to a read, and Lifetime in any other.
+			if err == nil && request.Epoch > 0 && state.Uptime == 0 && state.Lifetime == 0 {
+				err = errVersion2Holder
+			}
 			replies <- answer{state, holder, err}
 		}()
 	}
@@ -111,7 +127,7 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 		quorums = quorums[:1]
 	}
 	replies := r.startCalls(quorums, protocol.RegisterRequest{Key: r.Key, Ballot: ballot, Value: value, Lifetime: r.Lifetime, IsDurable: isAccept, Epoch: r.Holders.Epoch})
-	var answers []answer
+	var answers, failures []answer
 	var expired <-chan time.Time
 	for remaining := cap(replies); remaining > 0 && (!isAccept || !result.isGranted); remaining-- {
 		select {
@@ -119,7 +135,7 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 			if errcode.GetCode(reply.err) == errcode.Conflict && r.refreshHolders(ctx, reply.holder) {
 				return phase{isRedirected: true}
 			} else if reply.err != nil {
-				result.err = reply.err
+				result.err, failures = reply.err, append(failures, reply)
 				continue
 			}
 			// A new value must outlive the earlier ones, which would otherwise become the latest again.
@@ -133,6 +149,9 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 		case <-ctx.Done():
 			remaining = 0
 		}
+	}
+	if len(failures) > 0 && hasQuorums(quorums, failures, isTableFull) {
+		result.err = errors.Join(errTableFull, ErrUnused)
 	}
 	if len(answers) > 0 {
 		latest := selectValue(answers)

@@ -93,6 +93,7 @@ func (t *Table) loadRecordLocked(record entry) {
 	kind, value := record.state.Accepted, record.state.Value
 	getField := func(index int) uint64 { return endian.Uint64(value[8*index:]) }
 	switch {
+	case record.expiresUnix != 0 && t.epoch > 0: // redundant, or from a build of cluster version 2, which has no vote
 	case record.expiresUnix != 0:
 		if previous := t.entries[record.key]; previous != nil && previous.state.Accepted == record.state.Accepted {
 			record.state.Promised = previous.state.Promised
