@@ -96,8 +96,13 @@ func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesR
 	return response, nil
 }
 
-func (d *Directory) describeVolume(_ context.Context, created cluster.Volume) (response protocol.DescribeVolumeResponse, err error) {
-	if _, err := d.state.GetUsableMeta(); err != nil {
+func (d *Directory) describeVolume(ctx context.Context, created protocol.DescribeVolumeRequest) (response protocol.DescribeVolumeResponse, err error) {
+	if created.IsLinearizable {
+		_, err = d.state.AwaitImportedBarrier(ctx)
+	} else {
+		_, err = d.state.GetUsableMeta()
+	}
+	if err != nil {
 		return response, err
 	}
 	volume, err := d.state.GetVolume(created.ID)

@@ -38,7 +38,7 @@ func TestMemberWithoutStateGivesNoEmptyAnswers(t *testing.T) {
 	siteB.stopDirectory()
 	siteB.bootstrapDirectory()
 	client, member := siteA.network.NewClient(cluster.SiteA, cluster.DirectoryRole), siteB.members[0].options.Endpoint
-	_, err := rpc.Call(t.Context(), client, member, protocol.DescribeVolume, volume)
+	_, err := rpc.Call(t.Context(), client, member, protocol.DescribeVolume, protocol.DescribeVolumeRequest{Volume: volume})
 	require.ErrorContains(t, err, "has not imported")
 	_, err = rpc.Call(t.Context(), siteA.client.Client, member, protocol.SampleNodes, protocol.SampleNodesRequest{Count: 1})
 	require.ErrorContains(t, err, "has not imported")

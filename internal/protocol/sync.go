@@ -11,8 +11,8 @@ var (
 	PushSyncRecords = NewDirectoryMethod[metadata.SyncBatch, PushSyncRecordsResponse]("PushFacts", AllowRemoteDirectory|LeaderOnly)
 	// PlaceWriteReplicas chooses the receiver's pair of write replicas for a new volume and commits nothing.
 	PlaceWriteReplicas = NewDirectoryMethod[PlaceWriteReplicasRequest, PlaceWriteReplicasResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
-	// DescribeVolume is read from the member's applied state, so its answer may be stale.
-	DescribeVolume = NewDirectoryMethod[cluster.Volume, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
+	// DescribeVolume is read from the member's applied state, so its answer may be stale unless IsLinearizable is set.
+	DescribeVolume = NewDirectoryMethod[DescribeVolumeRequest, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
 	// DescribeDirectory is read from the member's applied state, so it needs no quorum. The request names the caller.
 	DescribeDirectory = NewDirectoryMethod[cluster.Incarnation, DescribeDirectoryResponse]("DescribeDirectory", AllowRemoteDirectory|PrefersLeader)
 	// ForwardPeerReports passes on what the caller's nodes have observed of the receiver's stores.
@@ -58,6 +58,12 @@ type PlaceWriteReplicasResponse struct {
 	Endpoints     [cluster.ReplicasPerSite]cluster.Endpoint     `cbor:"Endpoints"`
 	// IsFallback is set if a replica may be on a hard disk although the site has a flash tier.
 	IsFallback bool `cbor:"IsFallback,omitempty"`
+}
+
+// DescribeVolumeRequest names a volume and its write replicas.
+type DescribeVolumeRequest struct {
+	cluster.Volume
+	IsLinearizable bool `cbor:"IsLinearizable,omitempty"`
 }
 
 // DescribeVolumeResponse locates a volume's shards in the receiver's site.

@@ -17,7 +17,7 @@ func (s *Scheduler) startLossAcceptance(e *entry, volume *state.Volume, acceptan
 	s.startAction(e, func() func() {
 		var problem string
 		var err error
-		switch peer, hasAnswered := s.describeRemotely(volume.Volume); {
+		switch peer, hasAnswered := s.describeLinearizably(volume.Volume); {
 		case !hasAnswered && !isUnconfirmedTail(volume, acceptance.AcceptedLoss, s.fenceWriteReplicas(volume, false).FindLeastExactCount(s.options.Site)):
 			problem = fmt.Sprintf("site %s does not answer, and may have its needles", s.options.Site.GetPeer())
 		case planner.MayPeerHoldAny(volume, peer, acceptance.AcceptedLoss):

@@ -121,14 +121,23 @@ func (s *Scheduler) describeLocally(volume *state.Volume) (description protocol.
 
 // describeRemotely returns an empty description if the other site does not answer.
 func (s *Scheduler) describeRemotely(volume cluster.Volume) (_ protocol.DescribeVolumeResponse, hasAnswered bool) {
+	return s.requestDescription(protocol.DescribeVolumeRequest{Volume: volume})
+}
+
+// describeLinearizably is describeRemotely for a decision that rests on the absence of a shard, which a lagging member may not know.
+func (s *Scheduler) describeLinearizably(volume cluster.Volume) (_ protocol.DescribeVolumeResponse, hasAnswered bool) {
+	return s.requestDescription(protocol.DescribeVolumeRequest{Volume: volume, IsLinearizable: true})
+}
+
+func (s *Scheduler) requestDescription(request protocol.DescribeVolumeRequest) (_ protocol.DescribeVolumeResponse, hasAnswered bool) {
 	if !s.options.IsLinkUp() {
 		return protocol.DescribeVolumeResponse{}, false
 	}
 	ctx, cancel := context.WithTimeout(s.term, describeTimeout)
 	defer cancel()
-	description, err := rpc.CallDirectory(ctx, s.options.Peer, protocol.DescribeVolume, volume)
+	description, err := rpc.CallDirectory(ctx, s.options.Peer, protocol.DescribeVolume, request)
 	if err != nil {
-		s.options.Logger.Debug("the other site did not describe a volume", "volume", volume.ID, "error", err)
+		s.options.Logger.Debug("the other site did not describe a volume", "volume", request.ID, "error", err)
 	}
 	return description, err == nil
 }

@@ -72,7 +72,7 @@ func (s *Scheduler) findMissingNeedle(assessed *assessment) bool {
 }
 
 func (s *Scheduler) dismissTail(volume *state.Volume) {
-	peer, _ := s.describeRemotely(volume.Volume)
+	peer, _ := s.describeLinearizably(volume.Volume)
 	if command := planner.PlanTailDismissal(volume, peer); command != nil {
 		_, err := s.options.State.Propose(s.term, *command) // the next search repeats it
 		s.options.Logger.Warn("missing needles lie beyond every write replica, so they count as unacknowledged",
