@@ -27,24 +27,18 @@ func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestart
 	if request.Reservation < 0 || request.Reservation > protocol.MaxReservation {
 		return response, errcode.Errorf(errcode.Invalid, "reservation is %s, expected 0 to %s", request.Reservation, protocol.MaxReservation)
 	}
-	// A node and a member may have the same name.
-	isMember := request.Rack == "" &&
-		slices.ContainsFunc(l.state.Group.GetStatus().Members, func(member consensus.MemberStatus) bool { return member.Name == request.Name })
-	if isMember {
-		response.Reasons = l.listMemberObstacles(ctx, request.Name)
-	}
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
 	switch {
-	case err == nil && len(response.Reasons) == 0:
+	case err == nil:
 		response.Reasons, err = l.reserveNodes(ctx, nodes, request.Reservation)
-		response.RequiresSequentialRestart = len(response.Reasons) > 0 && l.registers.RequiresSequentialRestart(nodes)
-	case err == nil || request.Rack != "":
-	case !isMember:
+		response.RequiresSequentialRestart = len(response.Reasons) > 0 && (l.registers.RequiresSequentialRestart(nodes) || l.includesTooManyVoters(nodes))
+	case request.Rack != "":
+	case !l.includesMember([]string{request.Name}):
 		err = l.newUnknownNameError("node or directory member", request.Name)
 	case request.Reservation > 0:
 		err = errcode.Errorf(errcode.Invalid, "%q is a directory member, and only nodes can be reserved", request.Name)
 	default:
-		err = nil
+		response.Reasons, err = l.listMemberObstacles(ctx, []string{request.Name}), nil
 	}
 	response.Safe = len(response.Reasons) == 0 && err == nil
 	return response, err
@@ -111,6 +105,9 @@ func isReadableAfterJob(volume *state.Volume, stoppedDisks []cluster.DiskID) boo
 func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons []string, err error) {
 	// A reservation ends when its node has restarted, so one that ends after this point needs an audit that begins later.
 	disks, reservedDisks := l.ListNodeDisks(nodes...), l.ListReservedDisks()
+	if reasons = l.listMemberObstacles(ctx, nodes); len(reasons) > 0 {
+		return reasons, nil
+	}
 	if !l.hasGatewayWithout(ctx, nodes) {
 		reasons = append(reasons, fmt.Sprintf("site %s would have no healthy gateway that is not reserved", l.options.Endpoint.Site))
 	}
@@ -179,9 +176,32 @@ func (l *leader) releaseRestart(ctx context.Context, request protocol.CheckResta
 	return protocol.Empty{}, err
 }
 
+// includesMember takes names of nodes too, which also stand for the members of the same names.
+func (l *leader) includesMember(names []string) bool {
+	return slices.ContainsFunc(l.state.Group.GetStatus().Members, func(member consensus.MemberStatus) bool { return slices.Contains(names, member.Name) })
+}
+
+// includesTooManyVoters reports whether names has several voters, and the others are no majority.
+func (l *leader) includesTooManyVoters(names []string) bool {
+	voterCount, includedCount := 0, 0
+	for _, member := range l.describeMember().Members {
+		if member.Voter {
+			voterCount++
+		}
+		if member.Voter && slices.Contains(names, member.Name) {
+			includedCount++
+		}
+	}
+	return includedCount > 1 && voterCount-includedCount <= voterCount/2
+}
+
 // listMemberObstacles requires a majority of the others. It keeps the group working, and is also what the
 // restarted member needs responses from before it votes again.
-func (l *leader) listMemberObstacles(ctx context.Context, name string) []string {
+func (l *leader) listMemberObstacles(ctx context.Context, names []string) []string {
+	if !l.includesMember(names) {
+		return nil
+	}
+	stopped := slices.Concat(names, l.ListReservedNodes())
 	ctx, cancel := context.WithTimeout(ctx, restartProbeTimeout)
 	defer cancel()
 	statuses, own := callVoters(ctx, l, protocol.GetMemberStatus, protocol.Empty{}), l.describeMember()
@@ -192,12 +212,12 @@ func (l *leader) listMemberObstacles(ctx context.Context, name string) []string 
 			voterCount++
 		}
 		status, hasAnswered := statuses[member.Name]
-		if member.Voter && member.Live && member.Name != name && hasAnswered && !status.Recovering && status.StuckIndex == 0 {
+		if member.Voter && member.Live && !slices.Contains(stopped, member.Name) && hasAnswered && !status.Recovering && status.StuckIndex == 0 {
 			liveCount++
 		}
 	}
 	if liveCount > voterCount/2 {
 		return nil
 	}
-	return []string{fmt.Sprintf("%d other voting members are live, and a quorum is %d", liveCount, voterCount/2+1)}
+	return []string{fmt.Sprintf("%d other voting members are live and not reserved, and a quorum is %d", liveCount, voterCount/2+1)}
 }

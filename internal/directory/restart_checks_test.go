@@ -2,11 +2,13 @@ package directory_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/protocol"
@@ -77,4 +79,24 @@ func TestRestartCheckCoversTheResultOfARunningJob(t *testing.T) {
 	}
 	require.Len(t, reasons, 2, "only the target is refused")
 	require.Contains(t, reasons[0], "after its running job")
+}
+
+func TestRestartCheckCountsTheMembersOfARackAndOfReservedNodes(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 3, 3)
+	var requests []protocol.CheckRestartRequest
+	for index, member := range site.members[:2] {
+		heartbeat := site.nodes[index].newHeartbeat()
+		heartbeat.Node.Name, heartbeat.Node.Rack, heartbeat.Node.Process, heartbeat.Node.Disks, heartbeat.Disks = member.options.Name, "shared", 1, nil, nil
+		mustCall(site, protocol.Heartbeat, heartbeat)
+		requests = append(requests, protocol.CheckRestartRequest{Name: member.options.Name, Reservation: time.Hour})
+	}
+	requireQuorumObstacle := func(request protocol.CheckRestartRequest) {
+		response := mustCall(site, protocol.CheckRestart, request)
+		assert.Contains(t, fmt.Sprint(response.Reasons), "a quorum is 2")
+		assert.Equal(t, request.Rack != "", response.RequiresSequentialRestart)
+	}
+	requireQuorumObstacle(protocol.CheckRestartRequest{Rack: "shared"})
+	waittest.WaitUntil(t, "the first node is reserved", func() bool { return mustCall(site, protocol.CheckRestart, requests[0]).Safe })
+	requireQuorumObstacle(requests[1])
 }

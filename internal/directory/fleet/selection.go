@@ -54,6 +54,19 @@ func (f *Fleet) ListReservedDisks() []cluster.DiskID {
 	return f.listDisks(func(node state.Node) bool { return node.IsReserved(now) })
 }
 
+// ListReservedNodes returns the names of the nodes that are reserved for a restart.
+func (f *Fleet) ListReservedNodes() (names []string) {
+	now := f.options.Clock.GetWallTime()
+	f.options.State.ReadTopology(func(topology *replicated.Topology) {
+		for name, node := range topology.Nodes {
+			if node.IsReserved(now) {
+				names = append(names, name)
+			}
+		}
+	})
+	return names
+}
+
 // ListOtherGateways returns the gateways that send heartbeats, and are neither reserved nor among names.
 func (f *Fleet) ListOtherGateways(names []string) (others []cluster.Endpoint, includesGateway bool) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
