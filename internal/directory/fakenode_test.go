@@ -33,12 +33,15 @@ type fakeNode struct {
 	*testSite
 	disk cluster.DiskID
 	stop func()
-	// commitsManifests is passed to the allocations of openVolume.
+	// commitsManifests and expiresUnix are passed to the allocations of openVolume.
 	commitsManifests bool
+	expiresUnix      uint32
 
 	// The remaining fields are guarded by testCluster.mutex.
 	node      cluster.Node
 	isRunning bool
+	// reportsTime adds the wall clock to the heartbeats.
+	reportsTime bool
 	// isPaused stops the heartbeats, and isUnreachable fails the leader's probes and audits.
 	isPaused, isUnreachable bool
 	// build, if set, replaces this program's in the heartbeats.
@@ -158,6 +161,9 @@ func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 			report.FreeBytes -= file.SizeBytes
 		}
 		request = protocol.HeartbeatRequest{Node: n.node, Build: cmp.Or(n.build, cluster.GetBuild()), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes}
+		if n.reportsTime {
+			request.UnixMilli = time.Now().UnixMilli()
+		}
 	})
 	return request
 }
@@ -297,7 +303,7 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 // openVolume allocates a volume for the node as its writer, and gives the write replicas the needle counts in order.
 func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 	node := n.newHeartbeat().Node
-	volume := mustCall(n.testSite, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process, CommitsManifests: n.commitsManifests}).Volume
+	volume := mustCall(n.testSite, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process, CommitsManifests: n.commitsManifests, ExpiresUnix: n.expiresUnix}).Volume
 	n.editLocked(func() {
 		for index, count := range needleCounts {
 			writeReplica := volume.WriteReplicas[index/2][index%2]

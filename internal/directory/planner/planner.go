@@ -87,6 +87,8 @@ type Input struct {
 	MoveFrom                   cluster.DiskID
 	// IsLeavingFlash is set if a flash disk needs the volume's space.
 	IsLeavingFlash bool
+	// KeepsRecord prevents the drop of the volume.
+	KeepsRecord bool
 }
 
 // Decision is what a volume needs next. Revise comes first, and calls for a new decision.

@@ -55,7 +55,7 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	}
 	revision.RetiredGarbageSinceUnix = getGarbageTime(retired, volume.GetOldestGarbageUnix())
 	revision.ViolatesRackSpread = volume.Sealed && l.violatesRackSpread()
-	revision.Restored, revision.Drops = l.listRestoredNeedles(), volume.CanBeDropped() && !volume.IsDropped()
+	revision.Restored, revision.Drops = l.listRestoredNeedles(), volume.CanBeDropped() && !volume.IsDropped() && !l.KeepsRecord
 	// Cluster version 1 recorded shards beyond the length. Any revision raises the length to theirs.
 	isLonger := func(stored state.Shard) bool { return stored.GetVolumeLength() > volume.FinalLength }
 	if revision.Drops || !revision.Restored.IsZero() || volume.Sealed && !volume.IsExact && slices.ContainsFunc(volume.Shards, isLonger) {

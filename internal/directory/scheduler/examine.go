@@ -92,8 +92,24 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	if input.ImportedGarbageUnix, err = s.findImportedGarbageUnix(view, &input); err != nil {
 		return nil, err
 	}
+	if input.KeepsRecord, err = s.needsCopyLinks(view, volume); err != nil {
+		return nil, err
+	}
 	input.IsLeavingFlash = s.demoter.isLeaving(volume)
 	return &assessment{Input: input, Decision: planner.Decide(input)}, nil
+}
+
+// needsCopyLinks reports whether a drop would delete the links to copies that an absent disk may still have. The sweep
+// drops the volume later.
+func (s *Scheduler) needsCopyLinks(view state.View, volume *state.Volume) (bool, error) {
+	if !volume.CanBeDropped() || !volume.IsExpired() {
+		return false, nil
+	}
+	if hasCopies, err := view.HasExpiringCopies(volume.Volume.ID); !hasCopies {
+		return false, err
+	}
+	obstacle, err := s.options.FindErasureObstacle(view, volume)
+	return obstacle != "", err
 }
 
 func (s *Scheduler) recordAssessment(assessed *assessment) {

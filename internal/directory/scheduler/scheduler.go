@@ -49,6 +49,8 @@ type Options struct {
 	JobsPerNode        int
 	// AdoptionDelay is how long a rebuilt directory waits for inventories before it repairs.
 	AdoptionDelay time.Duration
+	// FindErasureObstacle describes a file of the volume that no store can be asked about, or returns "".
+	FindErasureObstacle func(state.View, *state.Volume) (string, error)
 
 	State  *replicated.State
 	Fleet  *fleet.Fleet

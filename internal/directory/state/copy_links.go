@@ -37,6 +37,16 @@ func (t *transaction) deleteCopyLinks(volume cluster.VolumeID) {
 	}))
 }
 
+// HasExpiringCopies reports whether the drop of an expired volume would delete a link.
+func (v View) HasExpiringCopies(volume cluster.VolumeID) (hasCopies bool, err error) {
+	prefix := makeKey(prefixExpiringCopy, uint64(volume))
+	err = v.scanKeys(prefix, prefix, func(_, _ []byte) (bool, error) {
+		hasCopies = true
+		return false, nil
+	})
+	return hasCopies, err
+}
+
 // ListCopyLinks returns the links of some objects of one volume.
 func (v View) ListCopyLinks(volume cluster.VolumeID, sequences *roaring.Bitmap) (links []metadata.CopyLink, _ error) {
 	for sequence := range roaring.Values(sequences) {
