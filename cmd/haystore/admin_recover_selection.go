@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -150,9 +151,12 @@ func (s *deleteSelection) addMatches(ctx context.Context) {
 	}
 }
 
-// addLaterMatches adds the repeats by the filter's token, from the end of its range until endUnixMilli, to matchedIDs.
-func (s *deleteSelection) addLaterMatches(ctx context.Context, endUnixMilli int64) {
-	search := protocol.ListDeletesRequest{SinceUnixMilli: s.filter.BeforeUnixMilli, BeforeUnixMilli: endUnixMilli, TokenName: s.filter.TokenName}
+// addLaterMatches adds the repeats by the filter's token, from the end of its range on, to matchedIDs.
+func (s *deleteSelection) addLaterMatches(ctx context.Context) {
+	if s.filter.BeforeUnixMilli == math.MaxInt64 {
+		return
+	}
+	search := protocol.ListDeletesRequest{SinceUnixMilli: s.filter.BeforeUnixMilli, BeforeUnixMilli: math.MaxInt64, TokenName: s.filter.TokenName}
 	s.searchLogs(s.gateways, func(gateway gatewayKey) (protocol.ListDeletesResponse, error) {
 		return s.client.ListDeletesWithRepeats(ctx, gateway.site, gateway.name, search, s.isSelected)
 	}, func(gateway gatewayKey, listed protocol.ListDeletesResponse) {
@@ -166,8 +170,8 @@ func (s *deleteSelection) skipOtherDeletes(ctx context.Context, start time.Time)
 	search := protocol.ListDeletesRequest{SinceUnixMilli: start.UnixMilli(), BeforeUnixMilli: s.filter.SinceUnixMilli}
 	reason, includesMatches := "its first delete precedes --since", s.filter.TokenName != ""
 	if includesMatches {
-		search.BeforeUnixMilli, reason = max(s.filter.BeforeUnixMilli, time.Now().UnixMilli()), reason+", or another token has deleted it too"
-		s.addLaterMatches(ctx, search.BeforeUnixMilli)
+		search.BeforeUnixMilli, reason = math.MaxInt64, reason+", or another token has deleted it too"
+		s.addLaterMatches(ctx)
 	}
 	isSelected := maps.Clone(s.isSelected)
 	s.searchLogs(s.gateways, func(gateway gatewayKey) (protocol.ListDeletesResponse, error) {

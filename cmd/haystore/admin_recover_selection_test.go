@@ -197,3 +197,14 @@ func TestRecoveryFailsUnlessEachCheckpointHasItsEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoverySearchesBeyondTheTimeOfTheCommand(t *testing.T) {
+	f, now := newDeleteLogFixture(t), time.Now()
+	f.deleteObject(loggedDelete{1, "a-0", "job", now.Add(-time.Second)})
+	f.deleteObject(loggedDelete{2, "b-0", "job", now.Add(-time.Second)})
+	f.deletes[1].time = now.Add(10 * time.Minute)
+	f.deletes = append(f.deletes, loggedDelete{1, "b-0", "app", now.Add(10 * time.Minute)})
+	selected, _, err := f.selectObjects(now.Add(-time.Hour), "--deleted-by", "job")
+	require.NoError(t, err)
+	require.Equal(t, []string{"2"}, selected)
+}

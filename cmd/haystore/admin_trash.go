@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -115,7 +116,7 @@ output: each run makes new copies.`,
 		}
 		if !since.IsZero() {
 			if before.IsZero() {
-				before = time.Now()
+				before = time.UnixMilli(math.MaxInt64) // a log's clock may be ahead of this one
 			}
 			ids, err = session.listDeletes(ctx, protocol.ListDeletesRequest{SinceUnixMilli: since.UnixMilli(), BeforeUnixMilli: before.UnixMilli(), TokenName: tokenName})
 		}
