@@ -1,11 +1,10 @@
-# A gateway that a restore skipped never returned its copy links.
+# A gateway that a restore did not read never returned its copy links, takedowns and deletes.
 
-Status: narrowed
+Status: fixed
 
-- **Found by:** a model testing the operator's tools.
+- **Found by:** a model testing the operator's tools; the gateway that joined after the backup, by one reading the code.
 - **Symptom:** the gateway returned with its `data_dir`. `erasure-status` said `erased` while four files had a tus chunk or a recovered object's original, and a takedown did not bar that original's recovery.
-- **Cause:** only the restore read the logs of links, from the gateways that answered it.
-- **Fix:** a heartbeat tells a skipped node of the restore, and its gateway commits the links that it logged until then.
-- **Still open:** a takedown before that commit does not mark the original. From reading: `erasure-status` does not wait for the commit, and the directory has no record of a skipped gateway without disks, so that one commits nothing. A full fix needs a stored record of the gateways whose links are missing; it was not tried.
-- **Test:** `TestSkippedGatewayReplaysItsCopyLinks`. `TestTakedownBarsAnOriginalThatOnlyASkippedGatewayKnows` is expected to fail.
-- **Cost:** a field in the heartbeat's response. A node that was once skipped repeats the commits after each restart and rebuild.
+- **Cause:** only the restore read the logs, from the gateways that answered it. A first fix made skipped stores replay their links, but nothing waited for that, and it missed gateways without disks.
+- **Fix:** the restore records which gateways it read, and which it skipped or found only in others' volume maps. Each unread one replays its logs since the backup. Until it reports that, or is given up, erasures and takedowns of older objects are `pending`, and their recovery is refused. A gateway in no map replays too, but nothing waits for it. Nor does anything wait for a node that returns with its gateway disabled.
+- **Test:** `TestTakedownBarsAnOriginalThatOnlyASkippedGatewayKnows`, `TestSkippedGatewayReplaysItsCopyLinks`, `TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes`.
+- **Cost:** that wait, message fields, and a file in `data_dir`. The records use the type of skipped stores, because members of version 3 refuse new ones; a leader without this fix takes an awaited gateway for a skipped store.

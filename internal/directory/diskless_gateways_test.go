@@ -11,14 +11,16 @@ import (
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
-// registerWithoutDisks sends the first heartbeat of a gateway process that has no disk.
+// registerWithoutDisks sends the first heartbeats of a gateway process that has no disk.
 func (s *testSite) registerWithoutDisks(name string) {
 	heartbeat := s.nodes[1].newHeartbeat()
 	heartbeat.Node.Name, heartbeat.Node.Endpoint.Address, heartbeat.Node.Disks, heartbeat.Disks = name, "127.0.0.1:0", nil, nil
 	heartbeat.Node.Process, heartbeat.Node.URL = cluster.NewRandomID[cluster.ProcessID](), "http://127.0.0.1:0"
 	waittest.WaitUntil(s.t, "the process is registered", func() bool {
-		_, err := callSite(s, protocol.Heartbeat, heartbeat)
-		return err == nil
+		response, err := callSite(s, protocol.Heartbeat, heartbeat)
+		isReplayed := heartbeat.ReplayedRestoreUnix == response.SkippedRestoreUnix
+		heartbeat.ReplayedRestoreUnix = response.SkippedRestoreUnix
+		return err == nil && isReplayed
 	})
 	require.Len(s.t, mustCall(s, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: name}).Nodes, 1)
 }

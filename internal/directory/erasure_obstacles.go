@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -90,7 +91,10 @@ func (l *leader) findTopologyObstacle(topology *replicated.Topology, volume *sta
 // mayPredateDirectory reports whether the volume may have had shards before the last rebuild, restore or rollback.
 func (l *leader) mayPredateDirectory(volume *state.Volume) bool {
 	rebuiltUnix := l.state.GetMeta().RebuiltUnix
-	return rebuiltUnix != 0 && volume.Volume.CreatedUnix <= rebuiltUnix+concurrencyMarginSeconds
+	if rebuiltUnix == 0 { // as after a restore without volumes, which leaves the earlier ones unknown or adopted
+		return volume.Volume.ID != 0 && volume.Volume.WriterProcess == 0
+	}
+	return volume.Volume.CreatedUnix <= rebuiltUnix+concurrencyMarginSeconds
 }
 
 // listUnregisteredDisks returns the disks that an earlier directory may have given a shard of the volume, and that this
@@ -109,5 +113,8 @@ func (l *leader) listUnregisteredDisks(view state.View, volume *state.Volume) ([
 // confirmDestruction serves protocol.ConfirmDestruction.
 func (l *leader) confirmDestruction(ctx context.Context, request protocol.NameRequest) (protocol.Empty, error) {
 	_, err := l.state.Propose(ctx, state.ConfirmDestruction{Node: request.Name})
+	if err == nil && !l.isNodeKnown(request.Name) {
+		_, err = l.state.Propose(ctx, state.SettleSkippedStores{Names: []string{metadata.SkippedGatewayPrefix + request.Name}})
+	}
 	return protocol.Empty{}, err
 }

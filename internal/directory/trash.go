@@ -45,7 +45,11 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		l.state.ReadTopology(func(topology *replicated.Topology) {
 			response.Shards = topology.DescribeVolume(volume.Volume.WriteReplicas[l.options.Endpoint.Site], volume).Sources
 		})
+		if response.UnreplayedLog, err = l.findUnreplayedLog(view, volume); err != nil {
+			return err
+		}
 		response.Obstacle, err = l.findErasureObstacle(view, volume)
+		response.Obstacle = cmp.Or(response.Obstacle, response.UnreplayedLog)
 		return err
 	})
 	response.HasOtherFiles = response.Obstacle != ""

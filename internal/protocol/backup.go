@@ -27,6 +27,8 @@ type ListGatewayRecordsRequest struct {
 	IsTakedownLog bool `cbor:"IsTakedownLog,omitempty"`
 	// CopyLinkLogName, unless empty, is one of CopyLinkLogNames, and selects that log.
 	CopyLinkLogName string `cbor:"CopyLinkLogName,omitempty"`
+	// ListsNodes selects GatewayRecords.KnownDisks and Gateways in place of a log.
+	ListsNodes bool `cbor:"ListsNodes,omitempty"`
 }
 
 // GatewayRecords is the last page if Next is empty.
@@ -38,6 +40,9 @@ type GatewayRecords struct {
 	LogProblem string `cbor:"LogProblem,omitempty"`
 	// CopyLinks replaces Deleted in a page of a log of copy links.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
+	// KnownDisks and Gateways are those of the gateway's volume map.
+	KnownDisks []metadata.KnownDisk `cbor:"KnownDisks,omitempty"`
+	Gateways   []cluster.Node       `cbor:"Gateways,omitempty"`
 	// ClusterVersion, unless zero, is one that the gateway knows to have been committed.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 }

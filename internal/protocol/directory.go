@@ -68,6 +68,8 @@ type HeartbeatRequest struct {
 	Warnings []Warning `cbor:"Warnings,omitempty"`
 	// UnixMilli is the node's wall clock.
 	UnixMilli int64 `cbor:"UnixMilli"`
+	// ReplayedRestoreUnix is the last HeartbeatResponse.SkippedRestoreUnix for which the gateway has replayed its logs.
+	ReplayedRestoreUnix int64 `cbor:"ReplayedRestoreUnix,omitempty"`
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.
@@ -143,8 +145,10 @@ type HeartbeatResponse struct {
 	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 	// PredecessorUnix is until when an earlier gateway of the node's name may have run, or zero. It is nil before the import.
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
-	// SkippedRestoreUnix accompanies InventoryNeeded if a restore skipped the node. It is no earlier than that restore.
+	// SkippedRestoreUnix is set if a restore did not read the node's logs. It is no earlier than that restore.
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
+	// ReplayStartUnix, unless zero, precedes that restore's backup.
+	ReplayStartUnix int64 `cbor:"ReplayStartUnix,omitempty"`
 	// ExpectsVersion3 is set during the first seconds of a new directory that may commit cluster version 3.
 	ExpectsVersion3 bool `cbor:"ExpectsVersion3,omitempty"`
 	// RebuiltUnix is when the directory replaced an earlier one, or zero. It is nil before the import.

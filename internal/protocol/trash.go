@@ -92,6 +92,8 @@ type LocateDeletedResponse struct {
 	Garbage metadata.NeedleSet `cbor:"Garbage,omitzero"`
 	// CopyLinks has those of the requested needles.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
+	// UnreplayedLog, unless empty, says why CopyLinks and the takedown marks may be incomplete.
+	UnreplayedLog string `cbor:"UnreplayedLog,omitempty"`
 }
 
 // ContentKey identifies the duplicates that the hedges and retries of one append have left in other volumes.

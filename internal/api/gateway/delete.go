@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -108,7 +107,7 @@ func (g *Gateway) deleteObjects(request *fasthttp.RequestCtx, ids ...objectid.ID
 	}
 	err := g.objects.DeleteObjects(context.Background(), ids)
 	entry := trash.LogEntry{
-		Time: time.Now().UTC(), TokenName: g.getGrant(request).Name, Client: request.RemoteIP().String(),
+		Time: g.deleteLog.GetTime(), TokenName: g.getGrant(request).Name, Client: request.RemoteIP().String(),
 		RequestID: string(assignRequestID(request)), Status: getDeleteStatus(err),
 	}
 	if logErr := g.deleteLog.RecordDeletes(entry, ids); err == nil {

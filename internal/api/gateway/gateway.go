@@ -144,6 +144,7 @@ func New(options Options) (*Gateway, error) {
 	g.objects.Spool.CheckUploads = g.link.GetOutage
 	g.readiness = g.newReadinessMonitor()
 	g.registerGauges()
+	g.deleteLog.SetClock(g.objects.ExpiryClock.GetCorrectedTime)
 	return g, nil
 }
 
@@ -226,5 +227,6 @@ func (g *Gateway) CheckLink() error { return uploadLink{g.link, g.sender}.CheckL
 // FillHeartbeat adds the traffic since the previous call.
 func (g *Gateway) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.Traffic = g.traffic.drainReport()
+	request.ReplayedRestoreUnix = g.skippedRestore.replayedUnix.Load()
 	g.cpu.reportLoad(request)
 }

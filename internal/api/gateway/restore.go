@@ -11,6 +11,9 @@ import (
 
 // listGatewayRecords serves protocol.ListGatewayRecords.
 func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGatewayRecordsRequest) (protocol.GatewayRecords, error) {
+	if request.ListsNodes {
+		return g.listKnownNodes(), nil
+	}
 	if request.CopyLinkLogName != "" {
 		return g.listLoggedCopyLinks(request)
 	}
@@ -40,4 +43,14 @@ func (g *Gateway) listLoggedDeletes(request protocol.ListDeletesRequest) (delete
 		deleted = append(deleted, id.Needle)
 	}
 	return deleted, next, err
+}
+
+func (g *Gateway) listKnownNodes() protocol.GatewayRecords {
+	response := protocol.GatewayRecords{KnownDisks: g.routes.ListKnownDisks()}
+	for _, record := range g.routes.ListNodes() {
+		if record.Node.URL != "" {
+			response.Gateways = append(response.Gateways, record.Node)
+		}
+	}
+	return response
 }

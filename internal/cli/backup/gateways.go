@@ -92,13 +92,17 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 // importDisklessGateways adds the records that a backup lacks for its own site, because only the other site keeps them.
 func (r *restore) importDisklessGateways(ctx context.Context) error {
 	var syncRecords metadata.SyncRecords
-	generation := uint32(r.header.StartedAt.Unix()) // differs from that of each destroyed record in the backup
 	for _, gateway := range r.header.Gateways {
 		if r.header.ClusterVersion >= cluster.Version3 && !containsNode(r.header.Stores, gateway.getID()) {
-			syncRecords.KnownDisks = append(syncRecords.KnownDisks, metadata.NewGatewayDisk(gateway.Endpoint.Site, gateway.Name, generation))
+			syncRecords.KnownDisks = append(syncRecords.KnownDisks, r.newGatewayDisk(gateway.getID()))
 		}
 	}
 	return r.importer.pushSyncRecords(ctx, syncRecords)
+}
+
+func (r *restore) newGatewayDisk(gateway metadata.SkippedStore) metadata.KnownDisk {
+	generation := uint32(r.header.StartedAt.Unix()) // differs from that of each destroyed record in the backup
+	return metadata.NewGatewayDisk(gateway.Site, gateway.Name, generation)
 }
 
 func (r *restore) importLoggedDeletes(ctx context.Context) error {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +27,17 @@ func TestSkippedNameSelectsOneSite(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, imported.Volumes, 1)
 	require.Equal(t, []metadata.SkippedStore{{Site: cluster.SiteB, Name: "a-0"}, {Name: "absent"}}, imported.SkippedStores)
+}
+
+func TestGatewayThatAnEarlierRestoreSkippedReplaysFromTheEarlierBackup(t *testing.T) {
+	absent := metadata.SkippedStore{Name: metadata.SkippedGatewayPrefix + "absent"}
+	earlier := []metadata.SkippedStore{absent, metadata.ReplayInterval{StartUnix: 100, EndUnix: 200}.EncodeRecord()}
+	r := &restore{header: Header{StartedAt: time.Now()}, latestRecordUnix: time.Now().Unix(), earlierRecords: earlier}
+	records := r.listGatewayRecords(nil, nil)
+	require.Equal(t, absent, records[0])
+	interval, _ := metadata.ParseReplayInterval(records[1])
+	require.EqualValues(t, 100, interval.StartUnix)
+	require.GreaterOrEqual(t, interval.EndUnix, r.latestRecordUnix)
 }
 
 func TestRestoreRefusesAnIncompleteListing(t *testing.T) {

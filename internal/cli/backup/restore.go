@@ -64,6 +64,8 @@ type restore struct {
 	logProblems  map[string]string
 	// answeredGateways has those whose delete logs were read.
 	answeredGateways []Store
+	// earlierRecords has those of the backup that start with metadata.RestoreRecordPrefix.
+	earlierRecords []metadata.SkippedStore
 }
 
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
@@ -122,7 +124,11 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importLoggedDeletes(ctx); err != nil {
 		return totals, err
 	}
+	var unreadGateways []metadata.SkippedStore
 	if r.header.ClusterVersion >= cluster.Version3 {
+		if unreadGateways, err = r.importKnownNodes(ctx); err != nil {
+			return totals, err
+		}
 		if err := readNodes("gateway", r.answeredGateways, func(gateway Store) error { return r.importCopyLinks(ctx, gateway) }); err != nil {
 			return totals, err
 		}
@@ -130,12 +136,13 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err
 	}
+	gatewayRecords := r.listGatewayRecords(gateways, unreadGateways)
 	skippedStores := slices.DeleteFunc(r.skipped, func(id metadata.SkippedStore) bool {
 		return containsNode(readStores, id) || containsNode(gateways, id) && !containsNode(stores, id)
 	})
 	totals.KeyCount, totals.KeylessCount, totals.LogProblems = len(r.header.Keys), r.keylessCount, r.logProblems
 	totals.ReadStoreCount, totals.SkippedStoreCount = len(readStores), len(skippedStores)
-	return totals, r.importer.finishImport(ctx, skippedStores)
+	return totals, r.importer.finishImport(ctx, append(skippedStores, gatewayRecords...))
 }
 
 // readGateways also tries the other nodes: a skipped one may run, and a backup of cluster version 2 lists no gateways.
@@ -234,7 +241,9 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 			delete(r.listed, syncRecord.Volume.ID)
 		}
 		for _, store := range syncRecords.SkippedStores {
-			if !store.IsSettled && !slices.Contains(r.skipped, store) {
+			if strings.HasPrefix(store.Name, metadata.RestoreRecordPrefix) {
+				r.earlierRecords = append(r.earlierRecords, store)
+			} else if !store.IsSettled && !slices.Contains(r.skipped, store) {
 				r.skipped = append(r.skipped, store)
 			}
 		}

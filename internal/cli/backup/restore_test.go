@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -77,7 +79,7 @@ func tryRestore(t *testing.T, page metadata.SyncRecords, listing protocol.ListSt
 				position = request.Page.End
 				imported.Volumes = append(imported.Volumes, request.SyncRecords.Volumes...)
 				imported.Tombstones = append(imported.Tombstones, request.SyncRecords.Tombstones...)
-				imported.SkippedStores = append(imported.SkippedStores, request.SyncRecords.SkippedStores...)
+				imported.SkippedStores = append(imported.SkippedStores, slices.DeleteFunc(request.SyncRecords.SkippedStores, isGatewayRecord)...)
 			}
 			return protocol.PushSyncRecordsResponse{Imported: position}, nil
 		})
@@ -93,4 +95,8 @@ func tryRestore(t *testing.T, page metadata.SyncRecords, listing protocol.ListSt
 	defer mutex.Unlock()
 	require.Equal(t, err == nil, position.Complete)
 	return imported, err
+}
+
+func isGatewayRecord(record metadata.SkippedStore) bool {
+	return strings.HasPrefix(record.Name, metadata.RestoreRecordPrefix)
 }

@@ -80,6 +80,7 @@ type heartbeat struct {
 	jobs         []protocol.JobProgress
 	refusedDisks []protocol.RefusedDisk
 	warnings     []protocol.Warning
+	replayedUnix int64
 }
 
 type readRate struct {

@@ -66,7 +66,9 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 			}
 		}
 	})
-	if len(response.InventoryNeeded) > 0 {
+	interval, err := f.findReplayInterval(node.Name)
+	response.ReplayStartUnix, response.SkippedRestoreUnix = interval.StartUnix, interval.EndUnix
+	if err == nil && interval.EndUnix == 0 && len(response.InventoryNeeded) > 0 { // the restore of an older build records no interval
 		response.SkippedRestoreUnix, err = f.findSkippedRestoreUnix(node.Name)
 	}
 	return response, err
@@ -82,7 +84,10 @@ func (f *Fleet) IsSilent(name string) bool {
 func (f *Fleet) recordHeartbeat(request protocol.HeartbeatRequest, now time.Time) {
 	name := request.Node.Name
 	f.detector.ObserveHeartbeat(request, now)
-	f.heartbeats[name] = heartbeat{receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings}
+	f.heartbeats[name] = heartbeat{
+		receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings,
+		replayedUnix: request.ReplayedRestoreUnix,
+	}
 	for _, report := range request.Disks {
 		f.diskReports[report.Disk] = report
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -66,8 +67,9 @@ func (f *Fleet) settleSkippedStores(ctx context.Context) error {
 			return !isRegistered || !hasHeartbeat || len(latest.refusedDisks) > 0 || !topology.IsInventoried(node.Node)
 		})
 	})
-	if len(names) > 0 {
+	gatewayRecords, gatewayErr := f.listReplayedGateways()
+	if names = append(names, gatewayRecords...); len(names) > 0 {
 		_, err = f.options.State.Propose(ctx, state.SettleSkippedStores{Names: names})
 	}
-	return err
+	return errors.Join(err, gatewayErr)
 }

@@ -1,6 +1,9 @@
 package state
 
 import (
+	"bytes"
+	"errors"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
@@ -42,11 +45,14 @@ func (t *transaction) settleSkippedStore(name string) (wasSkipped bool) {
 
 // ListSkippedStores returns those of both sites, including the settled ones.
 func (v View) ListSkippedStores() (stores []metadata.SkippedStore, err error) {
-	prefix := makeKey(prefixSkippedStore)
-	err = v.scanKeys(prefix, prefix, func(_, value []byte) (bool, error) {
-		store, err := decodeValue[metadata.SkippedStore](value)
-		stores = append(stores, store)
-		return true, err
-	})
+	for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
+		prefix, end := makeSkippedStoreKey(site, ""), makeSkippedStoreKey(site, metadata.RestoreRecordPrefix)
+		err = errors.Join(err, v.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
+			if bytes.HasPrefix(key, end) {
+				return false, nil
+			}
+			return true, appendDecoded(&stores, value)
+		}))
+	}
 	return stores, err
 }

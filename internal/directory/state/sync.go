@@ -202,7 +202,7 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 		if syncRecords, end.NextKey, err = v.readDisksAndLinks(start.NextKey, maxBytes); err != nil || end.NextKey != "" {
 			return syncRecords, end, err
 		}
-		if syncRecords.SkippedStores, err = v.ListSkippedStores(); err != nil {
+		if syncRecords.SkippedStores, err = v.listRestoreRecords(makeKey(prefixSkippedStore)); err != nil {
 			return syncRecords, end, err
 		}
 	}

@@ -201,7 +201,7 @@ func (m *Map) savePage(page protocol.FollowRoutesResponse) {
 	keyCount := len(m.keyring.listKeys())
 	hasNewKeys := keyCount > m.savedKeys
 	// Encoded sizes of a replicated route, of what a stripe adds, and roughly of a node.
-	liveBytes := 25*m.table.routeCount + 52*len(m.table.wide) + 400*len(m.table.nodes)
+	liveBytes := 25*m.table.routeCount + 52*len(m.table.wide) + 400*(len(m.table.nodes)+len(m.table.departedDisks))
 	var err error
 	switch {
 	case m.file.needsRewrite(int64(liveBytes)):
@@ -232,7 +232,7 @@ func (m *Map) listKeySources() (sources []cluster.Key) {
 
 // emitSnapshot puts the cursor last, so that a damaged snapshot is fetched again from the start.
 func (m *Map) emitSnapshot(emit func(protocol.FollowRoutesResponse) error) error {
-	head := protocol.FollowRoutesResponse{Keys: m.listKeySources()}
+	head := protocol.FollowRoutesResponse{Keys: m.listKeySources(), Nodes: m.table.encodeDepartedDisks()}
 	for _, name := range slices.Sorted(maps.Keys(m.table.nodes)) {
 		head.Nodes = append(head.Nodes, *m.table.nodes[name])
 	}

@@ -38,6 +38,8 @@ type table struct {
 	// Records are replaced, never modified, so that callers can keep them.
 	nodes      map[string]*metadata.NodeRecord
 	diskOwners map[cluster.DiskID]*metadata.NodeRecord
+	// departedDisks has the last node of each disk that has left diskOwners.
+	departedDisks map[cluster.DiskID]string
 }
 
 func newTable() *table {
@@ -45,6 +47,7 @@ func newTable() *table {
 		pages:   map[cluster.VolumeID]*page{},
 		diskIDs: []cluster.DiskID{0}, diskIndexes: map[cluster.DiskID]diskIndex{0: 0},
 		nodes: map[string]*metadata.NodeRecord{}, diskOwners: map[cluster.DiskID]*metadata.NodeRecord{},
+		departedDisks: map[cluster.DiskID]string{},
 	}
 }
 
@@ -53,6 +56,7 @@ func (t *table) setNode(record metadata.NodeRecord) {
 		for _, disk := range previous.Node.Disks {
 			if owner := t.diskOwners[disk]; owner != nil && owner.Node.Name == record.Node.Name {
 				delete(t.diskOwners, disk)
+				t.departedDisks[disk] = record.Node.Name
 			}
 		}
 		delete(t.nodes, record.Node.Name)
@@ -65,6 +69,7 @@ func (t *table) setNode(record metadata.NodeRecord) {
 		// A node that is down keeps listing a disk that has since been moved to another node.
 		if t.diskOwners[disk] == nil || record.Health != cluster.Down {
 			t.diskOwners[disk] = addDiskHealth(&record, disk)
+			delete(t.departedDisks, disk)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package trash
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -51,7 +52,9 @@ func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID) (linke
 			copies, err := parseCopyIDs(located.CopyLinks)
 			mutex.Lock()
 			defer mutex.Unlock()
-			linked = append(linked, copies...)
+			if linked = append(linked, copies...); err == nil && located.UnreplayedLog != "" {
+				return errors.New(located.UnreplayedLog)
+			}
 			return err
 		})
 	}

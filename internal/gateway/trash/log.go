@@ -61,6 +61,7 @@ type Log struct {
 	name, directory string
 	retention       time.Duration
 	logger          *slog.Logger
+	getTime         func() time.Time
 	forward         ForwardFunc
 	queue           entryQueue
 	creation        logCreation
@@ -70,7 +71,7 @@ type Log struct {
 // NewLog returns the log below dataDirectory, without reading it.
 func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 	newLog := func(name string, retention time.Duration) *Log {
-		return &Log{fileSystem: fileSystem, name: name, directory: filepath.Join(dataDirectory, name), retention: retention, logger: logger}
+		return &Log{fileSystem: fileSystem, name: name, directory: filepath.Join(dataDirectory, name), retention: retention, logger: logger, getTime: time.Now}
 	}
 	l := newLog("deletes", logRetention)
 	l.Takedowns = newLog("takedowns", logRetention)
@@ -82,6 +83,16 @@ func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 func (l *Log) listLogs() []*Log {
 	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks, l.checkpoints}
 }
+
+// SetClock makes l and its other logs date their entries and files by getTime. It precedes their use.
+func (l *Log) SetClock(getTime func() time.Time) {
+	for _, log := range l.listLogs() {
+		log.getTime = getTime
+	}
+}
+
+// GetTime returns the time for a new entry.
+func (l *Log) GetTime() time.Time { return l.getTime().UTC() }
 
 // FindLog returns l or one of its other logs, or nil.
 func (l *Log) FindLog(name string) *Log {
@@ -109,7 +120,7 @@ func encodeEntries(entry LogEntry, ids []objectid.ID) (lines []byte) {
 func getLogName(day time.Time) string { return day.UTC().Format(time.DateOnly) + logSuffix }
 
 func (l *Log) appendLines(lines []byte) error {
-	path := filepath.Join(l.directory, getLogName(time.Now()))
+	path := filepath.Join(l.directory, getLogName(l.GetTime()))
 	file, err := l.fileSystem.Open(path, vfs.ReadWrite)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = l.beginDay(path)
@@ -136,7 +147,7 @@ func (l *Log) beginDay(path string) (vfs.File, error) {
 	// At most two files go each day, so that a clock that is briefly ahead cannot empty the log.
 	names, _ := l.fileSystem.ListDirectory(l.directory)
 	for _, name := range names[:min(len(names), 2)] {
-		if name < getLogName(time.Now().Add(-l.retention)) {
+		if name < getLogName(l.GetTime().Add(-l.retention)) {
 			_ = l.fileSystem.Remove(filepath.Join(l.directory, name)) // tried again tomorrow
 		}
 	}

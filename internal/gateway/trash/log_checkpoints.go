@@ -67,7 +67,7 @@ func (l *Log) SendCheckpoints(ctx context.Context, node cluster.Node, send Forwa
 
 // ListCheckpoints returns a page of the checkpoints of other gateways' logs. It merges each run of successive ones.
 func (l *Log) ListCheckpoints(request protocol.ListDeletesRequest) (response protocol.ListDeletesResponse, err error) {
-	request.SinceUnixMilli = max(request.SinceUnixMilli, time.Now().Add(-checkpointRetention).UnixMilli())
+	request.SinceUnixMilli = max(request.SinceUnixMilli, l.GetTime().Add(-checkpointRetention).UnixMilli())
 	runs := map[protocol.LogPosition]protocol.LogCheckpoint{}
 	response.Next, err = l.checkpoints.visitEntries(request, func(entry LogEntry, _ objectid.ID) {
 		checkpoint := entry.Checkpoint

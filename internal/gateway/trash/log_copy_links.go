@@ -14,7 +14,7 @@ const chunkLogRetention = 4 * 24 * time.Hour
 
 // RecordCopyLinks is RecordDeletes for links, which a restore would otherwise lose if they are newer than its backup.
 func (l *Log) RecordCopyLinks(links []metadata.CopyLink) (failures error) {
-	now, linesByLog := time.Now().UTC(), map[*Log][]byte{}
+	now, linesByLog := l.GetTime(), map[*Log][]byte{}
 	for _, link := range links {
 		log := l.copyLinks
 		if id, err := objectid.Parse(link.CopyID); err == nil && id.ExpiresUnix != 0 && int64(id.ExpiresUnix) < now.Add(chunkLogRetention/2).Unix() {

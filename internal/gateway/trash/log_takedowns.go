@@ -2,7 +2,6 @@ package trash
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -12,7 +11,7 @@ import (
 // RecordTakedowns logs ids as deleted and marked, and copies as only marked. A copy may be live, so its entry has
 // status 0, which no build reads as a delete.
 func (l *Log) RecordTakedowns(ids, copies []objectid.ID) error {
-	now := time.Now().UTC()
+	now := l.GetTime()
 	return l.recordLines(now, append(encodeEntries(LogEntry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(LogEntry{Time: now}, copies)...))
 }
 

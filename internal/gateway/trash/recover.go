@@ -54,6 +54,8 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	case !located.Deleted.ToBitmap().Contains(sequence):
 		id.outcome.State = protocol.ObjectLive
 		return nil
+	case located.UnreplayedLog != "":
+		return errors.New(located.UnreplayedLog)
 	}
 	copies, err := parseCopyIDs(located.CopyLinks)
 	if err != nil {

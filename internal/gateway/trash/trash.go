@@ -104,6 +104,7 @@ func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, se
 		}
 		merged.Deleted, merged.Shards = merged.Deleted.Union(response.Deleted), append(merged.Shards, response.Shards...)
 		merged.Garbage, merged.CopyLinks = merged.Garbage.Union(response.Garbage), append(merged.CopyLinks, response.CopyLinks...)
+		merged.UnreplayedLog = cmp.Or(merged.UnreplayedLog, response.UnreplayedLog)
 		if response.HasOtherFiles && !merged.HasOtherFiles {
 			merged.HasOtherFiles, merged.Obstacle = true, cmp.Or(response.Obstacle, "a job, or a disk that is missing or starting, may have a copy")
 		}

@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// maxMapsPerSite bounds the gateways whose volume maps are read. Each map has all nodes of its site.
+const maxMapsPerSite = 8
+
+// importKnownNodes imports the disks of the gateways' volume maps, which include those that joined and left since the
+// backup. It returns the maps' gateways that were not read.
+func (r *restore) importKnownNodes(ctx context.Context) (unreadGateways []metadata.SkippedStore, _ error) {
+	var disks []metadata.KnownDisk
+	var mapCounts [2]int
+	isListed, isRead := map[metadata.KnownDisk]bool{}, map[Store]bool{}
+	// A gateway that is newer than the backup may have missed a disk.
+	older := slices.DeleteFunc(slices.Clone(r.answeredGateways), func(gateway Store) bool { return !containsNode(r.header.Gateways, gateway.getID()) })
+	for _, gateway := range slices.Concat(older, r.answeredGateways) {
+		site := gateway.Endpoint.Site
+		if isRead[gateway] || mapCounts[site] == maxMapsPerSite {
+			continue
+		}
+		isRead[gateway], mapCounts[site] = true, mapCounts[site]+1
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := rpc.Call(callCtx, r.Lost.Client, gateway.Endpoint, protocol.ListGatewayRecords, protocol.ListGatewayRecordsRequest{ListsNodes: true})
+		if cancel(); err != nil {
+			return nil, fmt.Errorf("gateway %s of site %s: %w", gateway.Name, site, err)
+		}
+		for _, node := range page.Gateways {
+			id := metadata.SkippedStore{Site: site, Name: node.Name}
+			if slices.Contains(unreadGateways, id) || slices.ContainsFunc(r.answeredGateways, func(read Store) bool { return read.getID() == id || read.Endpoint == node.Endpoint }) {
+				continue
+			}
+			if unreadGateways = append(unreadGateways, id); len(node.Disks) == 0 { // confirm-destroyed needs a disk
+				page.KnownDisks = append(page.KnownDisks, r.newGatewayDisk(id))
+			}
+		}
+		for _, disk := range page.KnownDisks {
+			if !isListed[disk] {
+				disks, isListed[disk] = append(disks, disk), true
+			}
+		}
+	}
+	for batch := range slices.Chunk(disks, recordsPerPush) {
+		if err := r.importer.pushSyncRecords(ctx, metadata.SyncRecords{KnownDisks: batch}); err != nil {
+			return nil, err
+		}
+	}
+	return unreadGateways, nil
+}

@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
+)
+
+// listGatewayRecords returns the records by which each gateway that was not read learns to replay its logs.
+func (r *restore) listGatewayRecords(gateways []Store, unreadGateways []metadata.SkippedStore) (records []metadata.SkippedStore) {
+	// An earlier restore's gateway stays skipped, because this one has read only the entries since its own backup.
+	interval := metadata.ReplayInterval{StartUnix: max(r.newLogRequest().SinceUnixMilli/1000, 1), EndUnix: time.Now().Unix()}
+	for _, record := range r.earlierRecords {
+		if !record.IsSettled && strings.HasPrefix(record.Name, metadata.SkippedGatewayPrefix) {
+			records = append(records, record)
+		}
+	}
+	for _, record := range r.earlierRecords {
+		if earlier, isInterval := metadata.ParseReplayInterval(record); isInterval && len(records) > 0 {
+			interval.StartUnix = min(interval.StartUnix, earlier.StartUnix)
+		}
+	}
+	newSkippedRecord := func(id metadata.SkippedStore) metadata.SkippedStore {
+		return metadata.SkippedStore{Site: id.Site, Name: metadata.SkippedGatewayPrefix + id.Name}
+	}
+	for _, id := range r.skipped[:len(r.SkippedStores)] {
+		isStoreOnly := len(r.header.Gateways) > 0 && containsNode(r.header.Stores, id) && !containsNode(gateways, id)
+		if !isStoreOnly && !containsNode(r.answeredGateways, id) {
+			records = append(records, newSkippedRecord(id))
+		}
+	}
+	for _, id := range unreadGateways {
+		records = append(records, newSkippedRecord(id))
+	}
+	skippedRecords := records
+	for _, gateway := range r.answeredGateways {
+		if !slices.Contains(skippedRecords, newSkippedRecord(gateway.getID())) {
+			records = append(records, metadata.SkippedStore{Site: gateway.Endpoint.Site, Name: metadata.ReadGatewayPrefix + gateway.Name, IsSettled: true})
+		}
+	}
+	return append(records, interval.EncodeRecord())
+}
