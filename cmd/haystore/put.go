@@ -64,10 +64,14 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 	if o.isResumable && o.idempotencyKey != "" {
 		return errors.New("--resumable cannot be combined with --idempotency-key; for a repeat that prints the same ID, use --upload-url")
 	}
-	// A closed terminal or pipe is an interrupt too, so that uploads in flight are recorded. nohup ignores SIGHUP.
-	signals := slices.DeleteFunc([]os.Signal{syscall.SIGHUP}, signal.Ignored)
-	ctx, stop := signal.NotifyContext(command.Context(), append(signals, syscall.SIGPIPE)...)
-	defer stop()
+	signal.Ignore(syscall.SIGPIPE) // a closed output ends the batch by its write error
+	// A closed terminal is an interrupt too, so that uploads in flight are recorded. nohup ignores SIGHUP.
+	ctx := command.Context()
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	defer announceWaitAfterInterrupt(ctx, command.ErrOrStderr())()
 	batch, err := o.createBatch(command)
 	if err != nil {

@@ -5,8 +5,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,4 +58,20 @@ func requirePutRecordsOneObject(ctx context.Context, t *testing.T, f clientFixtu
 	f.SetInterceptor(nil)
 	f.requireSuccess("", "delete", "manifest.csv")
 	f.requireCounts(1, 0)
+}
+
+// A write to a closed socket raises SIGPIPE too.
+func TestPutContinuesAfterABrokenConnection(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree("tree", map[string]string{"1": "1", "2": "2", "3": "3", "4": "4"})
+	var once sync.Once
+	f.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		once.Do(func() {
+			_ = syscall.Kill(os.Getpid(), syscall.SIGPIPE)
+			time.Sleep(100 * time.Millisecond) // an ignored signal has no effect to wait for
+		})
+		next.ServeHTTP(w, r)
+	})
+	f.requireSuccess("", "put", "tree", "--parallel", "1")
+	f.requireCounts(4, 4)
 }

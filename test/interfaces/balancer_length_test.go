@@ -26,7 +26,8 @@ func TestNginxRefusesAnHTTP10UploadWithoutALength(t *testing.T) {
 				"POST /v1/uploads/x HTTP/1.0\r\nX-HTTP-Method-Override: DELETE": http.StatusOK,
 				"POST /v1/objects HTTP/1.0\r\nContent-Length: 0":                http.StatusOK,
 				"POST /v1/objects HTTP/1.1":                                     http.StatusOK,
-				"POST /v1/uploads HTTP/1.0":                                     http.StatusOK,
+				"POST /v1/uploads?signature=x HTTP/1.0":                         http.StatusBadRequest,
+				"POST /v1/uploads HTTP/1.0\r\nTus-Resumable: 1.0.0":             http.StatusOK,
 			} {
 				conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
 				require.NoError(t, err)
