@@ -10,8 +10,11 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/sys/machine"
 )
 
 // healthPaths are served on every listener.
@@ -39,7 +42,12 @@ func (n *node) splitAdminListener(operatorHandler http.Handler) (public http.Han
 }
 
 // serveUnknownPath has its own code, so that a client with a wrong base URL does not take an object for deleted.
-func serveUnknownPath(w http.ResponseWriter, _ *http.Request) {
+func serveUnknownPath(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodHead { // without a body, clients take a 404 with the type of JSON for "not_found"
+		w.Header().Set("Cache-Control", "no-store")
+		w.WriteHeader(http.StatusNotFound)
+		return
+	}
 	auth.WriteError(w, http.StatusNotFound, "unknown_path", "no such endpoint")
 }
 
@@ -52,18 +60,24 @@ func (n *node) serveWithoutGateway(ctx context.Context, listener net.Listener, h
 	if err != nil {
 		return err
 	}
-	return n.serveHTTP(ctx, tls.NewListener(listener, tlsConfig), handler)
+	return n.serveHTTP(ctx, tls.NewListener(limitConnections(listener), tlsConfig), handler)
 }
 
 // serveOperatorHTTP serves handler without TLS. Where tokens would cross the network, it serves only healthPaths and the metrics.
 func (p *process) serveOperatorHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return p.serveHTTP(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return p.serveHTTP(ctx, limitConnections(listener), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.allowsPlainTokens(listener) || r.URL.Path == "/metrics" || slices.Contains(healthPaths, r.URL.Path) {
 			handler.ServeHTTP(w, r)
 			return
 		}
 		auth.WriteError(w, http.StatusForbidden, "forbidden", "this endpoint needs HTTPS, a loopback http_listen, or security.allow_plain_http = true")
 	}))
+}
+
+// limitConnections leaves descriptors free, without which a changed token file could not be read.
+func limitConnections(listener net.Listener) net.Listener {
+	const descriptorDivisor = 16
+	return netutil.LimitListener(listener, machine.GetDescriptorLimit()/descriptorDivisor)
 }
 
 // refuseObjectPaths answers the gateway's API with a retryable error, since 404 would say that an object is deleted.
