@@ -145,7 +145,7 @@ func (u *upload) isUntried(volume volumeStatus) bool {
 func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) error {
 	l := u.volumePool
 	signs := []time.Time{u.progressAt, lastCommittedAt}
-	if latest == nil || latest.status.DeliveredAt.IsZero() {
+	if latest == nil && len(l.listVolumes()) > 0 || latest != nil && latest.status.DeliveredAt.IsZero() {
 		signs = append(signs, l.options.Transport.GetProgressTime(l.class))
 	}
 	u.progressAt = slices.MaxFunc(signs, time.Time.Compare)

@@ -1,0 +1,29 @@
+package writer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOtherPoolsProgressDoesNotProlongAWaitForAVolume(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.appendDurably(1)
+		f.runLocked(func() { f.directoryErr = errors.New("no majority") })
+		imagesEnded := make(chan struct{})
+		defer func() { <-imagesEnded }()
+		go func() {
+			defer close(imagesEnded)
+			for range 60 {
+				f.appendDurably(1)
+				time.Sleep(time.Second)
+			}
+		}()
+		start := time.Now()
+		_, err := f.tryAppend(2 * MaxImageBytes)
+		require.ErrorIs(t, err, errNoVolume)
+		require.Less(t, time.Since(start), volumeWaitTimeout+time.Second)
+	})
+}
