@@ -89,7 +89,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Most wall clocks of site {{ $labels.site }} have stepped, so its gateways refuse requests for expiring objects.
-          description: Correct the clocks. If they are right, stop all five directory members of the site, and then start them.
+          description: Correct the clocks. If they are right, stop all five directory members of the site, and then start them. If the other site is dark, then restart the gateways.
       - alert: HaystoreClocksUnconfirmed
         expr: max by (site) (haystore_directory_clock_gap_seconds) > 0 unless max by (site) (haystore_directory_clock_gap_seconds offset 6h) > 0
         for: 5m

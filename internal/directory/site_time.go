@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -8,9 +9,9 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// getSiteUnixMilli returns zero while the site's machines disagree.
+// getSiteUnixMilli continues the site's time while its machines disagree or are too few. It is zero until they have agreed.
 func (l *leader) getSiteUnixMilli() int64 {
-	return l.siteTime.FilterMedian(l.Clock.GetMedian(time.Now()))
+	return cmp.Or(l.siteTime.FilterMedian(l.Clock.GetMedian(time.Now())), l.siteTime.GetUnixMilli())
 }
 
 // getExpiryUnixMilli returns the earliest of the wall clocks' median, both sites' times and the elapsed time, or zero

@@ -179,7 +179,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 	}
 	n.gateway.RegisterHandlers(n.server)
 	n.heartbeater.handlers = append(n.heartbeater.handlers, n.gateway.HandleHeartbeat, n.gateway.RecordPredecessor, n.gateway.RecordSkippedRestore)
-	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, func(request *protocol.HeartbeatRequest) {
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, n.gateway.ReportClock, func(request *protocol.HeartbeatRequest) {
 		request.Peers = peers.DrainReports()
 	})
 	return nil

@@ -25,6 +25,7 @@ func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
 	return &readiness.Monitor{
 		Endpoint: g.options.Node.Endpoint, Routes: g.routes, ListRemotePeers: g.link.ListPeers, Logger: g.options.Logger,
 		IsStarted:        func() bool { return g.getStartupProblem() == "" },
+		IsClockWrong:     g.objects.ExpiryClock.IsContradicted,
 		CountBusyPeriods: func() uint64 { return g.cpu.GetStatus().LateWindowCount },
 		CheckLease: func(ctx context.Context, store cluster.Endpoint, key cluster.NeedleKey) error {
 			_, err := rpc.Call(ctx, g.options.Client, store, protocol.CheckLease, key)
@@ -41,6 +42,13 @@ func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
 func (g *Gateway) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	g.readiness.RecordHeartbeat(response.Site)
 	g.objects.ExpiryClock.RecordSiteTime(response.SiteUnixMilli, response.PeerUnixMilli)
+}
+
+// ReportClock adds a warning to a heartbeat while the gateway's clock is wrong.
+func (g *Gateway) ReportClock(request *protocol.HeartbeatRequest) {
+	if g.objects.ExpiryClock.IsContradicted() {
+		request.Warnings = append(request.Warnings, protocol.Warning{Text: readiness.ClockProblem})
+	}
 }
 
 func (g *Gateway) getCondition(context.Context, protocol.Empty) (protocol.GatewayCondition, error) {

@@ -63,6 +63,13 @@ func (c *ExpiryClock) RecordSiteTime(siteUnixMilli, peerUnixMilli int64) {
 // HasSiteTime reports whether RecordSiteTime has been given a time.
 func (c *ExpiryClock) HasSiteTime() bool { return c.latest.Load() != nil }
 
+// IsContradicted reports whether GetTime fails although HasSiteTime is true.
+func (c *ExpiryClock) IsContradicted() bool {
+	latest := c.latest.Load()
+	_, err := c.confirmTime(latest)
+	return latest != nil && err != nil
+}
+
 // AwaitSiteTime returns once HasSiteTime is true, or the gateway's first heartbeat must have ended.
 func (c *ExpiryClock) AwaitSiteTime() {
 	const timeout, pollInterval = 2 * time.Second, 10 * time.Millisecond
@@ -124,6 +131,9 @@ func (c *ExpiryClock) IsExpired(id objectid.ID) (bool, error) {
 func (u *Upload) getExpiry() (expiresUnix uint32, _ error) {
 	if u.content.TTL == 0 && u.content.ExpiresUnix == 0 {
 		return 0, nil
+	}
+	if u.content.ExpiresUnix == 0 && !u.service.awaitAgreedTime(u.ctx) {
+		return 0, ErrClockUnconfirmed
 	}
 	now, err := u.service.ExpiryClock.GetTime()
 	if err != nil {

@@ -17,3 +17,14 @@ func (s *Service) AwaitConfirmedTime(ctx context.Context) (time.Time, error) {
 	}
 	return s.ExpiryClock.GetTime()
 }
+
+// awaitAgreedTime reports whether the gateway has seen the sites agree. An expiry is final, so one site's time does not
+// suffice. After a cut, uploads resume before a heartbeat brings the other's.
+func (s *Service) awaitAgreedTime(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, firstSiteTimeTimeout)
+	defer cancel()
+	for s.ExpiryClock.agreed.Load() == nil && s.Link.GetOutage() == nil && ctx.Err() == nil {
+		wakeup.Sleep(ctx, firstSiteTimePollInterval)
+	}
+	return s.ExpiryClock.agreed.Load() != nil
+}

@@ -34,6 +34,8 @@ const (
 	isolationTimeout = 10 * time.Second
 
 	isolationProblem = "the gateway reaches no other store of its site"
+	// ClockProblem is the cause for which signed URLs and expiring objects get 503.
+	ClockProblem = "the sites' times do not confirm the gateway's clock"
 )
 
 // Routes is the part of routes.Map that probes use.
@@ -53,7 +55,9 @@ type Monitor struct {
 	IsStarted       func() bool
 	// CountBusyPeriods grows while requests queue for the CPU.
 	CountBusyPeriods func() uint64
-	Logger           *slog.Logger
+	// IsClockWrong, if set, reports ClockProblem.
+	IsClockWrong func() bool
+	Logger       *slog.Logger
 
 	// Only Run uses these.
 	probeBackoff               time.Duration
@@ -141,6 +145,8 @@ func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem s
 			countConcurrently(others, func(gateways []cluster.Node) bool { return m.hasHealthyMajority(ctx, gateways) }) > 0
 	case m.wasSlow && wasSlow:
 		return fmt.Sprintf("every store takes more than %v to answer the gateway", slowLatency), m.hasHealthyMajority(ctx, round.responders)
+	case m.IsClockWrong != nil && m.IsClockWrong():
+		return ClockProblem, m.hasHealthyMajority(ctx, round.responders)
 	}
 	return "", false
 }
@@ -184,10 +190,13 @@ func (m *Monitor) CheckIsolation() error {
 	return nil
 }
 
-// GetWriteProblem returns why the gateway's directory can take no deletes or new volumes, or "".
+// GetWriteProblem returns why the gateway's directory can take no deletes or new volumes, ClockProblem, or "".
 func (m *Monitor) GetWriteProblem() string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.readProblem == ClockProblem {
+		return ClockProblem
+	}
 	if time.Since(m.heartbeatAt) > heartbeatTimeout {
 		return cmp.Or(m.site.UploadProblem, "the site's directory does not answer")
 	}
