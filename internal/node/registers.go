@@ -25,6 +25,7 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	n.rollbackDetector = register.NewRollbackDetector(table, n.logger, bindPositionExchange(n.directory), bindPositionExchange(n.peerDirectory))
 	rpc.Handle(n.server, protocol.AccessRegister, table.ServeRequest)
 	rpc.Handle(n.server, protocol.TransferRegisters, table.ServeTransfer)
+	rpc.Handle(n.server, protocol.FetchRegisterLayout, table.ServeLayout)
 	if !n.config.EnableGateway {
 		rpc.Handle(n.server, protocol.LocateRegister, table.LocateHolders)
 	}

@@ -15,6 +15,8 @@ var (
 	LocateRegister = NewNodeMethod[RegisterKey, RegisterHolders]("LocateRegister", AllowNodes)
 	// TransferRegisters gives a holder the values of earlier epochs. The reply means that they are durable.
 	TransferRegisters = NewNodeMethod[RegisterTransfer, Empty]("TransferRegisters", AllowLocalNode)
+	// FetchRegisterLayout asks a node for its layout, if that is newer than the given revision.
+	FetchRegisterLayout = NewNodeMethod[uint64, RegisterLayoutUpdate]("FetchRegisterLayout", AllowLocalNode)
 	// SyncRegisterLayout reports a node's registers and fetches the layout, from cluster version 3 on.
 	SyncRegisterLayout = NewDirectoryMethod[RegisterReport, RegisterLayoutUpdate]("SyncRegisterLayout", AllowLocalNode|LeaderOnly)
 	// ExchangeRegisterLogPosition returns the greatest SyncedUnix that the leader's process has been sent for the log.

@@ -76,6 +76,11 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 			f.transferIfDue(ctx)
 		}
 	})
+	transfers.Go(func() {
+		t.fetchMissedLayouts(ctx, func(ctx context.Context, member cluster.Endpoint, knownRevision uint64) (protocol.RegisterLayoutUpdate, error) {
+			return rpc.Call(ctx, f.Directory.Client, member, protocol.FetchRegisterLayout, knownRevision)
+		})
+	})
 	startRevision, hasUpdate := uint64(0), false
 	for isDirectoryBehind := false; ctx.Err() == nil; t.layoutOutdated.Wait(ctx, protocol.HeartbeatInterval) {
 		if !f.isEnabled.Load() {
