@@ -2,7 +2,6 @@ package trash
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -104,11 +103,6 @@ func (l *Log) FindLog(name string) *Log {
 	return nil
 }
 
-func appendEntry(lines []byte, entry LogEntry) []byte {
-	encoded, _ := json.Marshal(entry) // cannot fail for this type
-	return append(append(lines, encoded...), '\n')
-}
-
 func encodeEntries(entry LogEntry, ids []objectid.ID) (lines []byte) {
 	for _, id := range ids {
 		entry.Object = id.FormatUnsigned()
@@ -200,7 +194,7 @@ func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest, visit func
 	return next, err
 }
 
-// readPage returns the offset of the next page, or zero at the end of the file. It skips damaged lines.
+// readPage returns the offset of the next page, or zero at the end of the file. It skips and reports corrupt lines.
 func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest, visit func(LogEntry, objectid.ID)) (nextOffset int64, gapErr error) {
 	file, err := l.fileSystem.Open(filepath.Join(l.directory, name), vfs.ReadOnly)
 	if err != nil {
@@ -210,14 +204,16 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 	lines := bufio.NewReader(io.NewSectionReader(file, offset, math.MaxInt64-offset))
 	for range pageLineCount {
 		line, err := lines.ReadBytes('\n')
+		entry, isCorrupt := decodeEntry(line)
+		if isCorrupt { // its time is unknown, so it may match any request
+			gapErr = fmt.Errorf("%w: the line at offset %d of %s is corrupt", ErrLogIncomplete, offset, filepath.Join(l.name, name))
+		}
 		if errors.Is(err, io.EOF) {
 			return 0, gapErr
 		} else if err != nil {
 			return 0, err
 		}
 		offset += int64(len(line))
-		var entry LogEntry
-		_ = json.Unmarshal(line, &entry) // a damaged line has no valid object
 		if since := entry.DroppedSince; !since.IsZero() && since.UnixMilli() < request.BeforeUnixMilli && entry.Time.UnixMilli() >= request.SinceUnixMilli {
 			gapErr = fmt.Errorf("%w: it dropped entries, or lost them with its data_dir, from %s to %s", ErrLogIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
 		}
