@@ -35,6 +35,8 @@ type deleteSelection struct {
 	isDisabled map[gatewayKey]bool
 	// rebuiltUnix has admin.Site.RebuiltUnix of each site that has answered.
 	rebuiltUnix []int64
+	// lacksTombstoneTimes is set if a site's cluster version is below 3, so that only the logs show earlier deletes.
+	lacksTombstoneTimes bool
 
 	mutex sync.Mutex
 	// isSelected is false for an object that has been reported as skipped.
@@ -70,6 +72,9 @@ func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDele
 // getUncertainInterval bounds the deletes before the filter's range whose tombstones may be dated within it: they
 // happened from start on, and their tombstones precede end.
 func (s *deleteSelection) getUncertainInterval() (start, end time.Time) {
+	if s.lacksTombstoneTimes {
+		return time.Unix(0, 0), time.UnixMilli(math.MaxInt64)
+	}
 	nowUnix := time.Now().Add(logClockMargin).Unix()
 	startUnix, endUnix := state.GetFoldInterval(time.UnixMilli(s.filter.SinceUnixMilli-1).Unix(), nowUnix)
 	start = time.Unix(startUnix, 0).Add(-logClockMargin)
@@ -94,6 +99,7 @@ func (s *deleteSelection) findGateways(ctx context.Context) error {
 			}
 		} else {
 			s.rebuiltUnix = append(s.rebuiltUnix, status.Sites[site].RebuiltUnix)
+			s.lacksTombstoneTimes = s.lacksTombstoneTimes || status.Sites[site].ClusterVersion.Committed < cluster.Version3
 		}
 		for _, node := range status.Sites[site].Nodes {
 			gateway := gatewayKey{site, node.Name}

@@ -35,11 +35,13 @@ type deleteLogFixture struct {
 	storeProblem string
 	// checkpoints has those that b-0 holds.
 	checkpoints []protocol.LogCheckpoint
+	// clusterVersion is that of site a. Below Version3, no search consults the tombstones.
+	clusterVersion cluster.Version
 }
 
 func newDeleteLogFixture(t *testing.T) *deleteLogFixture {
 	machine, _ := statetest.NewPair(t)
-	return &deleteLogFixture{t: t, machine: machine}
+	return &deleteLogFixture{t: t, machine: machine, clusterVersion: cluster.Version3}
 }
 
 func (f *deleteLogFixture) deleteObject(entry loggedDelete) {
@@ -61,7 +63,7 @@ func (f *deleteLogFixture) serveSearch(w http.ResponseWriter, r *http.Request) {
 		isInRange := entry.time.UnixMilli() >= request.SinceUnixMilli && entry.time.UnixMilli() < request.BeforeUnixMilli
 		switch id := fmt.Sprint(entry.sequence); {
 		case !isInRange || entry.gateway != r.PathValue("name") || request.TokenName != "" && request.TokenName != entry.tokenName:
-		case later.ContainsInt(entry.sequence):
+		case later.ContainsInt(entry.sequence) || f.clusterVersion < cluster.Version3:
 			page.IDs = append(page.IDs, id)
 		default:
 			page.AlreadyDeletedIDs = append(page.AlreadyDeletedIDs, id)
@@ -79,8 +81,8 @@ func (f *deleteLogFixture) selectObjects(since time.Time, flags ...string) (ids 
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/admin/sites/{site}/nodes/{name}/delete-searches", f.serveSearch)
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"sites": [{"name": "a", "rebuilt_unix": %d, "nodes": [{"name": "a-0", "url": "a"}, {"name": "a-1"}]},
-			{"name": "b", "rebuilt_unix": %d, "nodes": [{"name": "b-0", "url": "b"}]}]}`, f.rebuiltUnix[0], f.rebuiltUnix[1])
+		fmt.Fprintf(w, `{"sites": [{"name": "a", "cluster_version": {"committed": %d}, "rebuilt_unix": %d, "nodes": [{"name": "a-0", "url": "a"}, {"name": "a-1"}]},
+			{"name": "b", "cluster_version": {"committed": 3}, "rebuilt_unix": %d, "nodes": [{"name": "b-0", "url": "b"}]}]}`, f.clusterVersion, f.rebuiltUnix[0], f.rebuiltUnix[1])
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()
@@ -207,4 +209,18 @@ func TestRecoverySearchesBeyondTheTimeOfTheCommand(t *testing.T) {
 	selected, _, err := f.selectObjects(now.Add(-time.Hour), "--deleted-by", "job")
 	require.NoError(t, err)
 	require.Equal(t, []string{"2"}, selected)
+}
+
+func TestRecoverySkipsAnEarlierDeleteUnderClusterVersion2(t *testing.T) {
+	for downGateway, expected := range map[string][]string{"": {"1"}, "b-0": {}} {
+		f, now := newDeleteLogFixture(t), time.Now()
+		f.downGateway, f.clusterVersion = downGateway, cluster.Version2
+		f.deleteObject(loggedDelete{0, "b-0", "app", now.Add(-24 * time.Hour)})
+		f.deleteObject(loggedDelete{0, "a-0", "job", now.Add(-time.Minute)})
+		f.deleteObject(loggedDelete{1, "a-0", "job", now.Add(-time.Minute)})
+		selected, progress, err := f.selectObjects(now.Add(-time.Hour))
+		require.Equal(t, downGateway != "", err != nil, "error: %v", err)
+		require.Equal(t, expected, selected)
+		require.Contains(t, progress, "0: skipped")
+	}
 }
