@@ -40,7 +40,7 @@ Without --reserve the answer holds only while nothing else is stopped.`,
 func (s *adminSession) checkRestart(ctx context.Context, site cluster.Site, selection admin.Selection, reservation time.Duration, waits bool) error {
 	var refusal error
 	err := s.waitForCondition(ctx, waits, func() (string, error) {
-		check, err := s.client.CheckRestart(ctx, site, selection, reservation)
+		check, err := s.fetchRestartCheck(ctx, site, selection, reservation)
 		if err != nil || check.Safe {
 			return "", err
 		}
@@ -52,6 +52,22 @@ func (s *adminSession) checkRestart(ctx context.Context, site cluster.Site, sele
 		return obstacle, nil
 	})
 	return cmp.Or(err, refusal)
+}
+
+// fetchRestartCheck refuses a rack before cluster version 3 itself, since a leader or node of an earlier build would not.
+func (s *adminSession) fetchRestartCheck(ctx context.Context, site cluster.Site, selection admin.Selection, reservation time.Duration) (admin.RestartCheck, error) {
+	if selection.Rack != "" {
+		status, err := s.client.GetStatus(ctx)
+		if err != nil {
+			return admin.RestartCheck{}, err
+		}
+		own := status.Sites[site]
+		selected := slices.DeleteFunc(own.Nodes, func(node admin.Node) bool { return !isSelected(selection, node) })
+		if len(selected) > 1 && own.ClusterVersion.Committed < cluster.Version3 {
+			return admin.RestartCheck{Reasons: []string{"cluster version 3 is not committed: restart its nodes one at a time"}, RequiresSequentialRestart: true}, nil
+		}
+	}
+	return s.client.CheckRestart(ctx, site, selection, reservation)
 }
 
 // sequentialRestartError refuses a rack whose nodes can stop only one at a time.

@@ -20,8 +20,8 @@ import (
 )
 
 // loseTwoRegisterLogs empties the tables of stores 0 and 1, and records that in the gateway's layout.
-func (f *fixture) loseTwoRegisterLogs() {
-	lossEpoch := uint64(time.Now().UnixMilli())
+func (f *fixture) loseTwoRegisterLogs(lostAt time.Time) {
+	lossEpoch := uint64(lostAt.UnixMilli())
 	layout := &metadata.RegisterLayout{Revision: lossEpoch, Epochs: []uint64{1, lossEpoch}, Members: slices.Clone(f.objects.Registers.GetLayout().Members)}
 	for index, store := range f.stores[:2] {
 		store.registers.Store(f.newReadyTable())
@@ -42,7 +42,7 @@ func TestTusOffsetDoesNotDecreaseAfterARecordedLoss(t *testing.T) {
 	inProgress, err := resumable.Open(t.Context(), f.objects, strings.TrimPrefix(location, signedurl.UploadsPath+"/"))
 	require.NoError(t, err)
 
-	f.loseTwoRegisterLogs()
+	f.loseTwoRegisterLogs(time.Now())
 	f.setRegisterFault(nil)
 	for _, store := range f.stores {
 		store.registers.Load().SetLayout(f.objects.Registers.GetLayout())
@@ -71,6 +71,13 @@ func TestRepeatGetsNoRevokedIDAfterARecordedLoss(t *testing.T) {
 		store.failure.Store(errcode.ErrDeleted)
 	}
 
-	f.loseTwoRegisterLogs()
+	f.loseTwoRegisterLogs(time.Now())
+	require.Equal(t, http.StatusServiceUnavailable, f.sendWithKey().status)
+}
+
+func TestGatewayWhoseClockIsAheadRefusesALostKey(t *testing.T) {
+	f, siteTime := newSlotFixture(t), time.Now().Add(-2*idempotencyLifetime)
+	f.objects.ExpiryClock.RecordSiteTime(siteTime.UnixMilli(), siteTime.UnixMilli())
+	f.loseTwoRegisterLogs(siteTime)
 	require.Equal(t, http.StatusServiceUnavailable, f.sendWithKey().status)
 }

@@ -45,3 +45,8 @@ func TestRestartWaitsUntilAnAbsentNodeOfAnotherRackIsReplaced(t *testing.T) {
 	require.Len(t, layout.Members, 5)
 	require.NoError(t, checkQuorums(layout, []string{"1"}, isVoting))
 }
+
+func TestRackIsRefusedWithoutALayoutAndReports(t *testing.T) {
+	require.ErrorIs(t, checkQuorums(nil, []string{"0", "1"}, nil), errSharedRegisters)
+	require.NoError(t, checkQuorums(nil, []string{"0"}, nil))
+}

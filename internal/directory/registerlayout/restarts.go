@@ -125,7 +125,8 @@ func findLeavingNodes(layout *metadata.RegisterLayout, nodes map[string]Node) ma
 
 // checkQuorums looks for a member that does not vote, and may share a register with one of stopping.
 func checkQuorums(layout *metadata.RegisterLayout, stopping []string, isVoting map[string]bool) error {
-	if mayShareRegister(layout, stopping) && slices.ContainsFunc(stopping, func(name string) bool { return isVoting[name] }) {
+	// Under cluster version 2, nodes vote without reporting.
+	if mayShareRegister(layout, stopping) && (layout == nil || slices.ContainsFunc(stopping, func(name string) bool { return isVoting[name] })) {
 		return errSharedRegisters
 	} else if layout == nil {
 		return nil

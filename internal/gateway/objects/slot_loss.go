@@ -14,7 +14,7 @@ const firstUseThreshold = 10 * time.Minute
 
 // checkSlotLoss returns register.ErrMayBeLost if current may lack an object, or have a revoked one, only because holders have lost their logs.
 func (s *Service) checkSlotLoss(ctx context.Context, slot Slot, opened *register.Register, current slotRecord) error {
-	now, firstUseUnix := s.Clock.GetWallTime(), slot.IssuedUnix
+	now, firstUseUnix := s.ExpiryClock.estimateTime(), slot.IssuedUnix
 	if slot.IsKey {
 		firstUseUnix = now.Add(-slot.Lifetime).Unix()
 	}
@@ -44,7 +44,7 @@ func (s *Service) checkSlotLoss(ctx context.Context, slot Slot, opened *register
 // checkLostRevocation returns register.ErrMayBeLost if the object of current is unreadable, and lost holders may have
 // revoked or overruled it.
 func (s *Service) checkLostRevocation(ctx context.Context, opened *register.Register, current slotRecord) error {
-	if opened.CheckLoss(current.ProposedUnix, s.Clock.GetWallTime()) == nil {
+	if opened.CheckLoss(current.ProposedUnix, s.ExpiryClock.estimateTime()) == nil {
 		return nil
 	}
 	if id, err := s.SignRecordedID(current.ObjectID); err != nil || s.CheckObject(ctx, id) != nil {
@@ -55,7 +55,7 @@ func (s *Service) checkLostRevocation(ctx context.Context, opened *register.Regi
 
 // recordFirstUse must precede each change of slot.
 func (s *Service) recordFirstUse(ctx context.Context, slot Slot) error {
-	now := s.Clock.GetWallTime()
+	now := s.ExpiryClock.estimateTime()
 	if slot.UndatedExpiresUnix <= now.Add(firstUseThreshold).Unix() {
 		return nil
 	}

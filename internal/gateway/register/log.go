@@ -177,7 +177,7 @@ func (t *Table) writeBatch() (*logBatch, error) {
 		snapshot = appendLayout(snapshot, layout)
 	}
 	for _, saved := range entries {
-		snapshot = appendEntry(snapshot, *saved, epoch)
+		snapshot = t.appendEntry(snapshot, *saved, epoch)
 	}
 	l.fileBytes = len(snapshot) + len(header)
 	if err := vfs.WriteFileAtomically(l.fileSystem, l.path, append(snapshot, header...)); err != nil {

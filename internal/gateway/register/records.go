@@ -64,16 +64,19 @@ func appendExtension(encoded []byte, kind uint64, tail []byte, fields ...uint64)
 }
 
 // appendEntry also appends the record of cluster version 2 while tableEpoch is 0, when a rollback is possible.
-func appendEntry(encoded []byte, saved entry, tableEpoch uint64) []byte {
+func (t *Table) appendEntry(encoded []byte, saved entry, tableEpoch uint64) []byte {
 	state, kind := saved.state, uint64(kindEntry)
 	if state.IsTransferred {
 		kind = kindTransferredEntry
 	}
 	if tableEpoch == 0 && len(state.Value) > 0 {
-		encoded = appendRecord(encoded, saved)
+		encoded = appendRecord(encoded, entry{key: saved.key, state: state, expiresUnix: saved.expiresUnix + t.getWallLeadSeconds()})
 	}
 	return appendExtension(encoded, kind, append(saved.key[:], state.Value...), state.Promised, state.Accepted, state.AcceptedEpoch, uint64(saved.expiresUnix))
 }
+
+// getWallLeadSeconds converts the table's time to the wall time, in which records of cluster version 2 expire.
+func (t *Table) getWallLeadSeconds() int64 { return t.startWallUnix - t.startUnix }
 
 func appendLayout(encoded []byte, layout *metadata.RegisterLayout) []byte {
 	value, _ := cbor.Marshal(layout) // it holds only strings and integers
@@ -98,6 +101,7 @@ func (t *Table) loadRecordLocked(record entry) {
 		if previous := t.entries[record.key]; previous != nil && previous.state.Accepted == record.state.Accepted {
 			record.state.Promised = previous.state.Promised
 		}
+		record.expiresUnix -= t.getWallLeadSeconds()
 		t.putEntryLocked(record)
 	case kind == kindHeader && len(value) == 24:
 		t.logID.Store(getField(0))

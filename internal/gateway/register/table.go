@@ -54,6 +54,8 @@ type Table struct {
 	// that no step of the clock expires anything.
 	startUnix int64
 	startedAt time.Time
+	// startWallUnix is the wall time at startUnix.
+	startWallUnix int64
 	// silence lets every operation end that relies on a promise which the table may have forgotten. Builds of cluster
 	// version 2 log none, and in epoch 0 no proposer notices a lost log.
 	silence time.Duration
@@ -84,7 +86,7 @@ type Table struct {
 // NewTable returns a table that refuses new registers beyond capacity bytes.
 func NewTable(capacity int, wallTime time.Time, registerer prometheus.Registerer) *Table {
 	t := &Table{
-		capacity: capacity, startUnix: wallTime.Unix(), startedAt: time.Now(), silence: operationTimeout,
+		capacity: capacity, startUnix: wallTime.Unix(), startWallUnix: wallTime.Unix(), startedAt: time.Now(), silence: operationTimeout,
 		entries: map[protocol.RegisterKey]*entry{}, layoutOutdated: wakeup.NewSignal(),
 		refusals: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "haystore_register_evictions_total", Help: "New idempotency keys, signed paths and resumable uploads refused for lack of memory.",
@@ -198,7 +200,7 @@ func (e *entry) getSize() int { return entryOverhead + len(e.state.Value) }
 
 func (t *Table) saveEntryLocked(changed entry, lifetime time.Duration) entry {
 	changed.expiresUnix = max(changed.expiresUnix, t.getUnixTime()+int64(lifetime/time.Second))
-	changed.batch = t.log.addRecords(appendEntry(nil, changed, t.epoch))
+	changed.batch = t.log.addRecords(t.appendEntry(nil, changed, t.epoch))
 	t.putEntryLocked(changed)
 	return changed
 }
