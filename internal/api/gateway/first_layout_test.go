@@ -46,7 +46,6 @@ func TestRepeatThatOverlapsTheFirstLayoutLeavesNoDuplicate(t *testing.T) {
 	first := f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("12"), headerIdempotencyKey, localKey)
 	close(overtaken)
 	require.Equal(t, f.parseCreated(first, []byte("12")).id, f.parseCreated(late.readResponse(), []byte("12")).id)
-	require.Equal(t, 1, f.getMetric("haystore_gateway_unreferenced_objects_total", ""))
-	f.waitUntilSettled()
+	f.requireFirstAppendIsLinked(f.parseCreated(first, []byte("12")))
 	knownbug.ExpectFailure(t, "first-layout-keeps-duplicate", func(t require.TestingT) { require.True(t, f.isAppendDeleted(0)) })
 }

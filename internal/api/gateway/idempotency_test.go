@@ -256,6 +256,13 @@ func TestLosingProposalStaysIfItsHoldersForgetARepeat(t *testing.T) {
 
 // requireFirstAppendIsLinked requires that append 0 stays live, and that the erasure check of repeat covers it.
 func (f *fixture) requireFirstAppendIsLinked(repeat object) {
+	f.waitForLinkToFirstAppend(repeat)
+	waittest.WaitUntil(f.t, "one object is reported", func() bool { return f.getMetric("haystore_gateway_unreferenced_objects_total", "") == 1 })
+	f.waitUntilSettled()
+	require.False(f.t, f.isAppendDeleted(0))
+}
+
+func (f *fixture) waitForLinkToFirstAppend(repeat object) {
 	var links []metadata.CopyLink
 	waittest.WaitUntil(f.t, "the directory has a copy link", func() bool {
 		f.directories[0].withLock(func() { links = f.directories[0].copyLinks })
@@ -264,9 +271,6 @@ func (f *fixture) requireFirstAppendIsLinked(repeat object) {
 	first := repeat.id
 	first.Needle.Sequence = 0
 	require.Equal(f.t, metadata.CopyLink{Object: repeat.id.Needle, CopyID: first.FormatUnsigned()}, links[0])
-	require.Equal(f.t, 1, f.getMetric("haystore_gateway_unreferenced_objects_total", ""))
-	f.waitUntilSettled()
-	require.False(f.t, f.isAppendDeleted(0))
 }
 
 func TestObjectIsDeletedIfItsClientLeavesWhileTheSlotIsFilled(t *testing.T) {

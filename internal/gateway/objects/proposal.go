@@ -125,6 +125,7 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	defer s.Settler.endUpload(pending)
 	u.observeAttempt = func(key cluster.NeedleKey) {
 		s.Settler.updateObject(pending, func() { pending.Needles = append(pending.Needles, key) })
+		s.Attempts.reportAttempt(p.slot, key)
 	}
 	if verifyBody := content.VerifyBody; p.delaysAppend {
 		content.VerifyBody = func(checksum uint32) error { return cmp.Or(verifyBody(checksum), p.awaitPrepare()) }
@@ -166,7 +167,7 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	}
 	isSame := chosen.Attributes == own.Attributes && cmp.Or(chosen.Digest, own.Digest) == own.Digest && s.hasSameContent(ctx, first, stored)
 	mayBeAcknowledged := pending.Epoch == 0 && own.mayConflict(chosen)
-	if isSame && !mayBeAcknowledged {
+	if isSame {
 		s.Deletion.LinkCopies(ctx, first.Needle, stored)
 	}
 	switch {

@@ -78,6 +78,7 @@ type Service struct {
 	// ExpiryClock decides whether an object has expired. The callers of the reading methods must ask it first.
 	ExpiryClock ExpiryClock
 	Settler     *Settler
+	Attempts    *AttemptWatcher
 	startedAt   time.Time
 	// layoutSeenAt is a time by which epoch 0 of the registers had ended, or nil.
 	layoutSeenAt atomic.Pointer[time.Time]
@@ -127,6 +128,7 @@ func New(options Options) *Service {
 	s.appends.images = newAppendLimiter("image_appends", imageTargetDelay, writer.MaxImageBytes)
 	s.appends.clips = newAppendLimiter("clip_appends", clipTargetDelay, writer.MaxImageBytes+1)
 	s.Settler = newSettler(s, options.FS, options.DataDirectory, options.Logger)
+	s.Attempts = newAttemptWatcher(s)
 	return s
 }
 

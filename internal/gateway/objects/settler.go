@@ -51,6 +51,8 @@ type unsettledObject struct {
 	storedAt time.Time
 	// isSlotEmpty is set if the last read of the slot found no object of which this could be a duplicate.
 	isSlotEmpty bool
+	// linkedID is the slot's object to which this one was last linked.
+	linkedID string
 	// settleChunk is set only by QueueChunk.
 	settleChunk func(context.Context) error
 }
@@ -66,7 +68,7 @@ type Settler struct {
 	changed, queued wakeup.Signal
 
 	mutex sync.Mutex
-	// hasEnded has the objects, and whether their uploads have ended. Only isSlotEmpty changes afterwards.
+	// hasEnded has the objects, and whether their uploads have ended. Only isSlotEmpty and linkedID change afterwards.
 	hasEnded map[*unsettledObject]bool
 }
 
@@ -103,6 +105,7 @@ func (s *Settler) endUpload(object *unsettledObject) {
 	defer s.mutex.Unlock()
 	defer s.changed.Notify()
 	if delete(s.hasEnded, object); object.WithdrawnID == "" {
+		s.service.Attempts.markSettled(object.Needles)
 		return
 	}
 	if len(s.hasEnded) >= maxUnsettledCount {
@@ -134,11 +137,13 @@ func (s *Settler) listEnded() []*unsettledObject {
 	defer s.mutex.Unlock()
 	ended := slices.DeleteFunc(slices.Collect(maps.Keys(s.hasEnded)), func(object *unsettledObject) bool { return !s.hasEnded[object] })
 	slices.SortFunc(ended, func(first, second *unsettledObject) int {
-		return slices.CompareFunc(first.Needles, second.Needles, func(a, b cluster.NeedleKey) int {
-			return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Sequence, b.Sequence))
-		})
+		return slices.CompareFunc(first.Needles, second.Needles, compareNeedles)
 	})
 	return ended
+}
+
+func compareNeedles(first, second cluster.NeedleKey) int {
+	return cmp.Or(cmp.Compare(first.Volume, second.Volume), cmp.Compare(first.Sequence, second.Sequence))
 }
 
 // ListVolumes returns the volumes with possible duplicates.
@@ -185,6 +190,7 @@ func (s *Settler) settleObject(ctx context.Context, object *unsettledObject) err
 		return err
 	case len(unused) > 0:
 		s.service.Deletion.DiscardNeedlesDurably(ctx, unused...)
+		s.service.Attempts.markSettled(unused)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -201,7 +207,7 @@ func (s *Settler) findUnusedNeedles(ctx context.Context, object *unsettledObject
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
 	}
-	if object.Epoch == 0 || now.Sub(time.Unix(object.StoredUnix, 0)).Abs() > object.Slot.Lifetime*4/5 {
+	if object.Epoch == 0 && s.service.Registers.GetLayout() == nil || now.Sub(time.Unix(object.StoredUnix, 0)).Abs() > object.Slot.Lifetime*4/5 {
 		return nil, errSlotMayBeForgotten
 	}
 	opened, err := s.service.openSlot(ctx, object.Slot)
@@ -209,6 +215,7 @@ func (s *Settler) findUnusedNeedles(ctx context.Context, object *unsettledObject
 		return nil, err
 	}
 	if isProvable, err := canProveUnused(ctx, opened, object); err != nil {
+		_, _ = s.linkToSlotObject(ctx, opened, object) // needs only a majority, and is repeated with the proof
 		return nil, err
 	} else if !isProvable {
 		return nil, s.linkDuplicates(ctx, opened, object)
@@ -252,17 +259,34 @@ var ErrSlotUndecided = errors.New("the slot has no object yet")
 // linkDuplicates links object to the slot's object, if that is another. That proves no failure of the upload: the
 // slot may have lost the acknowledged ID.
 func (s *Settler) linkDuplicates(ctx context.Context, opened *register.Register, object *unsettledObject) error {
-	chosen, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
-	if err != nil || chosen.ObjectID == "" {
-		return cmp.Or(err, ErrSlotUndecided)
+	isDuplicate, err := s.linkToSlotObject(ctx, opened, object)
+	if isDuplicate {
+		s.reportKeptObject("needles", object.Needles, "slot_object", object.linkedID)
 	}
-	id, err := objectid.Parse(chosen.ObjectID)
+	return err
+}
+
+func (s *Settler) linkToSlotObject(ctx context.Context, opened *register.Register, object *unsettledObject) (isDuplicate bool, _ error) {
+	chosen, id, err := readSlotObject(ctx, opened)
 	if err != nil || slices.Contains(object.Needles, id.Needle) {
-		return err
+		return false, err
 	}
-	s.reportKeptObject("needles", object.Needles, "slot_object", chosen.ObjectID)
-	s.service.Deletion.LinkCopies(ctx, id.Needle, object.listDuplicates(id)...)
-	return nil
+	if chosen.ObjectID != object.linkedID {
+		s.service.Deletion.LinkCopies(ctx, id.Needle, object.listDuplicates(id)...)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	object.linkedID = chosen.ObjectID
+	return true, nil
+}
+
+// readSlotObject returns ErrSlotUndecided for a slot without an object. The ID is unsigned.
+func readSlotObject(ctx context.Context, opened *register.Register) (chosen slotRecord, id objectid.ID, err error) {
+	if chosen, err = DecodeRecord[slotRecord](opened.ReadValue(ctx)); err != nil || chosen.ObjectID == "" {
+		return chosen, id, cmp.Or(err, ErrSlotUndecided)
+	}
+	id, err = objectid.Parse(chosen.ObjectID)
+	return chosen, id, err
 }
 
 // listDuplicates returns the object's IDs that may have the content of original. Attempts have no recorded content.

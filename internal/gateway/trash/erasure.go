@@ -33,6 +33,8 @@ type remains struct {
 	hasDeletedParts bool
 	contents        []protocol.ContentKey
 	copyLinks       []metadata.CopyLink
+	// garbage also has the needles beyond the volume's exact length.
+	garbage metadata.NeedleSet
 	// obstacle describes a file that could not be examined, and so may have any needle.
 	obstacle string
 }
@@ -43,7 +45,7 @@ func (s *Service) CheckErasure(ctx context.Context, texts []string) ([]protocol.
 	if err != nil {
 		return nil, err
 	}
-	links, err := s.checkObjects(ctx, verified)
+	links, err := s.checkObjects(ctx, verified, false)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +57,7 @@ func (id verifiedID) markPending(format string, arguments ...any) {
 }
 
 // checkObjects covers the objects' needles, parts and hedged duplicates. It returns the links to their other copies.
-func (s *Service) checkObjects(ctx context.Context, verified []verifiedID) (links []metadata.CopyLink, err error) {
+func (s *Service) checkObjects(ctx context.Context, verified []verifiedID, areCopies bool) (links []metadata.CopyLink, err error) {
 	idsByVolume := map[cluster.VolumeID][]verifiedID{}
 	for _, id := range verified {
 		idsByVolume[id.Needle.Volume] = append(idsByVolume[id.Needle.Volume], id)
@@ -65,7 +67,7 @@ func (s *Service) checkObjects(ctx context.Context, verified []verifiedID) (link
 	volumes.SetLimit(maxConcurrentVolumes)
 	for volume, ids := range idsByVolume {
 		volumes.Go(func() error {
-			found, err := s.checkVolume(ctx, volume, ids)
+			found, err := s.checkVolume(ctx, volume, ids, areCopies)
 			mutex.Lock()
 			defer mutex.Unlock()
 			links = append(links, found...)
@@ -97,7 +99,7 @@ func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links 
 			}
 		}
 	}
-	if _, err := s.checkObjects(ctx, copies); err != nil {
+	if _, err := s.checkObjects(ctx, copies, true); err != nil {
 		return err
 	}
 	for index, checked := range copies {
@@ -115,7 +117,7 @@ func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links 
 	return nil
 }
 
-func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids []verifiedID) ([]metadata.CopyLink, error) {
+func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids []verifiedID, areCopies bool) ([]metadata.CopyLink, error) {
 	sequences := roaring.New()
 	for _, id := range ids {
 		sequences.Add(uint32(id.Needle.Sequence))
@@ -123,6 +125,9 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 	found, err := s.findRemains(ctx, volume, sequences)
 	if err != nil {
 		return nil, err
+	}
+	if areCopies { // the append of a linked attempt may have failed
+		found.deleted.Or(found.garbage.ToBitmap())
 	}
 	var erased, erasedManifests []verifiedID
 	for _, id := range ids {
@@ -223,7 +228,7 @@ func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manif
 
 func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, contents ...protocol.ContentKey) (remains, error) {
 	located, err := s.locateDeleted(ctx, volume, sequences)
-	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New(), copyLinks: located.CopyLinks, obstacle: located.Obstacle}
+	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New(), copyLinks: located.CopyLinks, garbage: located.Garbage, obstacle: located.Obstacle}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	request := protocol.FindStoredNeedlesRequest{Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: contents, Garbage: located.Garbage}
