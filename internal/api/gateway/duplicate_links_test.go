@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -74,4 +75,15 @@ func TestWithdrawnObjectIsLinkedWhileItsProofWaitsForAHolder(t *testing.T) {
 	require.False(t, f.isAppendDeleted(0))
 	f.setRegisterFault(nil)
 	waittest.WaitUntil(t, "the duplicate is deleted", func() bool { return f.isAppendDeleted(0) })
+}
+
+func TestDuplicateIsLinkedAfterBothGatewaysHaveLostItsAttempt(t *testing.T) {
+	f := newSlotFixture(t)
+	f.crashDuringAppend()
+	f.restartWithOptions(func(options *Options) { options.FS = vfs.NewMemory() })
+	repeat := f.uploadWithKey()
+	f.waitUntilSettled()
+	knownbug.ExpectFailure(t, "erased-despite-stopped-gateway", func(t require.TestingT) {
+		require.NotEmpty(t, f.directories[0].listCopyLinks(repeat.id.Needle))
+	})
 }

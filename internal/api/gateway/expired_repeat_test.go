@@ -1,31 +1,101 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-func TestRepeatOfAFailedUploadGetsNoExpiredID(t *testing.T) {
+// expiringUpload is a keyed upload with a ttl of a minute.
+type expiringUpload struct {
+	*fixture
+	// stopProposer makes the gateway of the first request unreachable.
+	stopProposer func()
+}
+
+func getTimeAfterTTL() time.Time { return time.Now().Add(2 * time.Minute) }
+
+// startExpiringUpload sends the first request, which fails after it has filled the slot unless isAcknowledged.
+func startExpiringUpload(t *testing.T, isAcknowledged bool) expiringUpload {
 	f := newSlotFixture(t)
-	const request = "POST /v1/objects?ttl=60 HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: 1\r\n\r\nx"
-	f.setRegisterFault(newLostAcceptFaultFor(func(record map[int]any) bool { return record[1] != nil })) // slotRecord.ObjectID
-	require.Equal(t, http.StatusServiceUnavailable, f.dialGateway().sendText(request, writeToken, localKey).readResponse().status)
-	// The restart prevents the revocation.
-	getLaterTime := func() time.Time { return time.Now().Add(2 * time.Minute) }
-	f.restartWithOptions(func(options *Options) { options.Clock.ReadWallTime = getLaterTime })
-	f.setRegisterFault(nil)
-	f.confirmClock()
-	response := f.dialGateway().sendText(request, writeToken, localKey).readResponse()
-	require.Equal(t, http.StatusCreated, response.status)
+	var settler atomic.Pointer[objects.Settler]
+	endpoint, stop := f.network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.CheckWithdrawal, func(ctx context.Context, needle cluster.NeedleKey) (protocol.WithdrawalState, error) {
+			return settler.Load().CheckWithdrawal(ctx, needle)
+		})
+	})
+	f.restartWithOptions(func(options *Options) { options.Node.Endpoint = endpoint })
+	settler.Store(f.objects.Settler)
+	_, err := rpc.Call(t.Context(), f.options.Client, endpoint, protocol.CheckWithdrawal, cluster.NeedleKey{}) // connects without a timeout
+	require.NoError(t, err)
+	u, expectedStatus := expiringUpload{f, stop}, http.StatusCreated
+	if !isAcknowledged {
+		expectedStatus = http.StatusServiceUnavailable
+		f.setRegisterFault(newLostAcceptFault())
+	}
+	require.Equal(t, expectedStatus, u.sendUpload().status)
+	return u
+}
+
+func (u expiringUpload) sendUpload() response {
+	return u.sendWithToken(http.MethodPost, objectsPath+"?ttl=60", strings.NewReader("12"), headerIdempotencyKey, localKey)
+}
+
+// restartAfterTTL ends the first gateway's settlement, and the fault.
+func (u expiringUpload) restartAfterTTL(disk vfs.FS) {
+	u.restartWithOptions(func(options *Options) { options.FS, options.Clock.ReadWallTime = disk, getTimeAfterTTL })
+	u.setRegisterFault(nil)
+}
+
+func (u expiringUpload) isRepeatExpired() bool {
+	repeat := u.sendUpload()
+	require.Equal(u.t, http.StatusCreated, repeat.status)
 	var created struct {
 		Expires int64 `json:"expires"`
 	}
-	require.NoError(t, json.Unmarshal(response.body, &created))
-	knownbug.ExpectFailure(t, "repeat-returns-expired-id", func(t require.TestingT) { require.Greater(t, created.Expires, getLaterTime().Unix()) })
+	require.NoError(u.t, json.Unmarshal(repeat.body, &created))
+	return created.Expires <= getTimeAfterTTL().Unix()
+}
+
+func TestRepeatOfAFailedUploadGetsNoExpiredID(t *testing.T) {
+	u := startExpiringUpload(t, false)
+	u.restartAfterTTL(vfs.NewMemory())
+	require.False(t, u.isRepeatExpired())
+	require.False(t, u.isAppendDeleted(0))
+}
+
+func TestRestartedGatewayRevokesItsExpiredObject(t *testing.T) {
+	u := startExpiringUpload(t, false)
+	u.stopProposer()
+	u.restartAfterTTL(u.options.FS)
+	u.waitUntilSettled()
+	require.False(t, u.isRepeatExpired())
+	require.False(t, u.isAppendDeleted(0))
+}
+
+func TestRepeatOfAnAcknowledgedUploadGetsTheExpiredID(t *testing.T) {
+	u := startExpiringUpload(t, true)
+	u.restartAfterTTL(u.options.FS)
+	require.True(t, u.isRepeatExpired())
+}
+
+func TestRepeatGetsNoExpiredIDOfAStoppedGateway(t *testing.T) {
+	u := startExpiringUpload(t, false)
+	u.stopProposer()
+	u.restartAfterTTL(vfs.NewMemory())
+	isExpired := u.isRepeatExpired()
+	knownbug.ExpectFailure(t, "repeat-returns-expired-id", func(t require.TestingT) { require.False(t, isExpired) })
 }

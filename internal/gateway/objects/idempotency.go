@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
 )
@@ -60,6 +61,8 @@ type slotRecord struct {
 	Uploads []uint64 `cbor:"9,keyasint,omitempty"`
 	// Digest starts the SHA-256 of the content, which cannot be read after a delete. Earlier builds leave it zero.
 	Digest uint64 `cbor:"10,keyasint,omitempty"`
+	// Proposer is the gateway that stored the object, if that expires before the slot.
+	Proposer cluster.Endpoint `cbor:"11,keyasint,omitzero"`
 }
 
 // updateSlot is register.Register.UpdateValue for a slot.
@@ -120,7 +123,10 @@ func (s *Service) ConfirmSlotObject(ctx context.Context, slot Slot, owner uint64
 	}
 	// The read preempts no proposal in progress.
 	record, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
-	if err = cmp.Or(err, confirmObject(&record, true)); err == nil {
+	if err = cmp.Or(err, s.revokeExpiredObject(ctx, opened, record)); err != nil {
+		return objectid.ID{}, err
+	}
+	if err = confirmObject(&record, true); err == nil {
 		record, err = updateSlot(ctx, opened, confirmObject)
 	}
 	if err != nil {

@@ -138,6 +138,9 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	}
 	own := slotRecord{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
 	own.Digest = binary.BigEndian.Uint64(digest.Sum(nil))
+	if content.TTL != 0 && content.TTL < p.slot.Lifetime {
+		own.Proposer = s.Endpoint
+	}
 	storedAt := time.Now()
 	withdrawObject := func() {
 		s.Settler.updateObject(pending, func() { pending.Needles, pending.WithdrawnID, pending.storedAt = u.stored, own.ObjectID, storedAt })
@@ -190,6 +193,10 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *s
 		return slotRecord{}, p.err
 	}
 	s := p.service
+	latest, err := DecodeRecord[slotRecord](p.latest, nil)
+	if err = cmp.Or(err, s.revokeExpiredObject(ctx, p.register, latest)); err != nil {
+		return slotRecord{}, err
+	}
 	chosen, err := updateSlot(ctx, p.register, func(record *slotRecord, isOnMajority bool) error {
 		switch holders := p.register.Holders; {
 		case record.ObjectID == own.ObjectID:

@@ -52,6 +52,8 @@ type Options struct {
 	Deletion *deletion.Batcher
 	Link     *remotesite.Monitor
 	Client   *rpc.Client
+	// Endpoint is the gateway's own.
+	Endpoint cluster.Endpoint
 	// ListNodes returns the nodes of the gateway's site, which are complete if HasAllNodes.
 	ListNodes   func() []*metadata.NodeRecord
 	HasAllNodes func() bool

@@ -185,7 +185,9 @@ func (s *Settler) settleObject(ctx context.Context, object *unsettledObject) err
 	s.mutex.Unlock()
 	switch {
 	case errors.Is(err, errSlotMayBeForgotten):
-		s.reportKeptObject("needles", object.Needles, "error", err)
+		if !s.service.isExpired(object.WithdrawnID) {
+			s.reportKeptObject("needles", object.Needles, "error", err)
+		}
 	case err != nil:
 		return err
 	case len(unused) > 0:
@@ -260,7 +262,7 @@ var ErrSlotUndecided = errors.New("the slot has no object yet")
 // slot may have lost the acknowledged ID.
 func (s *Settler) linkDuplicates(ctx context.Context, opened *register.Register, object *unsettledObject) error {
 	isDuplicate, err := s.linkToSlotObject(ctx, opened, object)
-	if isDuplicate {
+	if isDuplicate && !s.service.isExpired(object.WithdrawnID) {
 		s.reportKeptObject("needles", object.Needles, "slot_object", object.linkedID)
 	}
 	return err
@@ -268,8 +270,10 @@ func (s *Settler) linkDuplicates(ctx context.Context, opened *register.Register,
 
 func (s *Settler) linkToSlotObject(ctx context.Context, opened *register.Register, object *unsettledObject) (isDuplicate bool, _ error) {
 	chosen, id, err := readSlotObject(ctx, opened)
-	if err != nil || slices.Contains(object.Needles, id.Needle) {
+	if err != nil {
 		return false, err
+	} else if slices.Contains(object.Needles, id.Needle) {
+		return false, s.revokeAfterExpiry(ctx, opened, object, chosen)
 	}
 	if chosen.ObjectID != object.linkedID {
 		s.service.Deletion.LinkCopies(ctx, id.Needle, object.listDuplicates(id)...)
