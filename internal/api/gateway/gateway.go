@@ -137,7 +137,7 @@ func New(options Options) (*Gateway, error) {
 	g.objects = objects.New(objects.Options{
 		Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory), LookupInSite: g.routes.LookupInSite,
 		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client, FindKey: g.routes.FindKey, ListNodes: g.routes.ListNodes,
-		HasAllNodes: g.routes.HasAllNodes, GetRebuiltUnix: g.routes.GetRebuiltUnix,
+		Endpoint: options.Node.Endpoint, HasAllNodes: g.routes.HasAllNodes, GetRebuiltUnix: g.routes.GetRebuiltUnix,
 		Registers: options.Registers, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
@@ -155,6 +155,8 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ListDeletes, g.listDeletes)
 	rpc.Handle(server, protocol.AppendLogLines, g.deleteLog.AppendForwardedLines)
 	rpc.Handle(server, protocol.QueueCopyLinks, g.deletion.QueueForwardedLinks)
+	rpc.Handle(server, protocol.ReportAttempt, g.objects.Attempts.WatchAttempt)
+	rpc.Handle(server, protocol.CheckWithdrawal, g.objects.Settler.CheckWithdrawal)
 	rpc.Handle(server, protocol.LocateRegister, g.objects.LocateHolders)
 	rpc.Handle(server, protocol.ListOrphanVolumes, g.listOrphanVolumes)
 	rpc.Handle(server, protocol.ListPartsInUse, func(ctx context.Context, _ protocol.Empty) (protocol.PartsInUse, error) {
@@ -199,7 +201,7 @@ func (g *Gateway) newPeerReadHandler(read func(context.Context, reader.Query) (b
 // Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.
 func (g *Gateway) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run, g.objects.Settler.Run, g.readiness.Run} {
+	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run, g.objects.Settler.Run, g.objects.Attempts.Run, g.readiness.Run} {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Go(func() { g.link.PersistPeers(ctx, g.options.FS, g.options.DataDirectory) })
