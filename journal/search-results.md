@@ -73,6 +73,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## Seen, but not examined
 
+- 1,000 concurrent requests for `/metrics` took 210 MiB. A limit on them was rejected, since clients that do not read would then block the monitoring.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
 - Most fault runs left live duplicates of acknowledged keyed or signed uploads, from 1 to about 150. Few were traced to [the known cause](bug-crash-before-201-keeps-object.md).
 - One saturated run had five refusals later than 2 s; 24 cuts aimed at that had none. With frozen disks, two uploads had no answer after 45 s in one of five runs.

@@ -271,6 +271,8 @@ type fakeWriter struct {
 	clipQueueDelay atomic.Int64
 }
 
+func (*fakeWriter) CountFailedVolumes() uint64 { return 0 }
+
 func (w *fakeWriter) GetQueueDelay(contentLength int) time.Duration {
 	if contentLength > writer.MaxImageBytes {
 		return time.Duration(w.clipQueueDelay.Load())

@@ -66,6 +66,7 @@ type Options struct {
 type needleWriter interface {
 	objects.NeedleWriter
 	Run(ctx context.Context)
+	CountFailedVolumes() uint64
 }
 
 // Gateway is one process's HTTP API.

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/readiness"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 // withdrawal lets a load balancer notice that the gateway is stopping before its listener closes.
@@ -24,9 +25,11 @@ type withdrawal struct {
 func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
 	return &readiness.Monitor{
 		Endpoint: g.options.Node.Endpoint, Routes: g.routes, ListRemotePeers: g.link.ListPeers, Logger: g.options.Logger,
-		IsStarted:        func() bool { return g.getStartupProblem() == "" },
-		IsClockWrong:     g.objects.ExpiryClock.IsContradicted,
-		CountBusyPeriods: func() uint64 { return g.cpu.GetStatus().LateWindowCount },
+		IsStarted:          func() bool { return g.getStartupProblem() == "" },
+		IsClockWrong:       g.objects.ExpiryClock.IsContradicted,
+		CountFailedVolumes: g.writer.CountFailedVolumes,
+		SendLargePing:      sitelink.RPCNetwork{Client: g.options.Client}.SendLargePing,
+		CountBusyPeriods:   func() uint64 { return g.cpu.GetStatus().LateWindowCount },
 		CheckLease: func(ctx context.Context, store cluster.Endpoint, key cluster.NeedleKey) error {
 			_, err := rpc.Call(ctx, g.options.Client, store, protocol.CheckLease, key)
 			return err

@@ -55,6 +55,9 @@ type Monitor struct {
 	IsStarted       func() bool
 	// CountBusyPeriods grows while requests queue for the CPU.
 	CountBusyPeriods func() uint64
+	// CountFailedVolumes, if set, grows whenever a store ends an open volume. It needs SendLargePing.
+	CountFailedVolumes func() uint64
+	SendLargePing      func(context.Context, cluster.Endpoint) error
 	// IsClockWrong, if set, reports ClockProblem.
 	IsClockWrong func() bool
 	Logger       *slog.Logger
@@ -65,7 +68,7 @@ type Monitor struct {
 	roundCount, goodRoundCount int
 	wasSlow, wasUnanswered     bool
 
-	hasProbed atomic.Bool
+	hasProbed, lacksDataPath atomic.Bool
 
 	mutex       sync.Mutex
 	isHealthy   bool
@@ -78,6 +81,11 @@ type Monitor struct {
 
 // Run probes until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	if m.CountFailedVolumes != nil {
+		checks.Go(func() { m.runDataPathChecks(ctx) })
+	}
 	for ctx.Err() == nil {
 		start := time.Now()
 		if !m.IsStarted() {
@@ -180,12 +188,15 @@ func (m *Monitor) GetReadProblem() string {
 	return m.readProblem
 }
 
-// CheckIsolation returns an error if the gateway has reached no other store of its site for isolationTimeout.
+// CheckIsolation returns an error if the gateway has reached too few stores of its site for isolationTimeout.
 func (m *Monitor) CheckIsolation() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.isolatedAt.IsZero() && time.Since(m.isolatedAt) >= isolationTimeout {
 		return errors.New(isolationProblem)
+	}
+	if m.lacksDataPath.Load() {
+		return errors.New(dataPathProblem)
 	}
 	return nil
 }

@@ -72,12 +72,16 @@ func (m *Monitor) probeSample(ctx context.Context) *probeRound {
 // probeRandomStores distinguishes isolation from dead holders with healthy records, as a restore with skipped stores
 // leaves them. A store without the volume answers errcode.ErrNotHeld, which makes it a responder.
 func (m *Monitor) probeRandomStores(ctx context.Context, round *probeRound) {
+	key := cluster.NeedleKey{Volume: m.sample[0], Sequence: probeSequence}
+	countConcurrently(m.sampleOtherStores(), func(store *metadata.NodeRecord) bool { return m.probeHolder(ctx, store, key, round) })
+}
+
+func (m *Monitor) sampleOtherStores() []*metadata.NodeRecord {
 	stores := slices.DeleteFunc(m.Routes.ListNodes(), func(record *metadata.NodeRecord) bool {
 		return record.Node.Endpoint == m.Endpoint || record.Health != cluster.Healthy || len(record.Node.Disks) == 0
 	})
 	rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
-	key := cluster.NeedleKey{Volume: m.sample[0], Sequence: probeSequence}
-	countConcurrently(stores[:min(len(stores), extraStoreCount)], func(store *metadata.NodeRecord) bool { return m.probeHolder(ctx, store, key, round) })
+	return stores[:min(len(stores), extraStoreCount)]
 }
 
 // probeVolumes asks the holders of each volume for a lease check, which reads no disk.

@@ -211,6 +211,7 @@ func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed
 	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}
 	if stores := volume.listStores(failed); len(stores) > 0 {
 		m.recordStores(stores, peerstats.Failed)
+		m.failedVolumeCount.Add(1)
 		m.failedStores, m.lastFailureAt = slices.Concat(m.listFailingStores(volume, failed), m.failedStores[:min(len(m.failedStores), maxAttempts)]), time.Now()
 		details = append(details, "node", stores[0].Name, "error", volume.Failure)
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,12 +69,13 @@ type Options struct {
 type Writer struct {
 	History LogHistory
 
-	options       Options
-	metrics       *metrics
-	images, clips *volumePool
-	expiring      expiringPools
-	durableCounts durableCounts
-	losers        loserList
+	options           Options
+	metrics           *metrics
+	images, clips     *volumePool
+	expiring          expiringPools
+	durableCounts     durableCounts
+	losers            loserList
+	failedVolumeCount atomic.Uint64
 
 	// seals counts the calls in progress, which end with sealCtx.
 	seals       sync.WaitGroup
@@ -118,6 +120,9 @@ func (w *Writer) getPool(contentLength int) *volumePool {
 	}
 	return w.images
 }
+
+// CountFailedVolumes returns how many volumes a failed or stalled store has ended.
+func (w *Writer) CountFailedVolumes() uint64 { return w.failedVolumeCount.Load() }
 
 // GetQueueDelay estimates how long a needle of contentLength bytes would wait behind others, for the link and the stores.
 func (w *Writer) GetQueueDelay(contentLength int) time.Duration {
