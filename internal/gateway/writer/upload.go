@@ -17,6 +17,8 @@ import (
 const (
 	// volumeWaitTimeout outlasts the election of a directory leader.
 	volumeWaitTimeout = 5 * time.Second
+	// allocationFailureTimeout bounds the wait for a volume, which each attempt restarts, while all allocations fail.
+	allocationFailureTimeout = 9 * time.Second
 	// progressTimeout ends an upload, or a volume, that makes no progress.
 	progressTimeout = 30 * time.Second
 	// maxAttempts bounds the hedges and retries of one needle.
@@ -38,6 +40,8 @@ type upload struct {
 	startedAt, progressAt time.Time
 	// pendingAt is when the upload last had an attempt that could be committed.
 	pendingAt time.Time
+	// allocationFailedAt is when the upload first saw an allocation error after the latest commit, or zero.
+	allocationFailedAt time.Time
 }
 
 // attempt is the needle in one volume.
@@ -152,13 +156,26 @@ func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) 
 	if latest != nil {
 		u.pendingAt = now
 	}
+	cannotAllocate := u.trackAllocationFailures(lastCommittedAt, now) >= allocationFailureTimeout && len(l.listVolumes()) == 0
 	switch idleTime := now.Sub(u.progressAt); {
-	case latest == nil && (min(idleTime, now.Sub(u.pendingAt)) >= volumeWaitTimeout || len(u.attempts) == maxAttempts):
+	case latest == nil && (min(idleTime, now.Sub(u.pendingAt)) >= volumeWaitTimeout || len(u.attempts) == maxAttempts || cannotAllocate):
 		return errors.Join(errNoVolume, l.getAllocationError())
 	case idleTime >= progressTimeout:
 		return errAppendTimeout
 	}
 	return nil
+}
+
+// trackAllocationFailures returns how long the upload has seen allocations fail, with no commit in its volume pool.
+func (u *upload) trackAllocationFailures(lastCommittedAt, now time.Time) time.Duration {
+	if u.volumePool.getAllocationError() == nil {
+		u.allocationFailedAt = time.Time{}
+		return 0
+	}
+	if !u.allocationFailedAt.After(lastCommittedAt) {
+		u.allocationFailedAt = now
+	}
+	return now.Sub(u.allocationFailedAt)
 }
 
 // recordOutcome returns the receipt of winner, unless that is nil, and the needles of all other attempts.
