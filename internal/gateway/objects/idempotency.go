@@ -63,6 +63,8 @@ type slotRecord struct {
 	Digest uint64 `cbor:"10,keyasint,omitempty"`
 	// Proposer is the gateway that stored the object, if that expires before the slot.
 	Proposer cluster.Endpoint `cbor:"11,keyasint,omitzero"`
+	// IsTimeUnconfirmed is set if ProposedUnix may be wrong.
+	IsTimeUnconfirmed bool `cbor:"12,keyasint,omitempty"`
 }
 
 // updateSlot is register.Register.UpdateValue for a slot.

@@ -216,6 +216,8 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *s
 			}
 			own.Holders, own.ProposedUnix = needle.UpdateChecksum(0, fmt.Append(nil, holders.Endpoints)), s.Clock.GetWallTime().Unix()
 			own.UploadCount, own.Uploads, own.IsRevocable = record.UploadCount, record.Uploads, holders.Epoch > 0
+			_, clockErr := s.ExpiryClock.GetTime()
+			own.IsTimeUnconfirmed = clockErr != nil
 			*record = *own
 			s.Settler.updateObject(pending, func() { pending.Epoch = min(pending.Epoch, holders.Epoch) })
 		}
@@ -239,7 +241,8 @@ func (p *Proposal) mayHaveExpired(current slotRecord) bool {
 // isExpiredDuplicate recognizes the ID of a deleted duplicate on a holder that was down while its key expired elsewhere.
 func (p *Proposal) isExpiredDuplicate(ctx context.Context, record slotRecord) bool {
 	s := p.service
-	if !p.slot.IsKey || s.Clock.GetWallTime().Sub(time.Unix(record.ProposedUnix, 0)) < p.slot.Lifetime {
+	now, err := s.ExpiryClock.GetTime()
+	if !p.slot.IsKey || err != nil || record.IsTimeUnconfirmed || now.Sub(time.Unix(record.ProposedUnix, 0)) < p.slot.Lifetime {
 		return false
 	}
 	id, err := s.SignRecordedID(record.ObjectID)

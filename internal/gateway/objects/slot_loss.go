@@ -44,6 +44,9 @@ func (s *Service) checkSlotLoss(ctx context.Context, slot Slot, opened *register
 // checkLostRevocation returns register.ErrMayBeLost if the object of current is unreadable, and lost holders may have
 // revoked or overruled it.
 func (s *Service) checkLostRevocation(ctx context.Context, opened *register.Register, current slotRecord) error {
+	if current.IsTimeUnconfirmed {
+		current.ProposedUnix = 0
+	}
 	if opened.CheckLoss(current.ProposedUnix, s.ExpiryClock.estimateTime()) == nil {
 		return nil
 	}
