@@ -48,7 +48,7 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | With `Transfer-Encoding: identity`, a body is served as a second request. | True of `4475eda`. The fixed build answered once, with 400, on each of four endpoints. |
 | `erasure-status` is slow; a silent first peer delays signed uploads. | Only delays at `4475eda`: 9 to 12 s for 100 IDs, and at most 1.2 s. |
 | A lagging member of the other site answers `DescribeVolume`, so `accept-loss` may miss a shard there. | True, and [fixed](bug-accept-loss-trusts-lagging-member.md). |
-| A restore accepts an empty node of another name at a listed address. | Seen once at `4475eda`. Not rerun since the directories adopt unknown volumes. |
+| A restore accepts an empty node of another name at a listed address. | True of `4475eda`. On real processes, the fixed build refused such a node in either site, as in `TestRestoreRefusesAnIncompleteListing`. |
 | A restore reads no log of a gateway that joined the other site after the backup. | True, and [fixed](bug-restore-skipped-gateway-loses-links.md). |
 | A stale measurement postpones a compaction; queued jobs time out; stale seeds delay uploads; validating bitmaps is slow. | Not run. None is suspected of a loss or a wrong answer. |
 

@@ -175,11 +175,7 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 			id.markPending("gateway %s may have yet to delete a duplicate of it: wait, start it, or remove it", concurrent.PendingNode)
 		}
 	}
-	for _, other := range concurrent.Volumes {
-		found, err := s.findRemains(ctx, other, roaring.New(), contents...)
-		if err != nil {
-			return err
-		}
+	return s.searchVolumes(ctx, concurrent.Volumes, contents, func(other cluster.VolumeID, found remains) bool {
 		for index, id := range erased {
 			if slices.Contains(found.contents, contents[index]) {
 				id.markPending("volume %s has a deleted duplicate of it", other)
@@ -187,8 +183,8 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 				id.markPending("volume %s may have a duplicate of it: %s", other, found.obstacle)
 			}
 		}
-	}
-	return nil
+		return true
+	})
 }
 
 // checkParts handles large objects whose manifests are erased, so that nothing names their parts any more. The same
@@ -208,15 +204,16 @@ func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manif
 	} else if written.MayHaveUnnamedParts {
 		causes = append(causes, "an abandoned part may be one of its parts: wait for the next search, or run \"admin compact --all\"")
 	}
-	for index := 0; index < len(written.Volumes) && len(causes) < maxNamedCauses; index++ {
-		switch found, err := s.findRemains(ctx, written.Volumes[index], roaring.New()); {
-		case err != nil:
-			return err
+	if err := s.searchVolumes(ctx, written.Volumes, nil, func(other cluster.VolumeID, found remains) bool {
+		switch {
 		case found.hasDeletedParts:
-			causes = append(causes, fmt.Sprintf("volume %s has a deleted part", written.Volumes[index]))
+			causes = append(causes, fmt.Sprintf("volume %s has a deleted part", other))
 		case found.obstacle != "":
-			causes = append(causes, fmt.Sprintf("volume %s may have one of its parts: %s", written.Volumes[index], found.obstacle))
+			causes = append(causes, fmt.Sprintf("volume %s may have one of its parts: %s", other, found.obstacle))
 		}
+		return len(causes) < maxNamedCauses
+	}); err != nil {
+		return err
 	}
 	for _, id := range manifests {
 		if len(causes) > 0 {

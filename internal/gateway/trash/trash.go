@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -33,6 +34,8 @@ type Service struct {
 	TakedownLog              *Log
 	// VerifyID fails with ErrNeverIssued, or with an error that proves nothing. It stops waiting once abort is closed.
 	VerifyID func(text string, abort <-chan struct{}) (objectid.ID, error)
+
+	searchCount atomic.Int32
 }
 
 // verifiedID is an issued ID and its index in the response.
