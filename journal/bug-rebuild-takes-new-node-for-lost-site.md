@@ -8,4 +8,4 @@ Status: narrowed
 - **Tried:** merging the earlier layout of a node that returns within 10 minutes (440f395). A model testing it found three worse bugs, so it was undone. A returning node answered from its earlier layout until the merge, which gave second objects and 404s. An outdated layout withdrew a true loss. One returning node of seven stopped the site's registers.
 - **What remains:** two empty nodes that run for over a minute without any intact one. The directory has then seen exactly what it sees in a site that is being rebuilt.
 - **Tests:** `TestRegistersSurviveARebuildThatStartsWithAnEmptyNode`, `TestRebuiltDirectoryWaitsForMostOfItsEarlierNodes`, and as an expected failure `TestRebuiltDirectoryRecordsNoLossBeforeLateNodesReturn`.
-- **Cost:** a site that is rebuilt with new names, or with at most half of its nodes, refuses all its registers for the first minute.
+- **Cost:** a site that is rebuilt with new names, or with at most half of its nodes, refuses all its registers for the first minute. One script against the merge uploads in that minute, and needs a longer wait.

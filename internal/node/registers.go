@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"path/filepath"
 
 	"github.com/mipic/haystore/internal/config/units"
@@ -17,10 +15,7 @@ const registersFileName = "registers"
 // openRegisters serves the node's registers, and logs them for the next process until closeLog is called.
 func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	table := register.NewTable(int(memoryLimit), n.Clock.GetWallTime(), n.registry)
-	path := filepath.Join(n.config.DataDirectory, registersFileName)
-	_, err := n.FS.GetSize(path)
-	isFirstLog := n.members.HasLoadedFile && errors.Is(err, fs.ErrNotExist)
-	closeLog = table.OpenLog(n.FS, path, n.logger)
+	closeLog = table.OpenLog(n.FS, filepath.Join(n.config.DataDirectory, registersFileName), n.logger)
 	table.SuspendEpoch0()
 	n.rollbackDetector = register.NewRollbackDetector(table, n.logger, bindPositionExchange(n.directory), bindPositionExchange(n.peerDirectory))
 	rpc.Handle(n.server, protocol.AccessRegister, table.ServeRequest)
@@ -30,9 +25,7 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 		rpc.Handle(n.server, protocol.LocateRegister, table.LocateHolders)
 	}
 	n.registers = &register.LayoutFollower{Table: table, Node: n.heartbeater.node, Directory: n.directory, Logger: n.logger}
-	n.heartbeater.handlers = append(n.heartbeater.handlers, n.registers.HandleHeartbeat, func(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
-		table.RecordCompleteSince(response, isFirstLog)
-	})
+	n.heartbeater.handlers = append(n.heartbeater.handlers, n.registers.HandleHeartbeat)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, table.FillHeartbeat)
 	return closeLog
 }

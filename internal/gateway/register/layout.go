@@ -59,6 +59,7 @@ type LayoutFollower struct {
 func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	if !f.isEnabled.Load() {
 		f.Table.updateEpoch0Suspension(response)
+		f.Table.recordCompleteSince(response)
 	}
 	if response.ClusterVersion >= cluster.Version3 && !f.isEnabled.Swap(true) {
 		f.Table.layoutOutdated.Notify()

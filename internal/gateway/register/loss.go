@@ -38,18 +38,14 @@ func checkLossTime(lossUnix, sinceUnix int64, now time.Time) error {
 	return nil
 }
 
-// RecordCompleteSince dates a new log under cluster version 2, when no layout can show that it has outlasted a directory.
-// isFirstLog is set for a used data_dir without a log: builds of version 2 create one only with their first vote.
-func (t *Table) RecordCompleteSince(response protocol.HeartbeatResponse, isFirstLog bool) {
-	sinceUnix := int64(earliestUnix)
-	if response.ClusterVersion >= cluster.Version3 || response.RebuiltUnix == nil && !isFirstLog {
+// recordCompleteSince dates a new log under cluster version 2, when no layout can show that it has outlasted a directory.
+func (t *Table) recordCompleteSince(response protocol.HeartbeatResponse) {
+	if response.ClusterVersion >= cluster.Version3 || response.RebuiltUnix == nil {
 		return
-	} else if !isFirstLog {
-		sinceUnix = max(sinceUnix, *response.RebuiltUnix)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.completeSinceUnix.CompareAndSwap(0, sinceUnix) {
+	if t.completeSinceUnix.CompareAndSwap(0, max(*response.RebuiltUnix, earliestUnix)) {
 		t.log.addRecords(t.appendCompleteSince(nil))
 	}
 }

@@ -53,8 +53,6 @@ type Options struct {
 type Tracker struct {
 	options Options
 	sites   [2]*trackedSite
-	// HasLoadedFile shows that an earlier process of the cluster has used the data directory.
-	HasLoadedFile bool
 
 	mutex sync.Mutex
 	saved []byte
@@ -73,7 +71,7 @@ type trackedSite struct {
 func Open(options Options) *Tracker {
 	t := &Tracker{options: options}
 	stored, err := t.loadFile()
-	if t.HasLoadedFile = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved directory members", "error", err)
 	}
 	for _, client := range []*rpc.DirectoryClient{options.Directory, options.PeerDirectory} {
