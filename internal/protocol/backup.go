@@ -43,6 +43,8 @@ type GatewayRecords struct {
 	// KnownDisks and Gateways are those of the gateway's volume map.
 	KnownDisks []metadata.KnownDisk `cbor:"KnownDisks,omitempty"`
 	Gateways   []cluster.Node       `cbor:"Gateways,omitempty"`
+	// PeerGateways also answers ListsNodes, with a sample of the other site's gateways.
+	PeerGateways []cluster.Node `cbor:"PeerGateways,omitempty"`
 	// ClusterVersion, unless zero, is one that the gateway knows to have been committed.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 }

@@ -91,9 +91,9 @@ func TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes(t *testing.T) {
 	// The entry stands for a delete whose tombstone has reached no store.
 	deleteLog := trash.NewLog(vfs.OS{}, filepath.Join(gateway.DataDirectory, "gateway"), slog.New(slog.DiscardHandler))
 	require.NoError(t, deleteLog.RecordDeletes(trash.LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id}))
-	c.StartProcesses(gateway)
 	c.DestroyDirectories()
 	c.RestoreBackup()
+	c.StartProcesses(gateway) // the restore would read a running one
 	waitForOutput(c, other, "deleted, but its bytes", "erasure-status", text)
 }
 

@@ -52,5 +52,10 @@ func (g *Gateway) listKnownNodes() protocol.GatewayRecords {
 			response.Gateways = append(response.Gateways, record.Node)
 		}
 	}
+	for _, peer := range g.link.ListPeers() {
+		if peer.URL != "" {
+			response.PeerGateways = append(response.PeerGateways, peer)
+		}
+	}
 	return response
 }

@@ -27,13 +27,14 @@ func (r *restore) newLogRequest() (request protocol.ListGatewayRecordsRequest) {
 }
 
 // readGateway adds the keys that the gateway knows, and the deletes and takedowns that it has acknowledged since the backup.
-func (r *restore) readGateway(ctx context.Context, gateway Store) error {
+// It appends gateway to answered once its delete log is read.
+func (r *restore) readGateway(ctx context.Context, gateway Store, answered *[]Store) error {
 	request := r.newLogRequest()
 	if err := r.readGatewayLog(ctx, gateway, request); err != nil {
 		return err
 	}
 	r.mutex.Lock()
-	r.answeredGateways = append(r.answeredGateways, gateway)
+	*answered = append(*answered, gateway)
 	r.mutex.Unlock()
 	request.IsTakedownLog = true
 	return r.readGatewayLog(ctx, gateway, request)

@@ -13,6 +13,12 @@ import (
 // maxMapsPerSite bounds the gateways whose volume maps are read. Each map has all nodes of its site.
 const maxMapsPerSite = 8
 
+func (r *restore) listKnownNodes(ctx context.Context, gateway Store) (protocol.GatewayRecords, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return rpc.Call(ctx, r.Lost.Client, gateway.Endpoint, protocol.ListGatewayRecords, protocol.ListGatewayRecordsRequest{ListsNodes: true})
+}
+
 // importKnownNodes imports the disks of the gateways' volume maps, which include those that joined and left since the
 // backup. It returns the maps' gateways that were not read.
 func (r *restore) importKnownNodes(ctx context.Context) (unreadGateways []metadata.SkippedStore, _ error) {
@@ -27,9 +33,8 @@ func (r *restore) importKnownNodes(ctx context.Context) (unreadGateways []metada
 			continue
 		}
 		isRead[gateway], mapCounts[site] = true, mapCounts[site]+1
-		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := rpc.Call(callCtx, r.Lost.Client, gateway.Endpoint, protocol.ListGatewayRecords, protocol.ListGatewayRecordsRequest{ListsNodes: true})
-		if cancel(); err != nil {
+		page, err := r.listKnownNodes(ctx, gateway)
+		if err != nil {
 			return nil, fmt.Errorf("gateway %s of site %s: %w", gateway.Name, site, err)
 		}
 		for _, node := range page.Gateways {

@@ -100,6 +100,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		r.skipped = append(r.skipped, id)
 	}
 	gatewayErr := r.readGateways(ctx, selectStores(gateways, r.skipped), selectStores(slices.Concat(stores, gateways), nil))
+	r.readUnlistedGateways(ctx, slices.Concat(stores, gateways))
 	if err := r.checkDeletedIDs(); err != nil {
 		return totals, errors.Join(gatewayErr, err)
 	}
@@ -147,7 +148,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 
 // readGateways also tries the other nodes: a skipped one may run, and a backup of cluster version 2 lists no gateways.
 func (r *restore) readGateways(ctx context.Context, gateways, nodes []Store) error {
-	read := func(gateway Store) error { return r.readGateway(ctx, gateway) }
+	read := func(gateway Store) error { return r.readGateway(ctx, gateway, &r.answeredGateways) }
 	_ = readNodes("gateway", slices.DeleteFunc(nodes, func(node Store) bool { return containsNode(gateways, node.getID()) }), read)
 	if err := readNodes("gateway", gateways, read); r.header.ClusterVersion >= cluster.Version3 {
 		return err

@@ -52,13 +52,18 @@ func restorePage(t *testing.T, page metadata.SyncRecords, listed ...protocol.Lis
 	return imported
 }
 
-func tryRestore(t *testing.T, page metadata.SyncRecords, listing protocol.ListStoreVolumesResponse, options RestoreOptions) (imported metadata.SyncRecords, _ error) {
+func tryRestore(t *testing.T, page metadata.SyncRecords, listing protocol.ListStoreVolumesResponse, options RestoreOptions,
+	addedStoreFactories ...func(*rpctest.Cluster) Store,
+) (imported metadata.SyncRecords, _ error) {
 	network := rpctest.NewCluster(t)
 	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.ListStoreVolumes, func(context.Context, protocol.PageRequest) (protocol.ListStoreVolumesResponse, error) {
 			return listing, nil
 		})
 	})
+	for _, startStore := range addedStoreFactories {
+		options.AddedStores = append(options.AddedStores, startStore(network))
+	}
 	client := network.NewClient(cluster.SiteB, cluster.DirectoryRole)
 	lost, stopLost := network.StartServer(cluster.SiteB, cluster.DirectoryRole, func(*rpc.Server) {})
 	stopLost()
