@@ -75,6 +75,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 - A node that was removed while paused, and then resumed, served correct reads and acknowledged deletes. `recover --since` omitted those, as it does for any removed gateway.
 - In one upgrade from `4475eda`, with mixed builds and a stalling disk, a signed path took a second object. A run of 22,394 requests did not repeat it.
+- Two such upgrades on a host with a saturated disk gave 503 to 5 of 518 deletes. Three with a responsive disk failed no request.
 - 1,000 concurrent requests for `/metrics` took 210 MiB. A limit on them was rejected, since clients that do not read would then block the monitoring.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
 - Most fault runs left live duplicates of acknowledged keyed or signed uploads, from 1 to about 150. Few were traced to [the known cause](bug-crash-before-201-keeps-object.md).
@@ -84,6 +85,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 ## From reading only
 
 - A reservation ends early under a new leader whose clock is ahead.
+- Under cluster version 2, `safe-to-restart` approves a node beside a dead holder of its registers.
 - A stuck majority that restarts may never grant a lease.
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
