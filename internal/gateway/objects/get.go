@@ -145,7 +145,7 @@ func (d *Download) ReadPieces() ([][]byte, error) {
 // TakeBack is for a caller that is waiting for its client. unsent is the rest of the last result of ReadPieces. If
 // memory is short, the download moves all that it holds to the spool and returns true. ReadPieces then repeats unsent.
 func (d *Download) TakeBack(unsent [][]byte) bool {
-	if d.memory.limiter == nil || d.memory.limiter.HasSpare(0) {
+	if memory := d.memory.limiter; memory == nil || memory.HasSpare(0) && memory.GetStatus().WaitingCount == 0 {
 		return false
 	}
 	if d.parts != nil && d.parts.next != nil {
