@@ -1,0 +1,39 @@
+package interfaces
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
+)
+
+func TestCDNAnswersUnusualRequests(t *testing.T) {
+	findProgram(t, "nginx")
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.purged_cache_max_age=24h"}})
+	t.Run("malformed purge", func(t *testing.T) {
+		for _, ttl := range []time.Duration{0, time.Hour} {
+			f := startCDN(t, c, ttl, func(*cdnFixture) {})
+			for _, path := range []string{"/" + string(f.id), "/v1/objects/", "/v1/objects/" + strings.ToUpper(string(f.id)), f.path + "/", f.path + "%0D", f.path[:len(f.path)-1]} {
+				f.assertStatus(f.purgeURL+path, http.StatusBadRequest)
+			}
+			f.assertStatus(f.url+f.path, http.StatusOK)
+			f.assertStatus(f.purgeURL+f.path+".jpg", http.StatusNotFound)
+			require.Empty(t, f.assertStatus(f.url+f.path, http.StatusOK).Get("X-Cache"))
+		}
+	})
+	t.Run("If-Unmodified-Since", func(t *testing.T) {
+		f := startCDN(t, c, 0, func(*cdnFixture) {})
+		f.assertStatus(f.url+f.path, http.StatusOK)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+f.path, nil)
+		require.NoError(t, err)
+		request.Header.Set("If-Unmodified-Since", time.Now().UTC().Format(http.TimeFormat))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	})
+}
