@@ -40,6 +40,11 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | Other bytes of equal size and CRC32C get a key's first ID once that is deleted. | [True](bug-deleted-key-takes-equal-checksum.md). |
 | tus-js-client starts anew after any error of a `HEAD`. | [True](bug-tus-js-restarts-after-503.md). |
 | Two acknowledged uploads had live duplicates after a kill of every process. | Not traced or rerun. A retry after [a crash before the response](bug-crash-before-201-keeps-object.md) has that effect. |
+| Most fault runs left live duplicates of acknowledged uploads, up to about 150. | Six records of `69aad90` have 101. For 53, a gateway was killed during a request. The requests of 46 came within 2 s of a kill, restart or drain, and those of 2 during a node's isolation of 70 s. All fit [the known cause](bug-crash-before-201-keeps-object.md). |
+| `erasure-status` misses such a duplicate. | [True while its gateway was down](bug-erased-despite-stopped-gateway.md). After the fix, 23 faults on 2 x 5 nodes left 26 duplicates, and each of their objects was `pending` with a copy's ID. |
+| Each restart begins a register epoch. | That [kept the site's duplicates](bug-restart-keeps-duplicates-of-site.md), and [took too long in a large site](bug-epoch-rehashes-all-registers.md). |
+| More than eight overlaps in a tus upload delay its erasure. | [True](bug-many-tus-overlaps-delay-erasure.md). |
+| Hedged manifests get no copy link. | They need none: the upload fails unless the loser's tombstone is committed (`TestLosingManifestHasATombstoneBeforeTheAcknowledgement`), and a manifest has no content. Not run on processes. |
 
 ## Further leads of the first testers
 
@@ -78,7 +83,6 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 - Two such upgrades on a host with a saturated disk gave 503 to 5 of 518 deletes. Three with a responsive disk failed no request.
 - 1,000 concurrent requests for `/metrics` took 210 MiB. A limit on them was rejected, since clients that do not read would then block the monitoring.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
-- Most fault runs left live duplicates of acknowledged keyed or signed uploads, from 1 to about 150. Few were traced to [the known cause](bug-crash-before-201-keeps-object.md).
 - One saturated run had five refusals later than 2 s; 24 cuts aimed at that had none. With frozen disks, two uploads had no answer after 45 s in one of five runs.
 - With 8 disks and 1 GiB, reads of hot clips drew 520 refusals from a store, against 28 before [each disk had its own reply memory](bug-hung-disk-holds-reply-memory.md). No client got an error.
 
@@ -89,6 +93,4 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 - A stuck majority that restarts may never grant a lease.
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
-- A flapping node begins a register epoch at each start, which keeps the unsettled duplicates of its whole site.
-- More than eight overlaps in one tus upload leave `erasure-status` at `pending` for 13 days. Hedged manifests may get no copy link.
 - Not run: an expiring volume after an election in a large site.
