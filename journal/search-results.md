@@ -89,7 +89,6 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 ## From reading only
 
 - A reservation ends early under a new leader whose clock is ahead.
-- Under cluster version 2, `safe-to-restart` approves a node beside a dead holder of its registers.
 - A stuck majority that restarts may never grant a lease.
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.

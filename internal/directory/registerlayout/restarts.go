@@ -49,6 +49,9 @@ func countRacks(members []*metadata.RegisterMember) int {
 // have stopped since its last report, so an approval waits for new reports and for a refill, for at most reportTimeout.
 func (c *Coordinator) CheckRestart(ctx context.Context, stopping []string) error {
 	const pollInterval = 50 * time.Millisecond
+	if err := c.checkVersion2Holders(stopping); err != nil {
+		return err
+	}
 	startedAt := time.Now()
 	for ; c.checkReports(stopping, startedAt) != nil; wakeup.Sleep(ctx, pollInterval) {
 		if err := cmp.Or(c.checkReports(stopping, time.Now().Add(-reportTimeout)), ctx.Err()); err != nil {
@@ -60,6 +63,35 @@ func (c *Coordinator) CheckRestart(ctx context.Context, stopping []string) error
 			return err
 		}
 	}
+}
+
+func newQuorumError(stopped, other string) error {
+	return fmt.Errorf("keys, signed paths and tus uploads on %s and %s would have no quorum", stopped, other)
+}
+
+// checkVersion2Holders goes by the nodes' health. Under cluster version 2 any two share registers, and none reports them.
+func (c *Coordinator) checkVersion2Holders(stopping []string) error {
+	if c.state.GetMeta().ClusterVersion != cluster.Version2 {
+		return nil
+	}
+	var stopped, absent string
+	c.state.ReadTopology(func(topology *replicated.Topology) {
+		for name, node := range topology.Nodes {
+			switch isDown := node.Health == cluster.Down; {
+			case node.Removed:
+			case slices.Contains(stopping, name):
+				if !isDown {
+					stopped = name
+				}
+			case isDown || node.IsReserved(c.clock.GetWallTime()):
+				absent = name
+			}
+		}
+	})
+	if stopped != "" && absent != "" {
+		return newQuorumError(stopped, absent)
+	}
+	return nil
 }
 
 // checkRefills returns an error if one of stopping votes, and may have the only copy of a value.
@@ -142,7 +174,7 @@ func checkQuorums(layout *metadata.RegisterLayout, stopping []string, isVoting m
 			for _, other := range members {
 				isUnavailable := other.IsLost || !isVoting[other.Name] || slices.Contains(stopping, other.Name)
 				if other != stopped && isUnavailable && (!isRackAware || other.Rack != stopped.Rack) {
-					return fmt.Errorf("keys, signed paths and tus uploads on %s and %s would have no quorum", stopped.Name, other.Name)
+					return newQuorumError(stopped.Name, other.Name)
 				}
 			}
 		}
