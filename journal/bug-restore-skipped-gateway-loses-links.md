@@ -3,7 +3,7 @@
 Status: fixed
 
 - **Found by:** a model testing the operator's tools; the gateway that joined after the backup, by one reading the code.
-- **Symptom:** the gateway returned with its `data_dir`. `erasure-status` said `erased` while four files had a tus chunk or a recovered object's original, and a takedown did not bar that original's recovery.
+- **Symptom:** the gateway returned with its `data_dir`. `erasure-status` said `erased` while four files had a tus chunk or a recovered object's original, and a takedown did not bar that original's recovery. The latter also showed on real processes with an unskipped gateway that had no store and was newer than the backup.
 - **Cause:** only the restore read the logs, from the gateways that answered it. A first fix made skipped stores replay their links, but nothing waited for that, and it missed gateways without disks.
 - **Fix:** the restore records which gateways it read, and which it skipped or found only in others' volume maps. Each unread one replays its logs since the backup. Until it reports that, or is given up, erasures and takedowns of older objects are `pending`, and their recovery is refused. A gateway in no map replays too, but nothing waits for it. Nor does anything wait for a node that returns with its gateway disabled.
 - **Test:** `TestTakedownBarsAnOriginalThatOnlyASkippedGatewayKnows`, `TestSkippedGatewayReplaysItsCopyLinks`, `TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes`.
