@@ -166,6 +166,8 @@ type NodeStatus struct {
 	Reserved bool `cbor:"Reserved"`
 	// HasRegistersToTransfer is set while other nodes have yet to take over the registers of a draining node.
 	HasRegistersToTransfer bool `cbor:"HasRegistersToTransfer,omitempty"`
+	// IsCutOff is set while the node's probes of the other site keep failing.
+	IsCutOff bool `cbor:"IsCutOff,omitempty"`
 }
 
 // HealthStatus is the detector's judgement of a node or disk.

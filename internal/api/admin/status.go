@@ -32,6 +32,8 @@ type Site struct {
 	UploadProblem string `json:"upload_problem,omitempty"`
 	// IsCutFromDirectory is set if too few machines for an upload send heartbeats, but enough answer the reporting node.
 	IsCutFromDirectory bool `json:"cut_from_directory,omitempty"`
+	// IsCutFromPeer is set if most of the site's nodes report that they reach no node of the other site.
+	IsCutFromPeer bool `json:"cut_from_peer,omitempty"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
 	MassFailure bool    `json:"mass_failure"`
 	Volumes     Volumes `json:"volumes"`
@@ -239,9 +241,13 @@ func convertSite(site protocol.SiteStatus) Site {
 			AgeSeconds: job.Age.Seconds(), DoneBytes: job.DoneBytes, TotalBytes: job.TotalBytes,
 		})
 	}
+	cutOffCount := 0
 	for _, node := range site.Nodes {
-		converted.Nodes = append(converted.Nodes, convertNode(node))
+		if converted.Nodes = append(converted.Nodes, convertNode(node)); node.IsCutOff {
+			cutOffCount++
+		}
 	}
+	converted.IsCutFromPeer = 2*cutOffCount > len(site.Nodes)
 	for _, warning := range site.Warnings {
 		converted.Warnings = append(converted.Warnings, Warning(warning))
 	}

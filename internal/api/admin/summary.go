@@ -94,7 +94,10 @@ func evaluateUploads(status Status) Finding {
 	}
 	// A site without a leader is also the cause of the other site's problem.
 	problem := cmp.Or(joinProblems(status.Sites, getSiteError), joinProblems(status.Sites, func(site Site) string { return site.UploadProblem }))
+	cut := joinProblems(status.Sites, describeCutFromPeer)
 	switch shortage := joinProblems(status.Sites, describeMachineShortage); {
+	case problem == "" && cut != "": // a site without a leader or without nodes fails the probes too
+		return Finding{"refused", SeverityCritical, cut}
 	case problem == "":
 		return Finding{"accepted", SeverityOK, "in both sites"}
 	case shortage != "":
@@ -103,6 +106,13 @@ func evaluateUploads(status Status) Finding {
 		return Finding{"refused", SeverityCritical, "no volume is open, and none can be opened: " + problem}
 	}
 	return Finding{"limited", SeverityCritical, "to gateways that have an open volume; no new volumes can be opened: " + problem}
+}
+
+func describeCutFromPeer(site Site) string {
+	if site.IsCutFromPeer {
+		return "most of its nodes reach no node of the other site, and refuse deletes too"
+	}
+	return ""
 }
 
 // lacksOpenVolumes speaks for both sites, because each directory records every open volume.

@@ -81,6 +81,8 @@ type heartbeat struct {
 	refusedDisks []protocol.RefusedDisk
 	warnings     []protocol.Warning
 	replayedUnix int64
+	// cutOffSince is the start of the current run of heartbeats with IsCutOff, or zero.
+	cutOffSince time.Time
 }
 
 type readRate struct {

@@ -81,12 +81,21 @@ func (f *Fleet) IsSilent(name string) bool {
 	return f.getSilence(name, time.Now()) >= absenceTimeout
 }
 
+// isCutOff needs several failed probes, because each asks only one node.
+func (h heartbeat) isCutOff(now time.Time) bool {
+	return !h.cutOffSince.IsZero() && h.receivedAt.Sub(h.cutOffSince) >= absenceTimeout && now.Sub(h.receivedAt) < absenceTimeout
+}
+
 func (f *Fleet) recordHeartbeat(request protocol.HeartbeatRequest, now time.Time) {
 	name := request.Node.Name
 	f.detector.ObserveHeartbeat(request, now)
+	var cutOffSince time.Time
+	if request.IsCutOff {
+		cutOffSince = cmp.Or(f.heartbeats[name].cutOffSince, now)
+	}
 	f.heartbeats[name] = heartbeat{
 		receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings,
-		replayedUnix: request.ReplayedRestoreUnix,
+		replayedUnix: request.ReplayedRestoreUnix, cutOffSince: cutOffSince,
 	}
 	for _, report := range request.Disks {
 		f.diskReports[report.Disk] = report

@@ -44,7 +44,7 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 	healthStatus, _ := f.detector.GetNodeHealthStatus(name)
 	status := protocol.NodeStatus{
 		Node: node.Node, HealthStatus: convertHealthStatus(healthStatus, now), Draining: node.Draining, Reserved: node.IsReserved(now),
-		HeartbeatAge: f.getSilence(name, now), Traffic: f.heartbeats[name].traffic,
+		HeartbeatAge: f.getSilence(name, now), Traffic: f.heartbeats[name].traffic, IsCutOff: f.heartbeats[name].isCutOff(now),
 	}
 	for _, disk := range disks {
 		report := f.diskReports[disk.ID]
