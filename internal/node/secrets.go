@@ -9,8 +9,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster"
@@ -24,6 +27,8 @@ const (
 	reloadInterval = 4 * time.Second
 	// rewriteDelay lets a program that has truncated a file finish writing it.
 	rewriteDelay = 200 * time.Millisecond
+	// secretReadTimeout makes a hung file an I/O error, so that it prevents no revocation.
+	secretReadTimeout = 5 * time.Second
 )
 
 var errSecretIO = errors.New("a secret file has an I/O error, so unknown tokens and signatures get 503")
@@ -36,6 +41,8 @@ type secrets struct {
 	tokens      *auth.Tokens
 	// loaded holds the file contents that were last installed.
 	loaded secretFiles
+	// reads has at most one read of each file in progress.
+	reads singleflight.Group
 }
 
 // secretFiles maps paths to contents. An unreadable file is empty.
@@ -52,11 +59,27 @@ func loadSecrets(fileSystem vfs.FS, config SecurityConfig, role cluster.Role) (*
 	return s, nil
 }
 
+func (s *secrets) readWithTimeout(path string) ([]byte, error) {
+	select {
+	case result := <-s.reads.DoChan(path, func() (any, error) { return vfs.ReadFile(s.fileSystem, path) }):
+		return result.Val.([]byte), result.Err
+	case <-time.After(secretReadTimeout):
+		return nil, fmt.Errorf("read of %s exceeds %s", path, secretReadTimeout)
+	}
+}
+
 // readFiles keeps a file's previous content only if the process lacks descriptors or memory, which says nothing about the file.
 func (s *secrets) readFiles() (secretFiles, error) {
 	files, errs := secretFiles{}, []error(nil)
-	for _, file := range s.config.listFiles() {
-		content, err := vfs.ReadFile(s.fileSystem, file.path)
+	listed := s.config.listFiles()
+	contents, readErrs := make([][]byte, len(listed)), make([]error, len(listed))
+	var calls sync.WaitGroup
+	for index, file := range listed {
+		calls.Go(func() { contents[index], readErrs[index] = s.readWithTimeout(file.path) })
+	}
+	calls.Wait()
+	for index, file := range listed {
+		content, err := contents[index], readErrs[index]
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", file.key, err))
 			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {

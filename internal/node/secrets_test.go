@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,7 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 	for name, changes := range map[string]secretFiles{
 		"no file":             {},
 		"directory":           {},
+		"hung file":           {},
 		"no other token":      {"tokens": []byte("# " + token)},
 		"invalid other token": {"tokens": []byte("short")},
 		"invalid certificate": {"tokens": []byte(auth.GenerateToken()), "certificate": nil},
@@ -41,6 +43,9 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 		require.NoError(t, os.Remove("tokens"))
 		if name == "directory" {
 			require.NoError(t, os.Mkdir("tokens", 0o700))
+		}
+		if name == "hung file" { // opening a pipe without a writer blocks
+			require.NoError(t, syscall.Mkfifo("tokens", 0o600))
 		}
 		writeFiles(changes)
 		require.Equal(t, name == "no other token", loaded.reloadFiles() == nil, name)
