@@ -79,6 +79,9 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 
 // recordFailure marks a node as failed after a transport error. An error reply is fast, and concerns one disk or another node.
 func (r *Reader) recordFailure(a *attempt) {
+	if a.kind == kindRemote && a.err != nil {
+		r.peerErrors.recordError(a.node.Name, a.err)
+	}
 	if _, isReply := errors.AsType[*errcode.Error](a.err); a.err == nil || isReply || a.kind == kindLocal || a.kind.isDirectory() {
 		return
 	}

@@ -116,6 +116,7 @@ func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 				plan = append(plan, r.rateSource(kindRemote, &peers[index], cluster.Healthy))
 			}
 		}
+		r.peerErrors.sortByLastError(plan[start:])
 		sortSources(plan[start:])
 		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, cost: lookupCost})
 	}

@@ -86,6 +86,7 @@ type Reader struct {
 	callSource    func(context.Context, Query, *attempt) error
 	metrics       *metrics
 	reportLimiter *rate.Limiter
+	peerErrors    peerErrorHistory
 }
 
 // New returns a reader.
