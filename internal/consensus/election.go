@@ -88,7 +88,7 @@ func (c *core) transferLeadership() bool {
 	}
 	var successor, longest uint64
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !progress.IsLearner && progress.Match > longest && c.findPeer(id) != nil {
+		if known := c.findPeer(id); !progress.IsLearner && progress.Match > longest && known != nil && !known.isStuck() {
 			successor, longest = id, progress.Match
 		}
 	})

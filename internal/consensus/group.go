@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -104,6 +105,8 @@ type Group struct {
 	readRequested wakeup.Signal
 	// dropsEnvelopes is set while tasks has been full for deliveryTimeout.
 	dropsEnvelopes atomic.Bool
+	// hasReadFailed is set by a View that has failed with EIO.
+	hasReadFailed atomic.Bool
 	// nextRead, if set, is closed by a read round that has not started yet.
 	nextRead atomic.Pointer[chan struct{}]
 
@@ -116,6 +119,8 @@ type Group struct {
 	// Owned by Run's goroutine.
 	core       *core
 	isStopping bool
+	// readFailureHandoverAt is when handOverAfterReadFailure last began a handover.
+	readFailureHandoverAt time.Time
 	// isHandingOver is set while a slow leader awaits its successor.
 	isHandingOver bool
 	appendMeter   appendMeter
@@ -287,7 +292,11 @@ func (g *Group) View(read func(pebble.Reader) error) error {
 	if g.isClosed {
 		return errStopped
 	}
-	return g.storage.viewState(read)
+	err := g.storage.viewState(read)
+	if errors.Is(err, syscall.EIO) {
+		g.hasReadFailed.Store(true)
+	}
+	return err
 }
 
 // AwaitLeadership waits until this member leads and has applied all commands of earlier terms. The returned

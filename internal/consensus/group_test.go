@@ -443,6 +443,7 @@ func TestBlockedLeaderEndsItsTerm(t *testing.T) {
 	_, err = leader.Group.Propose(ctx, []byte("key=value"))
 	require.ErrorContains(t, err, "term as leader has ended")
 	require.Empty(t, leader.Group.GetStatus().Leader)
+	require.True(t, leader.Group.GetStatus().IsStalled)
 }
 
 func TestSlowLeaderHandsOver(t *testing.T) {

@@ -57,6 +57,7 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 	})
 	defer watchdog.Stop()
 	for {
+		g.handOverAfterReadFailure()
 		if err := g.flushCore(); err != nil {
 			return err
 		}
@@ -179,7 +180,7 @@ func (g *Group) publishStop() {
 	g.publishMutex.Lock()
 	defer g.publishMutex.Unlock()
 	status := g.GetStatus()
-	status.IsLeader, status.Leader = false, ""
+	status.IsLeader, status.Leader, status.IsStalled = false, "", true
 	g.status.Store(&status)
 	g.setLeaderTerm(0)
 }

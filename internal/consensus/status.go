@@ -6,6 +6,8 @@ type Status struct {
 	Name string
 	// StuckIndex is that of a command that this member cannot apply, or zero.
 	StuckIndex uint64
+	// IsStalled is set while the Raft loop is blocked, as on a hung disk, and after it has ended.
+	IsStalled bool
 	// GroupID is chosen at random by the group's first leader. It is zero until then.
 	GroupID uint64
 	// Leader is a member's name, or empty if none is known.

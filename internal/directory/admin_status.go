@@ -21,7 +21,7 @@ func (d *Directory) getMemberStatus(context.Context, protocol.Empty) (protocol.M
 func (d *Directory) describeMember() protocol.MemberStatus {
 	group, meta := d.state.Group.GetStatus(), d.state.GetMeta()
 	status := protocol.MemberStatus{
-		Site: d.options.Endpoint.Site, Name: group.Name, Leader: group.Leader, Term: group.Term,
+		Site: d.options.Endpoint.Site, Name: group.Name, Leader: group.Leader, Term: group.Term, IsStalled: group.IsStalled,
 		Recovering: group.Recovering, StuckIndex: group.StuckIndex, Imported: meta.IsImported(), Incarnation: meta.Incarnation,
 	}
 	for _, member := range group.Members {

@@ -41,6 +41,8 @@ type MemberStatus struct {
 	Recovering bool `cbor:"Recovering"`
 	// StuckIndex is that of a committed command that this member cannot apply, or zero.
 	StuckIndex uint64 `cbor:"StuckIndex"`
+	// IsStalled is set while the member's Raft loop is blocked, as on a hung disk.
+	IsStalled bool `cbor:"IsStalled,omitempty"`
 	// Imported is set once the directory has the other site's state. Until then it serves nothing.
 	Imported    bool                `cbor:"Imported"`
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
