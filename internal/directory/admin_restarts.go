@@ -55,7 +55,7 @@ func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time
 	if err != nil || len(reasons) > 0 {
 		return reasons, err
 	}
-	if _, err := l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: l.options.Clock.GetWallTime().Add(duration).Unix() + 1}); err != nil {
+	if _, err := l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: l.state.GetSiteTime().Add(duration).Unix() + 1}); err != nil {
 		return nil, err
 	}
 	// A job may have started during the check. No later one has a target on a reserved node.

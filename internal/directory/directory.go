@@ -123,7 +123,7 @@ func Open(options Options) (*Directory, error) {
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
 	d.siteTime.Local, d.siteTime.Peer = options.Clock, &d.peerTime
 	d.elapsedTime = fleet.OpenElapsedClock(&d.siteTime, options.FileSystem, options.DataDirectory, options.Logger)
-	local.Clock, local.GetClockCorrection = options.Clock, d.elapsedTime.GetCorrection
+	local.Clock, local.GetClockCorrection, local.GetSiteTime = options.Clock, d.elapsedTime.GetCorrection, d.siteTime.GetTime
 	d.metrics = newMetrics(d)
 	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)
 	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
@@ -140,6 +140,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.AwaitTombstones, d.leases.AwaitTombstones)
 	rpc.Handle(server, protocol.DescribeDirectory, d.describeDirectory)
 	rpc.Handle(server, protocol.ReadOutbox, d.readOutbox)
+	rpc.Handle(server, protocol.CheckMark, d.state.CheckMark)
 	rpc.Handle(server, protocol.FollowRoutes, d.feed.followRoutes)
 	rpc.Handle(server, protocol.LookupNeedle, d.lookupNeedle)
 	rpc.Handle(server, protocol.GetKeys, d.getKeys)

@@ -10,6 +10,8 @@ import (
 var (
 	// ReportRollback passes a member's finding to its leader, and succeeds once the consequence is committed.
 	ReportRollback = NewDirectoryMethod[Rollback, Empty]("ReportRollback", AllowLocalDirectory|LeaderOnly)
+	// CheckMark lets a stuck member ask another about a version that it lacks. It needs no quorum.
+	CheckMark = NewDirectoryMethod[metadata.Cursor, CheckMarkResponse]("CheckMark", AllowLocalDirectory)
 	// MergeBranch commits sync records from a member whose history the group has abandoned. Any other gets errcode.Conflict.
 	MergeBranch = NewDirectoryMethod[MergeBranchRequest, Empty]("MergeBranch", AllowLocalDirectory|LeaderOnly)
 	// ReadOutbox returns a page of a member's applied outbox, from a sequence number on. It needs no quorum.
@@ -25,6 +27,14 @@ type Rollback struct {
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
 	IsReplaced  bool                `cbor:"IsReplaced"`
 	Evidence    string              `cbor:"Evidence"`
+}
+
+// CheckMarkResponse describes the answering member.
+type CheckMarkResponse struct {
+	// HasVersion is set if the member has applied exactly that version.
+	HasVersion bool `cbor:"HasVersion"`
+	// IsStuckWithoutLoss is set if the member is stuck, and its process had caught up with the group before.
+	IsStuckWithoutLoss bool `cbor:"IsStuckWithoutLoss"`
 }
 
 // MergeBranchRequest is one page of a diverged member's state.

@@ -188,7 +188,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	disk.Endpoint, disk.Process, disk.LabelID = node.Node.Endpoint, node.Node.Process, getStoreID(record)
 	disk.IsSettled = disk.Availability == planner.Available && record.InventoryProcess == disk.Process &&
 		f.getSilence(record.Node, now) < responseTimeout
-	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !node.IsReserved(now) &&
+	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !f.options.State.IsNodeReserved(node) &&
 		!f.diskReports[id].Failed && f.diskReports[id].Problem == ""
 	disk.isHealthy = nodeHealthStatus.Health == cluster.Healthy && diskHealthStatus.Health == cluster.Healthy
 	isWorking := func(health cluster.Health) bool { return health == cluster.Healthy || health == cluster.Probation }

@@ -29,7 +29,7 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		}
 		known := topology.Nodes[node.Name]
 		isRegistered = !known.Removed && reflect.DeepEqual(known.Node, *node)
-		if known.IsReserved(now) && known.Node.Process != node.Process {
+		if f.options.State.IsNodeReserved(known) && known.Node.Process != node.Process {
 			f.candidates.restarts.recordRestart(node.Name, now)
 		}
 		for index, report := range request.Disks {

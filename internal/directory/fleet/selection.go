@@ -50,16 +50,14 @@ func (f *Fleet) ListNodeDisks(names ...string) []cluster.DiskID {
 
 // ListReservedDisks returns the disks of the nodes that are reserved for a restart.
 func (f *Fleet) ListReservedDisks() []cluster.DiskID {
-	now := f.options.Clock.GetWallTime()
-	return f.listDisks(func(node state.Node) bool { return node.IsReserved(now) })
+	return f.listDisks(func(node state.Node) bool { return f.options.State.IsNodeReserved(node) })
 }
 
 // ListReservedNodes returns the names of the nodes that are reserved for a restart.
 func (f *Fleet) ListReservedNodes() (names []string) {
-	now := f.options.Clock.GetWallTime()
 	f.options.State.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {
-			if node.IsReserved(now) {
+			if f.options.State.IsNodeReserved(node) {
 				names = append(names, name)
 			}
 		}
@@ -75,7 +73,7 @@ func (f *Fleet) ListOtherGateways(names []string) (others []cluster.Endpoint, in
 			case node.Removed || node.Node.URL == "":
 			case slices.Contains(names, name):
 				includesGateway = true
-			case !node.IsReserved(now) && f.getSilence(name, now) < responseTimeout:
+			case !f.options.State.IsNodeReserved(node) && f.getSilence(name, now) < responseTimeout:
 				others = append(others, node.Node.Endpoint)
 			}
 		}

@@ -43,7 +43,7 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 	name := node.Node.Name
 	healthStatus, _ := f.detector.GetNodeHealthStatus(name)
 	status := protocol.NodeStatus{
-		Node: node.Node, HealthStatus: convertHealthStatus(healthStatus, now), Draining: node.Draining, Reserved: node.IsReserved(now),
+		Node: node.Node, HealthStatus: convertHealthStatus(healthStatus, now), Draining: node.Draining, Reserved: f.options.State.IsNodeReserved(node),
 		HeartbeatAge: f.getSilence(name, now), Traffic: f.heartbeats[name].traffic, IsCutOff: f.heartbeats[name].isCutOff(now),
 	}
 	for _, disk := range disks {

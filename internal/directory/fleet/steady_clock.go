@@ -124,6 +124,12 @@ func (c *SteadyClock) GetUnixMilli() int64 {
 	return c.sample.GetTime().UnixMilli()
 }
 
+// GetTime returns the local wall time, corrected if the site's time is known and differs by over protocol.ClockTolerance.
+func (c *SteadyClock) GetTime() time.Time {
+	wallTime := c.Local.GetWallTime()
+	return wallTime.Add(getClockOffset(c.GetUnixMilli(), wallTime))
+}
+
 // GetCorrection returns what to add to wallTime to get the earlier and the later of the sites' known times. Each is
 // zero if neither is known, and within protocol.ClockTolerance.
 func (c *SteadyClock) GetCorrection(wallTime time.Time) (earlier, later time.Duration) {

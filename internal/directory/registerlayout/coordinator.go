@@ -165,13 +165,13 @@ func (c *Coordinator) getSilenceLocked(name string) time.Duration {
 }
 
 func (c *Coordinator) listNodesLocked() map[string]Node {
-	nodes, wallTime := map[string]Node{}, c.clock.GetWallTime()
+	nodes := map[string]Node{}
 	c.state.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {
 			latest := c.reports[name]
 			nodes[name] = Node{
 				Node: node.Node, LogID: latest.LogID, TransferredEpoch: latest.TransferredEpoch, IsDraining: node.Draining, IsRemoved: node.Removed,
-				IsAbsent: c.getSilenceLocked(name) > absenceTimeout && !node.IsReserved(wallTime), StartRevision: latest.StartRevision,
+				IsAbsent: c.getSilenceLocked(name) > absenceTimeout && !c.state.IsNodeReserved(node), StartRevision: latest.StartRevision,
 			}
 		}
 	})

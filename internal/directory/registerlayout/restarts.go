@@ -117,11 +117,11 @@ func (c *Coordinator) checkRefills(stopping []string) error {
 func (c *Coordinator) checkReports(stopping []string, since time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isVoting, wallTime := map[string]bool{}, c.clock.GetWallTime()
+	isVoting := map[string]bool{}
 	c.state.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {
 			latest := c.reports[name]
-			isVoting[name] = !latest.IsFailing && latest.votingAt.After(since) && !node.IsReserved(wallTime)
+			isVoting[name] = !latest.IsFailing && latest.votingAt.After(since) && !c.state.IsNodeReserved(node)
 		}
 	})
 	// A new leader has no reports yet, so it must not take a node for stopped already.

@@ -14,25 +14,29 @@ import (
 type verification struct {
 	isDone     bool
 	branchTerm uint64
+	// hasRaftBarrier is set if the member was not stuck, so that it had applied every committed command.
+	hasRaftBarrier bool
 	// superseded is closed by the next one.
 	superseded chan struct{}
 }
 
 // CheckCursor returns an error if the directory has lost a version that holder has seen.
 func (s *State) CheckCursor(ctx context.Context, cursor metadata.Cursor, holder string) error {
-	return s.checkMarks(ctx, func(meta state.Meta) (*protocol.Rollback, error) { return s.findLostVersion(meta, cursor, holder) })
+	return s.checkMarks(ctx, func(meta state.Meta, isAfterBarrier bool) (*protocol.Rollback, error) {
+		return s.findLostVersion(meta, cursor, holder, isAfterBarrier)
+	})
 }
 
 // CheckPeerMarks returns an error if the other site's identity shows that this directory was rolled back or replaced.
 func (s *State) CheckPeerMarks(ctx context.Context, peer metadata.PeerIdentity) error {
-	return s.checkMarks(ctx, func(meta state.Meta) (found *protocol.Rollback, err error) {
+	return s.checkMarks(ctx, func(meta state.Meta, isAfterBarrier bool) (found *protocol.Rollback, err error) {
 		if _, refusal := meta.CheckPeer(peer); refusal != nil {
 			return nil, nil //nolint:nilerr // the marks of an outdated peer are no evidence of a rollback
 		}
 		found = meta.CompareIncarnations(peer)
 		for _, version := range []uint64{peer.Marks.Imported, peer.Marks.Confirmed} {
 			if found == nil && err == nil {
-				found, err = s.findLostVersion(meta, metadata.Cursor{Incarnation: peer.Peer, Version: version}, "the other site")
+				found, err = s.findLostVersion(meta, metadata.Cursor{Incarnation: peer.Peer, Version: version}, "the other site", isAfterBarrier)
 			}
 		}
 		return found, err
@@ -41,20 +45,20 @@ func (s *State) CheckPeerMarks(ctx context.Context, peer metadata.PeerIdentity) 
 
 // CheckBranchMarks returns an error if the directory has lost a command that a diverged member has applied.
 func (s *State) CheckBranchMarks(ctx context.Context, branch metadata.PeerIdentity, holder string) error {
-	return s.checkMarks(ctx, func(meta state.Meta) (*protocol.Rollback, error) {
+	return s.checkMarks(ctx, func(meta state.Meta, isAfterBarrier bool) (*protocol.Rollback, error) {
 		if !meta.HasKey(branch.Incarnation) {
 			return &protocol.Rollback{Incarnation: meta.Incarnation, Evidence: fmt.Sprintf("%s has the later incarnation %#x", holder, branch.Incarnation)}, nil
 		}
-		return s.findLostVersion(meta, metadata.Cursor{Incarnation: branch.Incarnation, Version: branch.Version}, holder)
+		return s.findLostVersion(meta, metadata.Cursor{Incarnation: branch.Incarnation, Version: branch.Version}, holder, isAfterBarrier)
 	})
 }
 
 // checkMarks records what find still reports after a read barrier, before which the member may only be lagging.
-func (s *State) checkMarks(ctx context.Context, find func(state.Meta) (*protocol.Rollback, error)) error {
-	found, err := find(s.GetMeta())
+func (s *State) checkMarks(ctx context.Context, find func(meta state.Meta, isAfterBarrier bool) (*protocol.Rollback, error)) error {
+	found, err := find(s.GetMeta(), false)
 	if found != nil && err == nil {
 		if err = s.Group.AwaitReadBarrier(ctx); err == nil {
-			found, err = find(s.GetMeta())
+			found, err = find(s.GetMeta(), true)
 		}
 	}
 	if err != nil {
@@ -68,11 +72,11 @@ func (s *State) checkMarks(ctx context.Context, find func(state.Meta) (*protocol
 	return newRollbackError(found)
 }
 
-func (s *State) findLostVersion(meta state.Meta, mark metadata.Cursor, holder string) (_ *protocol.Rollback, err error) {
+func (s *State) findLostVersion(meta state.Meta, mark metadata.Cursor, holder string, mayCallMembers bool) (_ *protocol.Rollback, err error) {
 	if mark.Incarnation != meta.Incarnation {
 		return nil, nil
 	}
-	isLost := mark.Version > meta.Version
+	isLost := mark.Version > meta.Version && !s.isUnappliedVersion(mark, mayCallMembers)
 	if 0 < mark.Version && mark.Version < meta.EpochStart {
 		err = s.View(func(view state.View) error {
 			isLost, err = view.IsVersionSkipped(mark.Version)
@@ -116,7 +120,8 @@ func (s *State) IsVerified() bool {
 
 // SetVerified takes the BranchTerm from before the check of the marks.
 func (s *State) SetVerified(branchTerm uint64) {
-	close(s.verification.Swap(&verification{isDone: true, branchTerm: branchTerm, superseded: make(chan struct{})}).superseded)
+	next := &verification{isDone: true, branchTerm: branchTerm, hasRaftBarrier: s.Group.GetStatus().StuckIndex == 0, superseded: make(chan struct{})}
+	close(s.verification.Swap(next).superseded)
 }
 
 // AwaitVerification waits until IsVerified holds.

@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // Observer follows the applied state. Its methods run on the Raft goroutine, so they must not block.
@@ -111,11 +112,16 @@ type State struct {
 	Clock clock.Clock
 	// GetClockCorrection returns what to add to a reading of Clock for the end and the start of the trash retention.
 	GetClockCorrection func(wallTime time.Time) (earlier, later time.Duration)
-	Group              *consensus.Group
+	// GetSiteTime returns the time by which reservations end. It does not depend on which member leads.
+	GetSiteTime func() time.Time
+	Group       *consensus.Group
 	// HistorySignal is notified when a rollback was found, or a request waits for SetVerified.
 	HistorySignal wakeup.Signal
 	rollback      atomic.Pointer[protocol.Rollback]
 	verification  atomic.Pointer[verification]
+	// unappliedMarks has each metadata.Cursor that isUnappliedVersion has confirmed.
+	unappliedMarks sync.Map
+	client         *rpc.Client
 
 	mutex     sync.RWMutex
 	topology  Topology
@@ -124,7 +130,7 @@ type State struct {
 
 // Open loads the member. It sets options.StateMachine and options.Collectors itself.
 func Open(options consensus.Options) (*State, error) {
-	s := &State{HistorySignal: wakeup.NewSignal()}
+	s := &State{HistorySignal: wakeup.NewSignal(), client: options.Client}
 	s.verification.Store(&verification{superseded: make(chan struct{})})
 	options.StateMachine, options.Collectors = &machine{state: s}, []consensus.NewCollector{state.NewVersionCollector}
 	s.GetClockCorrection = func(time.Time) (_, _ time.Duration) { return 0, 0 }
@@ -210,6 +216,11 @@ func (s *State) ReadTopology(read func(*Topology)) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	read(&s.topology)
+}
+
+// IsNodeReserved is node.IsReserved at the site's time. It may be called within ReadTopology.
+func (s *State) IsNodeReserved(node state.Node) bool {
+	return node.ReservedUntilUnix != 0 && node.IsReserved(s.GetSiteTime())
 }
 
 // GetMeta returns the applied Meta.
