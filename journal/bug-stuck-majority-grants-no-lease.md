@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** `TestStuckMajorityPassesReadBarriersBesideMembersThatAreAhead`.
 
-**Cost.** None. A store that has a cursor beyond the failed command still makes the stuck members refuse leases, as after a rollback.
+**Cost.** None. A cursor beyond the failed command has [its own entry](bug-stuck-majority-reports-rollback.md).

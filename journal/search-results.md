@@ -76,6 +76,14 @@ Each had one attempt, or a few.
 `backup --from-disk` does succeed with damage in the last 10 KB of a member's log, which looks like a torn write, and the backup is smaller.
 In one restore of such a backup, the stores and gateways supplied the rest: all 40 live objects were read, and all 20 deletes held.
 
+## Leads about the directory
+
+| lead | outcome |
+|---|---|
+| A stuck majority that restarts never grants a lease. | True in one in-process run, while the other site had a tombstone that it lacked. That site granted leases meanwhile, and the stuck members did 8 s after a cut. The tombstone [may be an acknowledged delete](bug-stuck-majority-reports-rollback.md). |
+| A leader that is cut off picks a stuck successor. | False by the code, which probes only live members. A slow or stopping leader did, which is [fixed](bug-unreadable-leader-keeps-leading.md). |
+| A site stays ready for uploads while all nodes of the other have lost each other. | True in three of three runs, and not changed. Its uploads get 503 after about 30 s. Both directories reach every node and the link is up, and no gateway could take those uploads instead. |
+
 ## Seen, but not examined
 
 - A node that was removed while paused, and then resumed, served correct reads and acknowledged deletes. `recover --since` omitted those, as it does for any removed gateway.
@@ -88,8 +96,6 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## From reading only
 
-- A reservation ends early under a new leader whose clock is ahead.
-- A stuck majority that restarts may never grant a lease.
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
 - Not run: an expiring volume after an election in a large site.

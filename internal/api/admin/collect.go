@@ -75,11 +75,12 @@ func pollMembers(ctx context.Context, directory *rpc.DirectoryClient) []Member {
 				return
 			}
 			reports[index], members[index].Name, members[index].State = report, report.Name, MemberFollower
-			if report.IsStalled { // as the leader would report it
+			switch {
+			case report.IsStalled: // as the leader would report it
 				members[index].State = MemberUnreachable
-			} else if report.Recovering {
+			case report.Recovering:
 				members[index].State = MemberRecovering
-			} else if report.StuckIndex != 0 {
+			case report.StuckIndex != 0:
 				members[index].State = MemberStuck
 			}
 		})
