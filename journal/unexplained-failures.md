@@ -67,3 +67,20 @@ They ran on several builds from `69aad90` to about `838a47c`.
 | the same with `-bug site-time-follows-steps` | 16 | All; two of them only by unerased bytes, which the late vote may have caused. |
 
 `TestPanicEndsOnlyItsCall` counted its connections before a background dial had ended, in 70 of 3,600 runs on three busy cores. It waits for that dial, and passed 3,600.
+
+## A search for rare failures after `c7df556`
+
+| run | outcome |
+|---|---|
+| The README's tests at `c7df556`, in three parts on two shared cores each | All passed, in 21, 25 and 27 minutes. The slowest package took 23. |
+| 355 new seeds of the simulator, 125 of them aimed at lost and old disks | All passed. |
+| 138,000 runs of the fast unit tests, and further ones under the race detector | One test failed, for [a bug](bug-failing-volumes-prolong-upload.md) that is fixed. |
+| The process tests twice, with about ten clusters on nine shared cores | 14 runs failed; see below. |
+
+Two of those were mistakes in the tests, which are corrected:
+
+- The load of `TestRollingUpgradeFromVersion2AndItsRollbackFailNoRequest` could delete the expiring object that the test reads at its end. It only reads that object.
+- `WaitForRegisterHolders` failed if a node that had just been started was not listening yet. It waits for that.
+
+The other twelve are attributed to the lack of CPU, though not each was traced: calls took seconds, and directories kept losing their leaders. Those tests passed in the run on two cores, and in a run with fewer clusters on more cores.
+One had a second ID for a signed path, from a gateway of `4475eda` whose request took 2.7 s. That build documents this for holders that do not answer; the response's `unrecorded` header was not kept.

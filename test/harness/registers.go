@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"regexp"
 	"slices"
@@ -95,7 +96,13 @@ func (s *RegisterSet) sendAttempt(method, url, body string, headers ...string) (
 func (c *Cluster) WaitForRegisterHolders(site cluster.Site, count int) {
 	expected := regexp.MustCompile(fmt.Sprintf(`(?s)\nhaystore_register_epochs\S* 1\n.*\nhaystore_register_members\S* %d\n`, count))
 	WaitUntil(c.T, "the registers' layout has settled", func() error {
-		if !expected.Match(c.FetchAsAdmin(c.Sites[site].Nodes[0].URL + "/metrics")) {
+		url := c.Sites[site].Nodes[0].URL
+		connection, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+		if err != nil { // the node may still be starting
+			return err
+		}
+		_ = connection.Close()
+		if !expected.Match(c.FetchAsAdmin(url + "/metrics")) {
 			return fmt.Errorf("the metrics do not match %s", expected)
 		}
 		return nil

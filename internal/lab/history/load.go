@@ -33,6 +33,8 @@ type Load struct {
 	HasEdgeCases bool
 	// ExpiringPercent of the uploads get a TTL of up to a minute.
 	ExpiringPercent uint64
+	// KeepsExpiringObjects replaces each delete of an expiring object by a read.
+	KeepsExpiringObjects bool
 	// RepeatedPercent of the uploads have an idempotency key, and are repeated at the next gateway of the site.
 	// ResumablePercent begin by tus in the other site, and are completed in this one.
 	RepeatedPercent, ResumablePercent uint64
@@ -131,6 +133,9 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 	case percentile < 33 && (len(r.live) > minLiveCount || r.liveBytes >= r.MaxLiveBytes):
 		index := r.pickLiveIndex()
 		upload := r.live[index]
+		if r.KeepsExpiringObjects && upload.ExpiresUnix != 0 {
+			return r.planRead(url, upload)
+		}
 		r.live[index], r.live = r.live[len(r.live)-1], r.live[:len(r.live)-1]
 		r.liveBytes -= upload.Content.Size
 		r.deleted = append(r.deleted, upload)
