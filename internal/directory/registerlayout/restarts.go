@@ -83,7 +83,7 @@ func (c *Coordinator) checkVersion2Holders(stopping []string) error {
 				if !isDown {
 					stopped = name
 				}
-			case isDown || node.IsReserved(c.clock.GetWallTime()):
+			case isDown || c.state.IsNodeReserved(node):
 				absent = name
 			}
 		}
