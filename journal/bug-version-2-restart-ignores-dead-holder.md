@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The check used the register layout, which version 2 lacks.
 
-**Fix.** Under version 2 it refuses a running node while another is down or reserved.
+**Fix.** Under version 2 it refuses a running node while another is reserved or answers no ping. Going by the nodes' health missed one that had just died, as a tester showed.
 
 **Test.** `TestRestartIsRefusedBesideADeadRegisterHolderOfVersion2`, on real processes.
 

@@ -3,8 +3,6 @@ package operations
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -14,9 +12,10 @@ func TestRestartIsRefusedBesideADeadRegisterHolderOfVersion2(t *testing.T) {
 	shell, nodes := c.GetShell(), c.Sites[0].Nodes
 	shell.RunCommand("admin", "drain", nodes[3].Name, "--wait") // so that no volume is an obstacle
 	c.KillProcesses(nodes[3])
+	requireRefusal := func() { shell.RequireRefusal("would have no quorum", "admin", "safe-to-restart", nodes[2].Name) }
+	requireRefusal()
 	shell.WaitForStatus("the node is down", func(status admin.Status) bool { return status.Sites[0].Nodes[3].Health == "down" })
-	output, err := shell.TryCommand("admin", "safe-to-restart", nodes[2].Name)
-	require.ErrorContains(t, err, "would have no quorum", output)
+	requireRefusal()
 	shell.RunCommand("admin", "safe-to-restart", nodes[3].Name, "--wait")
 	c.StartProcesses(nodes[3])
 	shell.RunCommand("admin", "safe-to-restart", nodes[2].Name, "--wait")

@@ -8,11 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 var errSharedRegisters = errors.New("keys, signed paths and tus uploads need three racks and cluster version 3 to keep a quorum without a rack: restart its nodes one at a time")
@@ -49,9 +52,6 @@ func countRacks(members []*metadata.RegisterMember) int {
 // have stopped since its last report, so an approval waits for new reports and for a refill, for at most reportTimeout.
 func (c *Coordinator) CheckRestart(ctx context.Context, stopping []string) error {
 	const pollInterval = 50 * time.Millisecond
-	if err := c.checkVersion2Holders(stopping); err != nil {
-		return err
-	}
 	startedAt := time.Now()
 	for ; c.checkReports(stopping, startedAt) != nil; wakeup.Sleep(ctx, pollInterval) {
 		if err := cmp.Or(c.checkReports(stopping, time.Now().Add(-reportTimeout)), ctx.Err()); err != nil {
@@ -69,29 +69,45 @@ func newQuorumError(stopped, other string) error {
 	return fmt.Errorf("keys, signed paths and tus uploads on %s and %s would have no quorum", stopped, other)
 }
 
-// checkVersion2Holders goes by the nodes' health. Under cluster version 2 any two share registers, and none reports them.
-func (c *Coordinator) checkVersion2Holders(stopping []string) error {
+// CheckVersion2Restart is CheckRestart for cluster version 2, where any two nodes share registers, and none reports them.
+func (c *Coordinator) CheckVersion2Restart(ctx context.Context, client *rpc.Client, stopping []string) error {
 	if c.state.GetMeta().ClusterVersion != cluster.Version2 {
 		return nil
 	}
-	var stopped, absent string
+	var stopped, reserved string
+	others := map[string]cluster.Endpoint{}
 	c.state.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {
-			switch isDown := node.Health == cluster.Down; {
+			switch {
 			case node.Removed:
 			case slices.Contains(stopping, name):
-				if !isDown {
+				if node.Health != cluster.Down {
 					stopped = name
 				}
-			case isDown || c.state.IsNodeReserved(node):
-				absent = name
+			case c.state.IsNodeReserved(node):
+				reserved = name
+			default:
+				others[name] = node.Node.Endpoint
 			}
 		}
 	})
-	if stopped != "" && absent != "" {
-		return newQuorumError(stopped, absent)
+	if stopped == "" {
+		return nil
+	} else if reserved != "" {
+		return newQuorumError(stopped, reserved)
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	pings, ctx := errgroup.WithContext(ctx)
+	for name, endpoint := range others {
+		pings.Go(func() error {
+			if _, err := rpc.Call(ctx, client, endpoint, protocol.Ping, protocol.Empty{}); err != nil {
+				return newQuorumError(stopped, name)
+			}
+			return nil
+		})
+	}
+	return pings.Wait()
 }
 
 // checkRefills returns an error if one of stopping votes, and may have the only copy of a value.
