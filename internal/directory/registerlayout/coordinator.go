@@ -70,6 +70,11 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.startedAt.IsZero() {
+		// Any revision would become the node's StartRevision, and one that is too low skips its refill. The report is
+		// dropped, because a node that becomes a member before its first reply counts as restarted.
+		return update, errcode.Errorf(errcode.Conflict, "the leader has not loaded the register layout yet")
+	}
 	// A data_dir that was copied from elsewhere has a layout without this node.
 	isReporter := func(member metadata.RegisterMember) bool {
 		return member.Name == node.Name && member.Endpoint.Site == node.Endpoint.Site
@@ -87,10 +92,7 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 		latest.votingAt = time.Now()
 	}
 	c.reports[node.Name] = report{received, latest.votingAt}
-	if update.Revision = c.layout.GetRevision(); c.startedAt.IsZero() {
-		// Any revision would become the node's StartRevision, and one that is too low skips its refill.
-		return update, errcode.Errorf(errcode.Conflict, "the leader has not loaded the register layout yet")
-	} else if update.Revision > received.Revision {
+	if update.Revision = c.layout.GetRevision(); update.Revision > received.Revision {
 		update.Layout = c.layout
 	}
 	return update, nil
