@@ -219,7 +219,9 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *s
 			_, clockErr := s.ExpiryClock.GetTime()
 			own.IsTimeUnconfirmed = clockErr != nil
 			*record = *own
-			s.Settler.updateObject(pending, func() { pending.Epoch = min(pending.Epoch, holders.Epoch) })
+			if holders.Epoch < pending.Epoch {
+				s.Settler.updateObject(pending, func() { pending.Epoch, pending.holders = holders.Epoch, holders })
+			}
 		}
 		return nil
 	})

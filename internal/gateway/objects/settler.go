@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -49,6 +50,8 @@ type unsettledObject struct {
 
 	// storedAt precedes the first proposal. It is zero for an object of an earlier process.
 	storedAt time.Time
+	// holders are those of Epoch. An object of an earlier process has none.
+	holders protocol.RegisterHolders
 	// isSlotEmpty is set if the last read of the slot found no object of which this could be a duplicate.
 	isSlotEmpty bool
 	// linkedID is the slot's object to which this one was last linked.
@@ -236,7 +239,7 @@ func canProveUnused(ctx context.Context, opened *register.Register, object *unse
 	if object.WithdrawnID == "" || object.storedAt.IsZero() {
 		return false, nil
 	}
-	return opened.HasCompleteHistory(ctx, object.Epoch, object.storedAt)
+	return opened.HasCompleteHistory(ctx, object.holders, object.storedAt)
 }
 
 // revokeObject empties the slot unless a repeat has confirmed the object. It always writes, and so overrules the

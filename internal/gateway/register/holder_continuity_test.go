@@ -26,10 +26,11 @@ func startHistory(t *testing.T) (_ *site, checkHistory func(registerIndex int) (
 	s := newSite(t, 0)
 	s.addNodes(4)
 	s.settleLayout()
-	epoch, start := s.layout.Load().GetEpoch(), time.Now()
+	initial, start := newPlacement(s.layout.Load()), time.Now()
 	time.Sleep(time.Second)
 	return s, func(registerIndex int) (bool, error) {
-		return s.openRegister(registerIndex).HasCompleteHistory(t.Context(), epoch, start)
+		r := s.openRegister(registerIndex)
+		return r.HasCompleteHistory(t.Context(), initial.locateHolders(r.Key), start)
 	}
 }
 

@@ -30,7 +30,7 @@ func (t *Table) SetLayout(layout *metadata.RegisterLayout) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if layout.GetRevision() > t.GetLayout().GetRevision() {
-		t.epoch = max(t.epoch, layout.GetEpoch())
+		t.advanceEpochLocked(layout.GetEpoch())
 		t.storePlacementLocked(layout)
 		t.log.addRecords(appendLayout(nil, layout))
 	}

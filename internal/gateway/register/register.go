@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -58,11 +59,12 @@ func (r *Register) ReadValue(ctx context.Context) ([]byte, error) {
 }
 
 // HasCompleteHistory reports whether the register cannot have lost a change since start, other than by expiry: it has
-// had the same holders since epoch, and none has restarted. It returns an error if that depends on a holder that fails.
-func (r *Register) HasCompleteHistory(ctx context.Context, epoch uint64, start time.Time) (isComplete bool, err error) {
+// had the holders of initial throughout, and none has restarted. It returns an error if that depends on a holder that fails.
+func (r *Register) HasCompleteHistory(ctx context.Context, initial protocol.RegisterHolders, start time.Time) (isComplete bool, err error) {
+	epoch := initial.Epoch
 	if r.Holders.Epoch < epoch {
 		return false, errStaleHolders
-	} else if epoch == 0 {
+	} else if epoch == 0 || !slices.Equal(r.Holders.Quorums[0].Holders, initial.Quorums[0].Holders) {
 		return false, nil
 	}
 	ageAtCall := time.Since(start)

@@ -70,6 +70,8 @@ type Table struct {
 	// placement is nil until the site has a layout. layoutOutdated is notified when a request has a later epoch.
 	placement      atomic.Pointer[placement]
 	layoutOutdated wakeup.Signal
+	// The table has had the layout of each epoch that it has entered from continuousSinceEpoch on, except the latest.
+	continuousSinceEpoch atomic.Uint64
 	// layoutExpectedAt is when a heartbeat last announced the first layout while isEpoch0Suspended, or nil.
 	layoutExpectedAt  atomic.Pointer[time.Time]
 	isEpoch0Suspended atomic.Bool
@@ -129,7 +131,7 @@ func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterReque
 	if request.Ballot == 0 {
 		state.Uptime = time.Since(t.startedAt)
 		if p := t.placement.Load(); p != nil {
-			state.LayoutEpoch, state.HoldingEpoch = p.GetEpoch(), p.holdingEpoch
+			state.LayoutEpoch, state.HoldingEpoch = p.GetEpoch(), max(p.holdingEpoch, t.continuousSinceEpoch.Load())
 		}
 	}
 	return state, nil
@@ -172,7 +174,7 @@ func (t *Table) enterEpochLocked(epoch, logID uint64) error {
 		return errStaleHolders
 	}
 	if epoch > t.epoch {
-		t.epoch = epoch
+		t.advanceEpochLocked(epoch)
 		t.layoutOutdated.Notify()
 	}
 	return nil
