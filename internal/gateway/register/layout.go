@@ -53,10 +53,13 @@ type LayoutFollower struct {
 
 	isEnabled        atomic.Bool
 	transferredEpoch atomic.Uint64
+	// version2RebuiltUnix is the RebuiltUnix of the last heartbeat under cluster version 2 that had one.
+	version2RebuiltUnix atomic.Int64
 }
 
 // HandleHeartbeat takes the committed cluster version.
 func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	f.recordRebuildVersion(response)
 	if !f.isEnabled.Load() {
 		f.Table.updateEpoch0Suspension(response)
 		f.Table.recordCompleteSince(response)
@@ -106,9 +109,11 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 
 // GetReport returns the fields of a report that describe the table.
 func (t *Table) GetReport() protocol.RegisterReport {
-	return protocol.RegisterReport{
-		LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision(), CompleteSinceUnix: t.completeSinceUnix.Load(),
+	report := protocol.RegisterReport{LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
+	if !t.mayPredateVersion3.Load() {
+		report.CompleteSinceUnix = t.completeSinceUnix.Load()
 	}
+	return report
 }
 
 func (f *LayoutFollower) transferIfDue(ctx context.Context) {

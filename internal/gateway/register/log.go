@@ -47,8 +47,8 @@ type acceptLog struct {
 	syncedNumber atomic.Uint64
 	// isFailing is set after a failed write, and during one that exceeds CallTimeout.
 	isFailing atomic.Bool
-	// loaded is the position at OpenLog.
-	loaded protocol.RegisterLogPosition
+	// loadedLogID is the ID at OpenLog.
+	loadedLogID uint64
 
 	// The table's mutex guards the fields below.
 	pending       []byte
@@ -78,7 +78,10 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 	for _, loaded := range t.entries {
 		loaded.batch = firstBatch
 	}
-	t.log, l.loaded = l, protocol.RegisterLogPosition{LogID: t.logID.Load(), SyncedUnix: t.startUnix}
+	t.log, l.loadedLogID = l, t.logID.Load()
+	for index := range t.uncheckedUnix {
+		t.uncheckedUnix[index].CompareAndSwap(0, t.startUnix)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
 	writer.Go(func() { t.flushRecords(ctx, logger) })
@@ -165,14 +168,15 @@ func (t *Table) writeBatch() (*logBatch, error) {
 	// An entry's records take less than twice its memory, and less than its memory after epoch 0.
 	isSnapshot := l.needsSnapshot || l.fileBytes > 3*t.usedBytes+minSnapshotBytes
 	var entries []*entry
+	var uncheckedPositions []byte
 	if l.next, l.pending, l.needsSnapshot = (&logBatch{batch.number + 1, make(chan struct{})}), nil, false; isSnapshot {
-		entries = t.listEntriesLocked()
+		entries, uncheckedPositions = t.listEntriesLocked(), t.appendUncheckedPositions(nil) // consistent with the log ID in header
 	}
 	t.mutex.Unlock()
 	if !isSnapshot {
 		return batch, l.writeRecords(append(header, records...))
 	}
-	snapshot := t.appendCompleteSince(slices.Clone(header))
+	snapshot := t.appendCompleteSince(slices.Concat(header, uncheckedPositions))
 	if layout := t.GetLayout(); layout != nil {
 		snapshot = appendLayout(snapshot, layout)
 	}

@@ -49,3 +49,13 @@ func (t *Table) recordCompleteSince(response protocol.HeartbeatResponse) {
 		t.log.addRecords(t.appendCompleteSince(nil))
 	}
 }
+
+// recordRebuildVersion updates Table.mayPredateVersion3. A rebuilt directory adopts the other site's cluster version
+// before it sends RebuiltUnix.
+func (f *LayoutFollower) recordRebuildVersion(response protocol.HeartbeatResponse) {
+	if response.ClusterVersion >= cluster.Version3 {
+		f.Table.mayPredateVersion3.Store(response.RebuiltUnix == nil || *response.RebuiltUnix != f.version2RebuiltUnix.Load())
+	} else if response.RebuiltUnix != nil {
+		f.version2RebuiltUnix.Store(*response.RebuiltUnix)
+	}
+}

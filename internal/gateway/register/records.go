@@ -23,6 +23,7 @@ const (
 	kindLayout
 	kindTransferredEntry
 	kindCompleteSince
+	kindUncheckedPositions
 )
 
 var (
@@ -87,6 +88,10 @@ func (t *Table) appendCompleteSince(encoded []byte) []byte {
 	return appendExtension(encoded, kindCompleteSince, nil, uint64(t.completeSinceUnix.Load()))
 }
 
+func (t *Table) appendUncheckedPositions(encoded []byte) []byte {
+	return appendExtension(encoded, kindUncheckedPositions, nil, uint64(t.uncheckedUnix[0].Load()), uint64(t.uncheckedUnix[1].Load()))
+}
+
 func (t *Table) encodeHeaderLocked() []byte {
 	return appendExtension(nil, kindHeader, nil, t.logID.Load(), t.epoch, uint64(t.getUnixTime()))
 }
@@ -111,6 +116,10 @@ func (t *Table) loadRecordLocked(record entry) {
 		t.putEntryLocked(entry{key: protocol.RegisterKey(value[32:]), state: state, expiresUnix: int64(getField(3))})
 	case kind == kindCompleteSince && len(value) == 8:
 		t.completeSinceUnix.Store(int64(getField(0)))
+	case kind == kindUncheckedPositions && len(value) == 8*len(t.uncheckedUnix):
+		for index := range t.uncheckedUnix {
+			t.uncheckedUnix[index].Store(int64(getField(index)))
+		}
 	case kind == kindLayout:
 		if layout := new(metadata.RegisterLayout); codec.DecodeRecord(value, layout) == nil && len(layout.Epochs) > 0 {
 			t.storePlacementLocked(layout)

@@ -32,6 +32,7 @@ type RollbackDetector struct {
 }
 
 // NewRollbackDetector must follow OpenLog, and precede the first request. A table with a layout then needs Run to vote.
+// directories has at most two elements, in the same order in every process.
 func NewRollbackDetector(table *Table, logger *slog.Logger, directories ...ExchangePosition) *RollbackDetector {
 	d := &RollbackDetector{table: table, logger: logger, directories: directories}
 	if table.rollbackCheck, d.endCheck = context.WithCancel(context.Background()); table.GetLayout() == nil {
@@ -44,10 +45,13 @@ func NewRollbackDetector(table *Table, logger *slog.Logger, directories ...Excha
 func (d *RollbackDetector) Run(ctx context.Context) {
 	defer time.AfterFunc(rollbackCheckTimeout, d.endCheck).Stop()
 	var checks, reports sync.WaitGroup
-	for _, exchange := range d.directories {
+	for index, exchange := range d.directories {
 		checks.Go(func() {
-			d.checkLoadedPosition(ctx, exchange)
-			reports.Go(func() { d.reportPositions(ctx, exchange) })
+			d.checkLoadedPosition(ctx, exchange, protocol.RegisterLogPosition{LogID: d.table.log.loadedLogID, SyncedUnix: d.table.uncheckedUnix[index].Load()})
+			reports.Go(func() {
+				d.table.clearUncheckedPosition(ctx, index)
+				d.reportPositions(ctx, exchange)
+			})
 		})
 	}
 	checks.Wait()
@@ -57,8 +61,8 @@ func (d *RollbackDetector) Run(ctx context.Context) {
 
 // checkLoadedPosition returns once the directory has answered. It calls none without a layout, which may run a build
 // of cluster version 2.
-func (d *RollbackDetector) checkLoadedPosition(ctx context.Context, exchange ExchangePosition) {
-	for loaded := d.table.log.loaded; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.HeartbeatInterval+d.getMinCallInterval()) {
+func (d *RollbackDetector) checkLoadedPosition(ctx context.Context, exchange ExchangePosition, loaded protocol.RegisterLogPosition) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.HeartbeatInterval+d.getMinCallInterval()) {
 		if d.table.GetLayout() == nil {
 			continue
 		}
@@ -66,6 +70,19 @@ func (d *RollbackDetector) checkLoadedPosition(ctx context.Context, exchange Exc
 			if latestUnix > loaded.SyncedUnix && d.table.replaceLogID(loaded.LogID) {
 				d.logger.Warn("the log of registers is an old copy, and counts as lost", "path", d.table.log.path, "missing_seconds", latestUnix-loaded.SyncedUnix)
 			}
+			return
+		}
+	}
+}
+
+// clearUncheckedPosition returns once the log durably shows that the directory has answered, or when ctx ends.
+func (t *Table) clearUncheckedPosition(ctx context.Context, directoryIndex int) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, writeRetryDelay) {
+		t.mutex.Lock()
+		t.uncheckedUnix[directoryIndex].Store(0)
+		batch := t.log.addRecords(t.appendUncheckedPositions(nil))
+		t.mutex.Unlock()
+		if t.log.awaitSync(ctx, batch) == nil {
 			return
 		}
 	}

@@ -63,6 +63,12 @@ type Table struct {
 	logID atomic.Uint64
 	// completeSinceUnix is that of protocol.RegisterReport.
 	completeSinceUnix atomic.Int64
+	// mayPredateVersion3 is set unless the directory ran under cluster version 2 after its rebuild. A log of that
+	// version may then be an old copy.
+	mayPredateVersion3 atomic.Bool
+	// uncheckedUnix has, for each directory, the earliest loaded position that it has not checked, or zero. The
+	// directory gets no position until a zero is durable.
+	uncheckedUnix [2]atomic.Int64
 	// rollbackCheck is done once the log may vote. It is nil without a RollbackDetector.
 	rollbackCheck context.Context
 	// log is nil without OpenLog.
