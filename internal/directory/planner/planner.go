@@ -21,6 +21,8 @@ const (
 	recheckDelay = 2 * time.Second
 	// hotRecheckDelay applies to a conversion that waits for the read rate to fall.
 	hotRecheckDelay = time.Minute
+	// clockChecksPerDeadline is how often a volume with garbage is examined while Input.ClockCorrection is negative.
+	clockChecksPerDeadline = 20
 )
 
 // Policy holds the thresholds. They are explained in the directory's Config.
@@ -198,6 +200,9 @@ func Decide(input Input) Decision {
 	decision.Measure = l.listShardsToMeasure()
 	if input.HasTrash() {
 		decision.RecheckAt = GetEarliest(decision.RecheckAt, input.Now.Add(max(input.Policy.GetRetention()/trashChecksPerRetention, time.Second)))
+	}
+	if input.ClockCorrection < 0 && input.Volume.GarbageSinceUnix != 0 { // the correction postpones the erasure, and may end unannounced
+		decision.RecheckAt = GetEarliest(decision.RecheckAt, input.Now.Add(max(input.Policy.EraseDeadline/clockChecksPerDeadline, recheckDelay)))
 	}
 	var isPostponed bool
 	if decision.Removal, isPostponed = l.planRemoval(); isPostponed {
