@@ -181,18 +181,20 @@ func (l *leader) includesMember(names []string) bool {
 	return slices.ContainsFunc(l.state.Group.GetStatus().Members, func(member consensus.MemberStatus) bool { return slices.Contains(names, member.Name) })
 }
 
-// includesTooManyVoters reports whether names has several voters, and the others are no majority.
+// includesTooManyVoters reports whether names has several voters, and the other live ones are no majority.
 func (l *leader) includesTooManyVoters(names []string) bool {
-	voterCount, includedCount := 0, 0
+	voterCount, includedCount, otherLiveCount := 0, 0, 0
 	for _, member := range l.describeMember().Members {
 		if member.Voter {
 			voterCount++
 		}
 		if member.Voter && slices.Contains(names, member.Name) {
 			includedCount++
+		} else if member.Voter && member.Live {
+			otherLiveCount++
 		}
 	}
-	return includedCount > 1 && voterCount-includedCount <= voterCount/2
+	return includedCount > 1 && otherLiveCount <= voterCount/2
 }
 
 // listMemberObstacles requires a majority of the others. It keeps the group working, and is also what the

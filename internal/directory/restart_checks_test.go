@@ -81,16 +81,31 @@ func TestRestartCheckCoversTheResultOfARunningJob(t *testing.T) {
 	require.Contains(t, reasons[0], "after its running job")
 }
 
-func TestRestartCheckCountsTheMembersOfARackAndOfReservedNodes(t *testing.T) {
-	t.Parallel()
-	site, _ := startCluster(t, newTestConfig(), 3, 3)
-	var requests []protocol.CheckRestartRequest
+// registerSharedRack registers a rack of two nodes with the names of the first members, and returns a reservation of each.
+func registerSharedRack(site *testSite) (requests []protocol.CheckRestartRequest) {
 	for index, member := range site.members[:2] {
 		heartbeat := site.nodes[index].newHeartbeat()
 		heartbeat.Node.Name, heartbeat.Node.Rack, heartbeat.Node.Process, heartbeat.Node.Disks, heartbeat.Disks = member.options.Name, "shared", 1, nil, nil
 		mustCall(site, protocol.Heartbeat, heartbeat)
 		requests = append(requests, protocol.CheckRestartRequest{Name: member.options.Name, Reservation: time.Hour})
 	}
+	return requests
+}
+
+func TestRackWithTwoMembersRestartsSequentiallyBesideADeadMember(t *testing.T) {
+	site, _ := startUpgradedCluster(t, 5)
+	registerSharedRack(site)
+	site.members[4].stop()
+	waittest.WaitUntil(t, "the rack requires a sequential restart", func() bool {
+		response, err := callSite(site, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: "shared"})
+		return err == nil && response.RequiresSequentialRestart
+	})
+}
+
+func TestRestartCheckCountsTheMembersOfARackAndOfReservedNodes(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 3, 3)
+	requests := registerSharedRack(site)
 	requireQuorumObstacle := func(request protocol.CheckRestartRequest) {
 		response := mustCall(site, protocol.CheckRestart, request)
 		assert.Contains(t, fmt.Sprint(response.Reasons), "a quorum is 2")
