@@ -45,6 +45,8 @@ type deleteSelection struct {
 	matchedIDs map[gatewayKey][]string
 	// failures has an error for each log that is absent or incomplete. The key of a whole site has no name.
 	failures map[gatewayKey]error
+	// repeatErr is set if concurrent repeats have left the tokens of some entries undetermined.
+	repeatErr error
 }
 
 // listDeletes returns the objects that only deletes within filter have deleted. The error names the incomplete logs.
@@ -66,7 +68,7 @@ func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDele
 		selection.verifyCheckpoints(ctx, time.UnixMilli(filter.SinceUnixMilli), s.sites)
 	}
 	maps.DeleteFunc(selection.isSelected, func(_ string, isSelected bool) bool { return !isSelected })
-	return slices.Collect(maps.Keys(selection.isSelected)), errors.Join(slices.Collect(maps.Values(selection.failures))...)
+	return slices.Collect(maps.Keys(selection.isSelected)), errors.Join(append(slices.Collect(maps.Values(selection.failures)), selection.repeatErr)...)
 }
 
 // getUncertainInterval bounds the deletes before the filter's range whose tombstones may be dated within it: they
@@ -109,7 +111,7 @@ func (s *deleteSelection) findGateways(ctx context.Context) error {
 		}
 		for _, name := range status.Sites[site].UnregisteredNodes {
 			s.failures[gatewayKey{site, name}] = fmt.Errorf("any deletes through %s are not included: it has not registered with the rebuilt directory of site %s. "+
-				"Start it, or if it is gone, run \"admin confirm-destroyed\" (\"admin remove-node\" if a restore skipped its store)", name, site)
+				"Start it, or if it is gone, run \"admin confirm-destroyed\" (\"admin remove-node\" if a restore skipped it)", name, site)
 		}
 	}
 	return nil
@@ -179,24 +181,24 @@ func (s *deleteSelection) skipOtherDeletes(ctx context.Context, start time.Time)
 		search.BeforeUnixMilli, reason = math.MaxInt64, reason+", or another token has deleted it too"
 		s.addLaterMatches(ctx)
 	}
-	isSelected := maps.Clone(s.isSelected)
+	isSelected, entryCounts := maps.Clone(s.isSelected), map[gatewayKey]map[string]int{}
 	s.searchLogs(s.gateways, func(gateway gatewayKey) (protocol.ListDeletesResponse, error) {
 		return s.client.ListDeletesWithRepeats(ctx, gateway.site, gateway.name, search, isSelected)
 	}, func(gateway gatewayKey, listed protocol.ListDeletesResponse) {
-		matchCounts := map[string]int{}
-		if includesMatches {
-			for _, id := range s.matchedIDs[gateway] {
-				matchCounts[id]++
-			}
-		}
-		for _, id := range slices.Concat(listed.IDs, listed.AlreadyDeletedIDs) {
-			if matchCounts[id] > 0 {
-				matchCounts[id]--
-			} else {
-				s.skipObject(id, reason)
-			}
-		}
+		entryCounts[gateway] = countEntries(listed.IDs, listed.AlreadyDeletedIDs)
 	})
+	if includesMatches {
+		s.removeOwnEntries(ctx, search, entryCounts, reason)
+		reason = "its deletes are still being repeated"
+	}
+	for _, counts := range entryCounts {
+		for _, id := range slices.Sorted(maps.Keys(counts)) {
+			if includesMatches && s.isSelected[id] {
+				s.repeatErr = fmt.Errorf("token %q still repeats deletes, so some objects are skipped: remove it from security.token_file on every node", s.filter.TokenName)
+			}
+			s.skipObject(id, reason)
+		}
+	}
 }
 
 // skipTombstonesBefore keeps only the objects whose first tombstone is not older than end.

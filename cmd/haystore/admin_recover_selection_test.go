@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,6 +38,10 @@ type deleteLogFixture struct {
 	checkpoints []protocol.LogCheckpoint
 	// clusterVersion is that of site a. Below Version3, no search consults the tombstones.
 	clusterVersion cluster.Version
+	// concurrentDeletes are logged after each of the first repeatCount searches of a-0.
+	concurrentDeletes []loggedDelete
+	repeatCount       int
+	mutex             sync.Mutex
 }
 
 func newDeleteLogFixture(t *testing.T) *deleteLogFixture {
@@ -54,6 +59,8 @@ func (f *deleteLogFixture) serveSearch(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "injected failure", http.StatusConflict)
 		return
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	var request protocol.ListDeletesRequest
 	var page protocol.ListDeletesResponse
 	assert.NoError(f.t, json.NewDecoder(r.Body).Decode(&request))
@@ -69,10 +76,13 @@ func (f *deleteLogFixture) serveSearch(w http.ResponseWriter, r *http.Request) {
 			page.AlreadyDeletedIDs = append(page.AlreadyDeletedIDs, id)
 		}
 	}
-	if r.PathValue("name") == "a-1" {
+	switch name := r.PathValue("name"); {
+	case name == "a-1":
 		page.Problem = f.storeProblem
-	} else if r.PathValue("name") == "b-0" && r.URL.Query().Has("checkpoints") {
+	case name == "b-0" && r.URL.Query().Has("checkpoints"):
 		page.Checkpoints = f.checkpoints
+	case name == "a-0" && f.repeatCount > 0:
+		f.deletes, f.repeatCount = append(f.deletes, f.concurrentDeletes...), f.repeatCount-1
 	}
 	assert.NoError(f.t, json.NewEncoder(w).Encode(page))
 }
@@ -222,5 +232,23 @@ func TestRecoverySkipsAnEarlierDeleteUnderClusterVersion2(t *testing.T) {
 		require.Equal(t, downGateway != "", err != nil, "error: %v", err)
 		require.Equal(t, expected, selected)
 		require.Contains(t, progress, "0: skipped")
+	}
+}
+
+func TestRecoveryByTokenToleratesItsConcurrentRepeats(t *testing.T) {
+	for repeatCount, expected := range map[int][]string{4: {"1", "2"}, 1000: {"2"}} {
+		f, now := newDeleteLogFixture(t), time.Now()
+		f.deleteObject(loggedDelete{0, "a-0", "app", now.Add(-time.Minute)})
+		for sequence := range 3 {
+			f.deleteObject(loggedDelete{sequence, "a-0", "job", now.Add(-time.Minute)})
+		}
+		f.concurrentDeletes, f.repeatCount = []loggedDelete{{0, "a-0", "job", now}, {1, "a-0", "job", now}}, repeatCount
+		selected, _, err := f.selectObjects(now.Add(-time.Hour), "--deleted-by", "job")
+		require.Equal(t, expected, selected)
+		if len(expected) == 2 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "still repeats")
+		}
 	}
 }
