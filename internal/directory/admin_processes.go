@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -49,6 +50,9 @@ func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequ
 		}
 	}
 	_, err := l.state.Propose(ctx, state.RemoveNode{Node: request.Name, IsSilent: l.IsSilent(request.Name)})
+	if errcode.GetCode(err) == errcode.Invalid && l.isGatewayUnreplayed(request.Name) { // the node is not registered
+		_, err = l.state.Propose(ctx, state.SettleSkippedStores{Names: []string{metadata.SkippedGatewayPrefix + request.Name}})
+	}
 	return protocol.Empty{}, err
 }
 

@@ -50,6 +50,9 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		}
 		response.Obstacle, err = l.findErasureObstacle(view, volume)
 		response.Obstacle = cmp.Or(response.Obstacle, response.UnreplayedLog)
+		if l.isAllocatedAfterRestore(volume) { // Obstacle stays: the gateway may know the first attempt of a repeated upload
+			response.UnreplayedLog = ""
+		}
 		return err
 	})
 	response.HasOtherFiles = response.Obstacle != ""

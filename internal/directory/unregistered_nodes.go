@@ -25,7 +25,9 @@ func (l *leader) listUnregisteredNodes() (names []string, err error) {
 				names = append(names, store.Name)
 			}
 		}
-		return errors.Join(idsErr, disksErr, storesErr)
+		gateways, gatewaysErr := view.ListUnreplayedGateways(site)
+		names = append(names, gateways...)
+		return errors.Join(idsErr, disksErr, storesErr, gatewaysErr)
 	})
 	l.state.ReadTopology(func(topology *replicated.Topology) {
 		names = slices.DeleteFunc(names, func(name string) bool {

@@ -100,6 +100,9 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	} else {
 		deleteLog := trash.NewLog(n.FS, filepath.Join(config.DataDirectory, gatewayDirectoryName), n.logger)
 		rpc.Handle(p.server, protocol.ListDeletes, deleteLog.ReportUnsignedDeletes)
+		logEndUnix := deleteLog.FindEndUnix()
+		n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) { request.DisabledLogEndUnix = logEndUnix })
+		n.heartbeater.handlers = append(n.heartbeater.handlers, deleteLog.RecordRejoin)
 	}
 	expiryClock := objects.NewExpiryClock(p.Clock) // a node without a gateway lists objects too
 	adminOptions.GetRemainingLifetime = expiryClock.GetRemainingLifetime

@@ -70,6 +70,8 @@ type HeartbeatRequest struct {
 	UnixMilli int64 `cbor:"UnixMilli"`
 	// ReplayedRestoreUnix is the last HeartbeatResponse.SkippedRestoreUnix for which the gateway has replayed its logs.
 	ReplayedRestoreUnix int64 `cbor:"ReplayedRestoreUnix,omitempty"`
+	// DisabledLogEndUnix follows every entry in the logs of a node without a gateway. It is zero without such logs.
+	DisabledLogEndUnix int64 `cbor:"DisabledLogEndUnix,omitempty"`
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.
@@ -145,6 +147,8 @@ type HeartbeatResponse struct {
 	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 	// PredecessorUnix is until when an earlier gateway of the node's name may have run, or zero. It is nil before the import.
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
+	// HasRejoined is set if the process has registered under the name of a removed node.
+	HasRejoined bool `cbor:"HasRejoined,omitempty"`
 	// SkippedRestoreUnix is set if a restore did not read the node's logs. It is no earlier than that restore.
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
 	// ReplayStartUnix, unless zero, precedes that restore's backup.

@@ -164,6 +164,8 @@ type ListDeletesResponse struct {
 	AlreadyDeletedIDs []string `json:"already_deleted_ids,omitempty"`
 	// Checkpoints has those of other gateways' logs.
 	Checkpoints []LogCheckpoint `json:"checkpoints,omitempty"`
+	// RejoinedUnixMilli is when the node took the name of a removed one, or zero.
+	RejoinedUnixMilli int64 `cbor:"RejoinedUnixMilli,omitempty" json:"rejoined_unix_milli,omitempty"`
 }
 
 // ObjectOutcome is the result of an administrative request for one object.

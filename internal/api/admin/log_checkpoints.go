@@ -16,7 +16,7 @@ func (c *Client) ListLogCheckpoints(ctx context.Context, site cluster.Site, node
 	return c.searchDeleteLog(ctx, site, node, withRepeatsQuery+"&checkpoints=true", filter, func(string) bool { return true })
 }
 
-// HasLogEntry reports whether a delete log has an entry at position.
+// HasLogEntry reports whether a delete log has an entry at position, or position is that of a removed node of the same name.
 func (c *Client) HasLogEntry(ctx context.Context, position protocol.LogPosition) (bool, error) {
 	filter := protocol.ListDeletesRequest{SinceUnixMilli: position.UnixMilli, BeforeUnixMilli: position.UnixMilli + 1}
 	for {
@@ -24,8 +24,9 @@ func (c *Client) HasLogEntry(ctx context.Context, position protocol.LogPosition)
 		if page.Problem != "" {
 			err = errors.New(page.Problem)
 		}
-		if filter.Cursor = page.Next; err != nil || len(page.IDs) > 0 || page.Next == "" {
-			return len(page.IDs) > 0, err
+		hasEntry := len(page.IDs) > 0 || position.UnixMilli < page.RejoinedUnixMilli
+		if filter.Cursor = page.Next; err != nil || hasEntry || page.Next == "" {
+			return hasEntry, err
 		}
 	}
 }

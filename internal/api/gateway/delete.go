@@ -134,7 +134,7 @@ func (g *Gateway) listDeletes(_ context.Context, request protocol.ListDeletesReq
 		}
 		response.IDs = append(response.IDs, key.Signer.Sign(id).String())
 	}
-	response.Next = next
+	response.Next, response.RejoinedUnixMilli = next, g.deleteLog.GetRejoinedUnixMilli()
 	return response, err
 }
 

@@ -28,7 +28,8 @@ func (g *Gateway) openDeleteLog() {
 }
 
 // RecordPredecessor takes each heartbeat's response, from which a new delete log learns whether it has replaced another.
-func (g *Gateway) RecordPredecessor(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+func (g *Gateway) RecordPredecessor(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	g.deleteLog.RecordRejoin(request, response)
 	if response.PredecessorUnix != nil {
 		g.deleteLog.RecordPredecessor(*response.PredecessorUnix)
 	}

@@ -54,6 +54,8 @@ type Fleet struct {
 	drains      map[drainSubject]*drain
 	// restartUnixByNode has when a new process last replaced each gateway.
 	restartUnixByNode map[string]int64
+	// rejoinedProcesses has those that took the name of a removed node.
+	rejoinedProcesses map[string]cluster.ProcessID
 	// contenders has the time at which each process first asked for a name that is taken.
 	contenders map[cluster.ProcessID]time.Time
 	// derivedNames has the processes that are not registered under their own names.
@@ -81,6 +83,8 @@ type heartbeat struct {
 	refusedDisks []protocol.RefusedDisk
 	warnings     []protocol.Warning
 	replayedUnix int64
+	// disabledLogEndUnix is protocol.HeartbeatRequest.DisabledLogEndUnix.
+	disabledLogEndUnix int64
 	// cutOffSince is the start of the current run of heartbeats with IsCutOff, or zero.
 	cutOffSince time.Time
 }
@@ -98,6 +102,7 @@ func New(options Options) *Fleet {
 		detector:          detector.New(options.Detector, options.Site, now),
 		heartbeats:        map[string]heartbeat{},
 		restartUnixByNode: map[string]int64{},
+		rejoinedProcesses: map[string]cluster.ProcessID{},
 		drains:            map[drainSubject]*drain{},
 		diskReports:       map[cluster.DiskID]protocol.DiskReport{},
 		readRates:         map[cluster.VolumeID]readRate{},

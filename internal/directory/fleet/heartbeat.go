@@ -39,6 +39,11 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		if known.Node.URL != "" && !known.Removed && known.Node.Process != node.Process {
 			f.restartUnixByNode[node.Name] = now.Unix()
 		}
+		if known.Removed {
+			f.rejoinedProcesses[node.Name] = node.Process
+			delete(f.restartUnixByNode, node.Name)
+		}
+		response.HasRejoined = f.rejoinedProcesses[node.Name] == node.Process
 		if endUnix := max(f.restartUnixByNode[node.Name], topology.Meta.RebuiltUnix); topology.Meta.IsImported() {
 			response.PredecessorUnix = &endUnix
 		}
@@ -95,7 +100,7 @@ func (f *Fleet) recordHeartbeat(request protocol.HeartbeatRequest, now time.Time
 	}
 	f.heartbeats[name] = heartbeat{
 		receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings,
-		replayedUnix: request.ReplayedRestoreUnix, cutOffSince: cutOffSince,
+		replayedUnix: request.ReplayedRestoreUnix, disabledLogEndUnix: request.DisabledLogEndUnix, cutOffSince: cutOffSince,
 	}
 	for _, report := range request.Disks {
 		f.diskReports[report.Disk] = report

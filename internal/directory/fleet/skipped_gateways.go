@@ -21,7 +21,7 @@ func (f *Fleet) findReplayInterval(name string) (interval metadata.ReplayInterva
 }
 
 // listReplayedGateways returns the record names of the unsettled gateways that have replayed their logs, are removed,
-// or run without the gateway role.
+// or run without the gateway role and have nothing to replay.
 func (f *Fleet) listReplayedGateways() (recordNames []string, err error) {
 	var names []string
 	err = f.options.State.View(func(view state.View) error {
@@ -35,7 +35,9 @@ func (f *Fleet) listReplayedGateways() (recordNames []string, err error) {
 		}
 		f.readSite(func(topology *replicated.Topology, _ time.Time) {
 			node, isRegistered := topology.Nodes[name]
-			if isRegistered && (node.Removed || node.Node.URL == "" || interval.EndUnix != 0 && f.heartbeats[name].replayedUnix == interval.EndUnix) {
+			latest, hasHeartbeat := f.heartbeats[name]
+			hasNoEntries := node.Node.URL == "" && hasHeartbeat && latest.disabledLogEndUnix <= interval.StartUnix
+			if isRegistered && (node.Removed || hasNoEntries || interval.EndUnix != 0 && latest.replayedUnix == interval.EndUnix) {
 				recordNames = append(recordNames, metadata.SkippedGatewayPrefix+name)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -65,6 +66,7 @@ type Log struct {
 	queue           entryQueue
 	creation        logCreation
 	tail            logTail
+	hasRejoined     atomic.Bool
 }
 
 // NewLog returns the log below dataDirectory, without reading it.

@@ -2,6 +2,11 @@ package trash
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"strings"
+	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -17,6 +22,22 @@ func (l *Log) ReportUnsignedDeletes(_ context.Context, request protocol.ListDele
 	case err != nil:
 		return protocol.ListDeletesResponse{Problem: err.Error()}, nil
 	default:
-		return protocol.ListDeletesResponse{Next: next}, nil
+		return protocol.ListDeletesResponse{Next: next, RejoinedUnixMilli: l.GetRejoinedUnixMilli()}, nil
 	}
+}
+
+// FindEndUnix returns protocol.HeartbeatRequest.DisabledLogEndUnix, or math.MaxInt64 if a log is unreadable.
+func (l *Log) FindEndUnix() (endUnix int64) {
+	for _, log := range []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks} {
+		names, err := l.fileSystem.ListDirectory(log.directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return math.MaxInt64
+		}
+		for _, name := range names {
+			if day, err := time.Parse(time.DateOnly, strings.TrimSuffix(name, logSuffix)); err == nil {
+				endUnix = max(endUnix, day.AddDate(0, 0, 1).Unix())
+			}
+		}
+	}
+	return endUnix
 }

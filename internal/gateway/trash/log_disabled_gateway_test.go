@@ -26,3 +26,12 @@ func TestDisabledGatewayReportsOnlyEntriesInTheTimeRange(t *testing.T) {
 		require.Empty(t, getProblem(time.Now().Add(time.Second)))
 	})
 }
+
+func TestLogEndFollowsTheLastEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newLogFixture(vfs.NewMemory())
+		require.Zero(t, f.FindEndUnix())
+		require.NoError(t, f.recordObjects(1))
+		require.Equal(t, time.Now().Truncate(24*time.Hour).Add(24*time.Hour).Unix(), f.FindEndUnix())
+	})
+}
