@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The probes of readiness are small, and one answer satisfies them.
 
-**Fix.** After a store has ended one of its volumes, a gateway sends large pings to four stores until two answer, counting its own. After 10 s without that, `/readyz/uploads` fails.
+**Fix.** After a store has ended one of its volumes, a gateway sends large pings to four stores until two answer, counting its own if that has one of the volumes. The first fix counted a drained one too. After 10 s without that, `/readyz/uploads` fails.
 
 **Test.** `TestFailedVolumeStartsLargePingsUntilTwoStoresAnswer`.
 

@@ -126,6 +126,7 @@ func (n *fakeNode) startProcess() {
 		}
 	})
 	stopServer := n.network.ServeListener(listener, n.site, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 		rpc.Handle(server, protocol.FenceShard, n.fenceShard)
 		rpc.Handle(server, protocol.ConfirmShards, n.confirmShards)
 		rpc.Handle(server, protocol.ListOrphanVolumes, n.listOrphanVolumes)

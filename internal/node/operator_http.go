@@ -9,12 +9,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"golang.org/x/net/netutil"
+	"time"
 
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/httpserver"
-	"github.com/mipic/haystore/internal/sys/machine"
 )
 
 // healthPaths are served on every listener.
@@ -74,12 +72,6 @@ func (p *process) serveOperatorHTTP(ctx context.Context, listener net.Listener, 
 	}))
 }
 
-// limitConnections leaves descriptors free, without which a changed token file could not be read.
-func limitConnections(listener net.Listener) net.Listener {
-	const descriptorDivisor = 16
-	return netutil.LimitListener(listener, machine.GetDescriptorLimit()/descriptorDivisor)
-}
-
 // refuseObjectPaths answers the gateway's API with a retryable error, since 404 would say that an object is deleted.
 func refuseObjectPaths(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -106,6 +98,7 @@ func (p *process) redirectReads(next http.Handler) http.Handler {
 
 func (p *process) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: auth.AssignRequestID(p.redirectReads(refuseObjectPaths(handler))), MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
+	server.ConnState = (&connectionEvictor{limit: getConnectionLimit(), idleSince: map[net.Conn]time.Time{}}).recordState
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

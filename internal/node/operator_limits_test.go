@@ -1,9 +1,9 @@
 package node
 
 import (
+	"io"
 	"net"
 	"net/http"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -36,23 +36,19 @@ func TestOperatorConnectionsLeaveDescriptorsFree(t *testing.T) {
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: original.Max}))
 	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
 	address := startOperatorListener(t)
-	awaitResponse := func(conn net.Conn, timeout time.Duration) error {
-		require.NoError(t, conn.SetReadDeadline(time.Now().Add(timeout)))
-		_, err := conn.Read(make([]byte, 1))
-		return err
-	}
-	conns := make([]net.Conn, connectionLimit+1)
+	conns := make([]net.Conn, 2*connectionLimit)
 	for index := range conns {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
-		_, err = conn.Write([]byte("GET / HTTP/1.1\r\nHost: test\r\n\r\n"))
-		require.NoError(t, err)
-		if conns[index] = conn; index < connectionLimit {
-			require.NoError(t, awaitResponse(conn, time.Minute))
-		}
+		require.NoError(t, conn.SetDeadline(time.Now().Add(httpTimeout/2)))
+		conns[index] = conn
 	}
-	require.ErrorIs(t, awaitResponse(conns[connectionLimit], 200*time.Millisecond), os.ErrDeadlineExceeded)
-	require.NoError(t, conns[0].Close())
-	require.NoError(t, awaitResponse(conns[connectionLimit], time.Minute))
+	response, err := (&http.Client{Timeout: httpTimeout / 2}).Head("http://" + address)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	for _, evicted := range conns[:connectionLimit] {
+		_, err := evicted.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	}
 }

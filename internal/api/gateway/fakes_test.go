@@ -272,6 +272,7 @@ type fakeWriter struct {
 }
 
 func (*fakeWriter) CountFailedVolumes() uint64 { return 0 }
+func (*fakeWriter) UsesOwnStore() bool         { return true }
 
 func (w *fakeWriter) GetQueueDelay(contentLength int) time.Duration {
 	if contentLength > writer.MaxImageBytes {

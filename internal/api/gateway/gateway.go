@@ -67,6 +67,7 @@ type needleWriter interface {
 	objects.NeedleWriter
 	Run(ctx context.Context)
 	CountFailedVolumes() uint64
+	UsesOwnStore() bool
 }
 
 // Gateway is one process's HTTP API.

@@ -28,6 +28,7 @@ func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
 		IsStarted:          func() bool { return g.getStartupProblem() == "" },
 		IsClockWrong:       g.objects.ExpiryClock.IsContradicted,
 		CountFailedVolumes: g.writer.CountFailedVolumes,
+		UsesOwnStore:       g.writer.UsesOwnStore,
 		SendLargePing:      sitelink.RPCNetwork{Client: g.options.Client}.SendLargePing,
 		CountBusyPeriods:   func() uint64 { return g.cpu.GetStatus().LateWindowCount },
 		CheckLease: func(ctx context.Context, store cluster.Endpoint, key cluster.NeedleKey) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/routes"
 )
 
 func TestWrongClockWithdrawsAGatewayOnlyIfItsSiteHasHealthyOnes(t *testing.T) {
@@ -18,7 +19,7 @@ func TestWrongClockWithdrawsAGatewayOnlyIfItsSiteHasHealthyOnes(t *testing.T) {
 			var isClockWrong atomic.Bool
 			current.Store(&conditions{healthySites: []cluster.Site{healthySite}})
 			monitor := newMonitor(&current)
-			monitor.IsClockWrong = isClockWrong.Load
+			monitor.Routes, monitor.IsClockWrong = storeOnlyRoutes{}, isClockWrong.Load
 			go monitor.Run(t.Context())
 			getProblems := func(isWrong bool) []string {
 				isClockWrong.Store(isWrong)
@@ -30,4 +31,15 @@ func TestWrongClockWithdrawsAGatewayOnlyIfItsSiteHasHealthyOnes(t *testing.T) {
 			require.Equal(t, []string{"", ""}, getProblems(false))
 		})
 	}
+}
+
+// storeOnlyRoutes has holders without gateways.
+type storeOnlyRoutes struct{ ringRoutes }
+
+func (r storeOnlyRoutes) LocateNeedle(key cluster.NeedleKey) routes.Location {
+	location := r.ringRoutes.LocateNeedle(key)
+	for _, holder := range location.Holders {
+		holder.Node.URL = ""
+	}
+	return location
 }

@@ -2,7 +2,6 @@ package readiness
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -33,9 +32,7 @@ func (m *Monitor) reachEnoughStores(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, largePingTimeout)
 	defer cancel()
 	neededCount, stores := cluster.ReplicasPerSite, m.sampleOtherStores()
-	if slices.ContainsFunc(m.Routes.ListNodes(), func(record *metadata.NodeRecord) bool {
-		return record.Node.Endpoint == m.Endpoint && len(record.Node.Disks) > 0
-	}) {
+	if m.UsesOwnStore() {
 		neededCount--
 	}
 	return len(stores) < neededCount ||

@@ -19,6 +19,7 @@ func TestFailedVolumeStartsLargePingsUntilTwoStoresAnswer(t *testing.T) {
 		var isRepaired atomic.Bool
 		current.Store(&conditions{})
 		monitor := newMonitor(&current)
+		monitor.Endpoint, monitor.UsesOwnStore = newNode(cluster.SiteA, 1).Endpoint, func() bool { return false } // it is drained
 		monitor.CountFailedVolumes = failedVolumeCount.Load
 		monitor.SendLargePing = func(ctx context.Context, store cluster.Endpoint) error {
 			if pingCount.Add(1); !isRepaired.Load() && store != newNode(cluster.SiteA, 0).Endpoint {

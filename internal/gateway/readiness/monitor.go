@@ -55,8 +55,9 @@ type Monitor struct {
 	IsStarted       func() bool
 	// CountBusyPeriods grows while requests queue for the CPU.
 	CountBusyPeriods func() uint64
-	// CountFailedVolumes, if set, grows whenever a store ends an open volume. It needs SendLargePing.
+	// CountFailedVolumes, if set, grows whenever a store ends an open volume. It needs the next two.
 	CountFailedVolumes func() uint64
+	UsesOwnStore       func() bool
 	SendLargePing      func(context.Context, cluster.Endpoint) error
 	// IsClockWrong, if set, reports ClockProblem.
 	IsClockWrong func() bool
@@ -152,9 +153,9 @@ func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem s
 		return fmt.Sprintf("the gateway cannot read %.0f%% of the volumes in its site", 100*share),
 			countConcurrently(others, func(gateways []cluster.Node) bool { return m.hasHealthyMajority(ctx, gateways) }) > 0
 	case m.wasSlow && wasSlow:
-		return fmt.Sprintf("every store takes more than %v to answer the gateway", slowLatency), m.hasHealthyMajority(ctx, round.responders)
+		return fmt.Sprintf("every store takes more than %v to answer the gateway", slowLatency), m.hasHealthyMajority(ctx, m.sampleOtherGateways())
 	case m.IsClockWrong != nil && m.IsClockWrong():
-		return ClockProblem, m.hasHealthyMajority(ctx, round.responders)
+		return ClockProblem, m.hasHealthyMajority(ctx, m.sampleOtherGateways())
 	}
 	return "", false
 }

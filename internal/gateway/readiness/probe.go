@@ -76,12 +76,23 @@ func (m *Monitor) probeRandomStores(ctx context.Context, round *probeRound) {
 	countConcurrently(m.sampleOtherStores(), func(store *metadata.NodeRecord) bool { return m.probeHolder(ctx, store, key, round) })
 }
 
-func (m *Monitor) sampleOtherStores() []*metadata.NodeRecord {
-	stores := slices.DeleteFunc(m.Routes.ListNodes(), func(record *metadata.NodeRecord) bool {
-		return record.Node.Endpoint == m.Endpoint || record.Health != cluster.Healthy || len(record.Node.Disks) == 0
+func (m *Monitor) sampleOtherNodes(isEligible func(*metadata.NodeRecord) bool) []*metadata.NodeRecord {
+	records := slices.DeleteFunc(m.Routes.ListNodes(), func(record *metadata.NodeRecord) bool {
+		return record.Node.Endpoint == m.Endpoint || record.Health != cluster.Healthy || !isEligible(record)
 	})
-	rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
-	return stores[:min(len(stores), extraStoreCount)]
+	rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
+	return records[:min(len(records), extraStoreCount)]
+}
+
+func (m *Monitor) sampleOtherStores() []*metadata.NodeRecord {
+	return m.sampleOtherNodes(func(record *metadata.NodeRecord) bool { return len(record.Node.Disks) > 0 })
+}
+
+func (m *Monitor) sampleOtherGateways() (gateways []cluster.Node) {
+	for _, record := range m.sampleOtherNodes(func(record *metadata.NodeRecord) bool { return record.Node.URL != "" && !record.Removed }) {
+		gateways = append(gateways, record.Node)
+	}
+	return gateways
 }
 
 // probeVolumes asks the holders of each volume for a lease check, which reads no disk.

@@ -42,6 +42,8 @@ type maintainer struct {
 	failedStores  []failingStore
 	backoff       time.Duration
 	lastFailureAt time.Time
+	// lastEvictionAt is when evictIdleVolume last closed one.
+	lastEvictionAt time.Time
 }
 
 // runMaintenance closes all volumes when ctx ends.
@@ -121,7 +123,7 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	}
 	volumes := slices.DeleteFunc(slices.Clone(all), func(volume volumeStatus) bool { return volume.IsNearlyFull })
 	hasTimelyVolume := slices.ContainsFunc(volumes, func(volume volumeStatus) bool { return !volume.hasAnyStore(lateStores) })
-	if len(volumes) >= 2 && hasTimelyVolume || len(all) >= maxVolumesPerPool {
+	if len(volumes) >= 2 && hasTimelyVolume || len(all) >= maxVolumesPerPool && (hasTimelyVolume || !m.evictIdleVolume(all, now)) {
 		return request, 0, false
 	}
 	self := m.options.Node
@@ -144,6 +146,18 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 		request.Avoid[site] = append(request.Avoid[site], m.options.Peers.ListImpaired(site)...)
 	}
 	return request, relayIndex, true
+}
+
+// evictIdleVolume makes room in a full volume pool during a long stall. It is rate-limited, since it leaves a small volume.
+func (m *maintainer) evictIdleVolume(volumes []volumeStatus, now time.Time) bool {
+	isStallLong := slices.ContainsFunc(volumes, func(volume volumeStatus) bool { return volume.getStallTime(now) > maintenanceInterval })
+	index := slices.IndexFunc(volumes, func(volume volumeStatus) bool { return volume.Oldest.RecordBytes == 0 && !volume.isOpening() })
+	if !isStallLong || index < 0 || now.Sub(m.lastEvictionAt) < volumeWaitTimeout {
+		return false
+	}
+	m.lastEvictionAt = now
+	m.closeVolume(volumes[index], closedIdle, replication.ReplicaSet{})
+	return true
 }
 
 // getRelayIndex differs between the primaries of the two volume pools, and between a primary and its spare.
@@ -211,6 +225,8 @@ func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed
 	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}
 	if stores := volume.listStores(failed); len(stores) > 0 {
 		m.recordStores(stores, peerstats.Failed)
+		hasOwnStore := func(other *openVolume) bool { return other.hasAnyStore([]cluster.Node{m.options.Node}) }
+		m.usesOwnStore.Store(hasOwnStore(volume.openVolume) || slices.ContainsFunc(m.volumes, hasOwnStore))
 		m.failedVolumeCount.Add(1)
 		m.failedStores, m.lastFailureAt = slices.Concat(m.listFailingStores(volume, failed), m.failedStores[:min(len(m.failedStores), maxAttempts)]), time.Now()
 		details = append(details, "node", stores[0].Name, "error", volume.Failure)

@@ -76,6 +76,7 @@ type Writer struct {
 	durableCounts     durableCounts
 	losers            loserList
 	failedVolumeCount atomic.Uint64
+	usesOwnStore      atomic.Bool
 
 	// seals counts the calls in progress, which end with sealCtx.
 	seals       sync.WaitGroup
@@ -123,6 +124,9 @@ func (w *Writer) getPool(contentLength int) *volumePool {
 
 // CountFailedVolumes returns how many volumes a failed or stalled store has ended.
 func (w *Writer) CountFailedVolumes() uint64 { return w.failedVolumeCount.Load() }
+
+// UsesOwnStore reports whether the pool of the last failed volume had a replica on this node. A drained or full one gets none.
+func (w *Writer) UsesOwnStore() bool { return w.usesOwnStore.Load() }
 
 // GetQueueDelay estimates how long a needle of contentLength bytes would wait behind others, for the link and the stores.
 func (w *Writer) GetQueueDelay(contentLength int) time.Duration {

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/mipic/haystore/internal/sys/machine"
+)
+
+// getConnectionLimit leaves descriptors free, without which a changed token file could not be read.
+func getConnectionLimit() int {
+	const descriptorDivisor, maxConnectionCount = 16, 4096
+	return min(machine.GetDescriptorLimit()/descriptorDivisor, maxConnectionCount)
+}
+
+func limitConnections(listener net.Listener) net.Listener {
+	return netutil.LimitListener(listener, getConnectionLimit())
+}
+
+// connectionEvictor closes the longest idle connection at the limit, so that health checks are still accepted.
+type connectionEvictor struct {
+	limit int
+
+	mutex sync.Mutex
+	// idleSince is zero for a connection with a request in progress.
+	idleSince map[net.Conn]time.Time
+}
+
+func (e *connectionEvictor) recordState(conn net.Conn, state http.ConnState) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch state {
+	case http.StateActive:
+		e.idleSince[conn] = time.Time{}
+	case http.StateClosed, http.StateHijacked:
+		delete(e.idleSince, conn)
+	case http.StateNew, http.StateIdle:
+		if e.idleSince[conn] = time.Now(); len(e.idleSince) < e.limit {
+			return
+		}
+		oldest := conn
+		for other, since := range e.idleSince {
+			if !since.IsZero() && since.Before(e.idleSince[oldest]) {
+				oldest = other
+			}
+		}
+		if oldest != conn || state == http.StateIdle {
+			delete(e.idleSince, oldest)
+			go oldest.Close() // TLS writes an alert first
+		}
+	}
+}
