@@ -32,6 +32,7 @@ Models found, fixed and checked all of these.
 - [A register was taken for unused after its holders had lost their logs](bug-registers-lost-with-their-holders.md)
 - [A repeat of a failed keyed upload got 201 with an ID that had expired](bug-repeat-returns-expired-id.md)
 - [After a restore, `erasure-status` searches every volume for an object that is newer than the backup](bug-restore-erasure-searches-all-volumes.md)
+- [A gateway that a restore did not read never returned its copy links, takedowns and deletes](bug-restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](bug-saturated-gateway-refuses-late.md)
 - [Stuck members took a cursor beyond their failed command for a rollback](bug-stuck-majority-reports-rollback.md)
 - [A live duplicate outlasted its object's delete](bug-tus-retry-leaves-live-duplicate.md)
@@ -105,6 +106,7 @@ Models found, fixed and checked all of these.
 - [`erasure-status` said `erased` while the partial file of a job had the bytes](bug-erased-despite-partial-file.md)
 - [`erasure-status` said `erased` for a recovered object while its original was on disk](bug-erased-despite-recovered-original.md)
 - [`erasure-status` said `erased` while the chunks of a resumable upload, or the duplicate of a repeated one, were on disk](bug-erased-despite-tus-chunks.md)
+- [After a directory's rollback, the proof for a duplicate's delete could miss a repeat](bug-erased-epoch-hides-repeat.md)
 - [Errors of the operator endpoints lacked the documented format](bug-error-format-outside-gateway.md)
 - [An append that outlasted its volume's expiry was repeated eight times, and got 503](bug-expired-append-is-repeated.md)
 - [An expired HTTPS certificate replaced a valid one](bug-expired-https-certificate-installed.md)
@@ -113,7 +115,9 @@ Models found, fixed and checked all of these.
 - [`admin export` failed with `admin_listen`](bug-export-with-admin-listen.md)
 - [A target could commit its shard after the job had failed](bug-failed-job-commits-its-shard.md)
 - [An upload got its 503 late while every new volume failed](bug-failing-volumes-prolong-upload.md)
+- [After a forward step of the clocks, deleted bytes stayed until the next sweep](bug-forward-step-postpones-erasure.md)
 - [With full register tables, one transient 503 made a `Put` fail for good](bug-full-key-table-fails-put-after-cut.md)
+- [With five open volumes on one store, its pause failed uploads](bug-full-pool-waits-for-paused-store.md)
 - [A full site did not compact a volume that was on flash or due for conversion](bug-full-site-keeps-deleted-on-flash.md)
 - [`get` wrote 3 of 12 listed objects, and reported success](bug-get-drops-listed-objects.md)
 - [`get ID -d . --overwrite` refused to replace a damaged download](bug-get-refuses-damaged-download.md)
@@ -176,6 +180,8 @@ Models found, fixed and checked all of these.
 - [A bad sector gave `ENODATA`, which did not count as damage](bug-medium-error-never-repaired.md)
 - [A member whose table writes failed used a core and ignored SIGTERM](bug-member-spins-on-write-error.md)
 - [A min_hedge_delay above 50 ms had no effect on reads](bug-min-hedge-delay-is-capped.md)
+- [After a restore, no command gave up an unread gateway whose disks had moved to another node](bug-moved-disk-keeps-gateway-unreplayed.md)
+- [A new cluster took running nodes for restarted, and so kept duplicates](bug-new-cluster-keeps-duplicate.md)
 - [A node that restarted during an election could skip its refill](bug-new-leader-skips-refill.md)
 - [Through nginx, a delete waited 30 s for each paused gateway](bug-nginx-delete-waits-90-seconds.md)
 - [nginx ran out of ports at about 470 requests a second for each gateway](bug-nginx-exhausts-ports.md)
@@ -184,6 +190,7 @@ Models found, fixed and checked all of these.
 - [nginx signed no URL while its nearest site was dark](bug-nginx-signing-needs-nearest-site.md)
 - [The balancers could not repeat a signing request with a body in the other site](bug-nginx-signing-with-body-hangs.md)
 - [The collector trusted a provisional length, and deleted the parts of a manifest that a disk brought back later](bug-old-disks-collect-live-parts.md)
+- [After a restore, the commands asked to start a skipped gateway that was running an earlier build of version 3](bug-old-gateway-never-reports-replay.md)
 - [One node with an old `data_dir` made registers look unused](bug-one-old-disk-forgets-registers.md)
 - [With little read memory, one paused download made reads of large clips fail](bug-one-paused-player-blocks-clips.md)
 - [One spool write of over 10 s reset every download in the spool](bug-one-slow-write-resets-spooled-downloads.md)
@@ -226,6 +233,7 @@ Models found, fixed and checked all of these.
 - [`recover` stored an object twice after a lost response, and printed one ID](bug-recover-retry-leaves-duplicate.md)
 - [Under cluster version 2, `recover --since` stored objects again that users had deleted long before](bug-recover-revives-earlier-delete-under-version-2.md)
 - [`recover` said that the bytes were erased while their holders were starting, or a disk was missing](bug-recover-says-erased-during-mount.md)
+- [`recover --deleted-by` skipped objects whose delete the same token repeated meanwhile](bug-recover-skips-concurrent-repeat.md)
 - [A recovered object was reported as erased while an unrecorded tus chunk had its bytes](bug-recovered-object-ignores-unknown-chunk.md)
 - [A node of the previous release voted on registers after version 3 was committed](bug-refused-old-node-votes.md)
 - [Orderly restarts and full tables forgot live registers](bug-register-log-drops-live-state.md)
@@ -240,6 +248,7 @@ Models found, fixed and checked all of these.
 - [Reservations during a drain covered both replicas of a volume](bug-reservation-ignores-running-job.md)
 - [`safe-to-restart` and `drain` approved steps that ended the quorum, the reads or the uploads](bug-restart-check-counts-dead-member.md)
 - [`safe-to-restart` counted a holder of registers that had just stopped](bug-restart-check-counts-stopped-holder.md)
+- [A restart hid an old register log from the leader that could refute it](bug-restart-hides-old-register-log.md)
 - [The restart of any node kept the unsettled duplicates of its whole site](bug-restart-keeps-duplicates-of-site.md)
 - [`admin restart` outlasted `--timeout` if a child of its program hung](bug-restart-timeout-ignored.md)
 - [A restarted gateway signed and verified URLs by its own wrong clock](bug-restarted-gateway-trusts-its-clock.md)
@@ -256,12 +265,13 @@ Models found, fixed and checked all of these.
 - [A restore undid the deletes of a gateway that had no store and was not in the backup](bug-restore-omits-diskless-gateway.md)
 - [The volumes of stores that registered only after a restore stayed unknown](bug-restore-omits-late-stores.md)
 - [After a restore, `admin recover` published an object that had been taken down while its holders were down](bug-restore-permits-recovery-of-takedown.md)
+- [A skipped gateway that returned disabled counted as having replayed its logs](bug-restore-settles-disabled-gateway.md)
 - [The collector deleted the parts of an object whose manifest was on stores that a restore had skipped](bug-restore-skip-collects-live-parts.md)
-- [A gateway that a restore did not read never returned its copy links, takedowns and deletes](bug-restore-skipped-gateway-loses-links.md)
 - [A dead store that a restore had skipped could not be removed, and the audit waited for it without end](bug-restore-skipped-store-blocks-audit.md)
 - [A restore undid the acknowledged deletes that no store had saved](bug-restore-undoes-last-delete.md)
 - [`put --resumable` was not repeatable with a key or an upload URL](bug-resumable-ignores-key.md)
 - [SIGTERM made `put --resumable` delete a complete upload](bug-resumable-interrupt-deletes-upload.md)
+- [The checkpoints of a removed gateway failed `recover --since` once a new node took its name](bug-reused-name-fails-recover.md)
 - [A rolled-back site served a deleted object while the other site answered but had no leader](bug-rollback-before-mark-serves-deleted.md)
 - [After a rolled-back upgrade, the next upgrade delayed erasure for 72 hours](bug-rollback-leaves-stale-elapsed-time.md)
 - [A corrupt manifest blocked the search for abandoned parts until the next scrub](bug-rotten-manifest-blocks-collector.md)
@@ -278,6 +288,7 @@ Models found, fixed and checked all of these.
 - [With a wrong MTU within its site, a gateway failed every upload and stayed ready](bug-site-mtu-gateway-stays-ready.md)
 - [Volumes that a restore or a rollback of both sites had lost stayed unknown for good](bug-skip-store-skips-both-sites.md)
 - [A restore ignored the delete logs of some running gateways, and deleted objects returned](bug-skipped-disk-skips-delete-log.md)
+- [A skipped gateway blocked `recover` and `takedown` of objects uploaded after the restore](bug-skipped-gateway-blocks-newer-objects.md)
 - [The audit and `remove-node` took a store that a restore had skipped for empty](bug-skipped-store-passes-guards.md)
 - [After a restore with skipped stores, every gateway of a nearly empty cluster withdrew](bug-skipped-stores-withdraw-all-gateways.md)
 - [After congestion, complete uploads waited for unrelated slow clients](bug-slow-clients-hang-tus.md)
@@ -336,6 +347,7 @@ Models found, fixed and checked all of these.
 - [An HTTP/1.0 upload without `Content-Length` got 201 for an empty object](bug-upload-without-length-stores-nothing.md)
 - [`haystore verify` passed a tombstone file with a flipped bit in a frame's length](bug-verify-misses-tombstone-damage.md)
 - [A restore from a backup older than the upgrade forgot its skipped stores](bug-version-2-backup-forgets-skipped-stores.md)
+- [Register logs from before the upgrade counted as complete, so a rebuilt directory recorded no loss](bug-version-2-copy-counts-as-complete.md)
 - [Under cluster version 2, `safe-to-restart` approved a node beside a dead holder of its registers](bug-version-2-restart-ignores-dead-holder.md)
 - [A gateway with a wrong clock accepted expired URLs and refused valid ones for good](bug-wrong-clock-accepts-expired-urls.md)
 - [At a gateway with a wrong clock, each concurrent repeat left a live duplicate](bug-wrong-clock-keeps-duplicates.md)
