@@ -45,3 +45,10 @@ A second reader found them. 45 seeds aimed at lost and old disks pass with the n
 | Any later fault of any machine let the operator delete a named duplicate. | The fault must hit the gateway's site before one second after the response, and end at most 20 s before the request. |
 | `navigator.onLine` was always forced. | It is forced only on a machine without a network address, where Chromium is offline. The test passes on both kinds. |
 | The checker permits 400 `invalid_ttl`. | Left. The manual of `4475eda` already has that error, so its check cannot return. The excuse needs a TTL, a request that lasted that long, and the message for that case. |
+
+## Checks that later fixes made weaker
+
+| check | reason |
+|---|---|
+| `TestRegistersSurviveARebuildWithoutTwoNodes` permits 503 for all but one of its tus uploads. | The last holder [may have an earlier state](bug-stale-tus-state-after-loss.md), so two lost holders end an upload. The test does not know the holders. |
+| The load during rolling restarts deletes no expiring object. | It could delete the one that the upgrade test reads afterwards. |

@@ -19,6 +19,9 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `608c6c4` | 222,872 requests, 48 faults; five rollbacks of a gateway's memory with `ptrace` | No loss or wrong read, and no healthy gateway took itself for rolled back. |
 | `bf364c5`, `bdb9050` | About 143,000 requests: rolling upgrades from `4475eda` and `69aad90`, racks, restores and runbooks | No loss or wrong read. |
 | `862cd89` | 82,349 requests, 33 restarts and faults, through a rolling upgrade from `69aad90` | No loss or wrong read; two duplicates. |
+| `c7df556` | 1.1 million events, 408 faults and restarts, on a real disk: five upgrades from `4475eda`, power losses, restores and rebuilds | No loss, wrong bytes, wrong 404 or served delete. Sampled uploads were on 2+2 nodes. |
+| `c7df556` | About 232,000 requests, 120 partitions and faults of members, on tmpfs | No loss or wrong read. |
+| `61020c6` and builds near it | About 228,000 requests with restarts and faults; 441 uploads of tus-js-client through both balancers | No loss or wrong read. |
 
 ## Settled leads about storage
 
@@ -86,6 +89,8 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## Seen, but not examined
 
+- At load averages above 400, a few deletes got 503 in three rolling upgrades. With less load, `c7df556` and a later build each passed 9 of 9.
+- With ten clusters on nine cores, 12 runs of process tests failed, and passed with more cores.
 - A node that was removed while paused, and then resumed, served correct reads and acknowledged deletes. `recover --since` omitted those, as it does for any removed gateway.
 - In one upgrade from `4475eda`, with mixed builds and a stalling disk, a signed path took a second object. A run of 22,394 requests did not repeat it.
 - Two such upgrades on a host with a saturated disk gave 503 to 5 of 518 deletes. Three with a responsive disk failed no request.
@@ -96,6 +101,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## From reading only
 
+- A restore does not compare a delete log with its checkpoints, and a skipped gateway's replay only logs a corrupt line.
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
 - Not run: an expiring volume after an election in a large site.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/devcluster/link"
 	"github.com/mipic/haystore/test/harness"
@@ -36,7 +38,7 @@ func TestRegistersSurviveARebuildWithoutTwoNodes(t *testing.T) {
 	c.BootstrapDirectory(cluster.SiteA)
 	c.WaitForRegisterHolders(cluster.SiteA, 3)
 	registers.RequireSlotsUnchanged(url)
-	registers.RequireUnchangedOrRefused(url) // a tus upload may have lost two holders
+	require.Less(t, registers.RequireUnchangedOrRefused(url), 12, "only a tus upload that has lost two holders may get 503")
 }
 
 func TestRegistersWorkAcrossASlowLink(t *testing.T) {
