@@ -21,13 +21,17 @@ func limitConnections(listener net.Listener) net.Listener {
 	return netutil.LimitListener(listener, getConnectionLimit())
 }
 
+// minIdleTime spares a connection whose request the server has yet to read.
+const minIdleTime = 250 * time.Millisecond
+
 // connectionEvictor closes the longest idle connection at the limit, so that health checks are still accepted.
 type connectionEvictor struct {
 	limit int
 
 	mutex sync.Mutex
 	// idleSince is zero for a connection with a request in progress.
-	idleSince map[net.Conn]time.Time
+	idleSince        map[net.Conn]time.Time
+	isCheckScheduled bool
 }
 
 func (e *connectionEvictor) recordState(conn net.Conn, state http.ConnState) {
@@ -39,18 +43,34 @@ func (e *connectionEvictor) recordState(conn net.Conn, state http.ConnState) {
 	case http.StateClosed, http.StateHijacked:
 		delete(e.idleSince, conn)
 	case http.StateNew, http.StateIdle:
-		if e.idleSince[conn] = time.Now(); len(e.idleSince) < e.limit {
-			return
-		}
-		oldest := conn
-		for other, since := range e.idleSince {
-			if !since.IsZero() && since.Before(e.idleSince[oldest]) {
-				oldest = other
-			}
-		}
-		if oldest != conn || state == http.StateIdle {
-			delete(e.idleSince, oldest)
-			go oldest.Close() // TLS writes an alert first
+		e.idleSince[conn] = time.Now()
+		e.evictLocked()
+	}
+}
+
+func (e *connectionEvictor) evictLocked() {
+	if len(e.idleSince) < e.limit || e.isCheckScheduled {
+		return
+	}
+	var oldest net.Conn
+	for conn, since := range e.idleSince {
+		if !since.IsZero() && (oldest == nil || since.Before(e.idleSince[oldest])) {
+			oldest = conn
 		}
 	}
+	if oldest == nil {
+		return
+	}
+	if delay := minIdleTime - time.Since(e.idleSince[oldest]); delay > 0 {
+		e.isCheckScheduled = true
+		time.AfterFunc(delay, func() {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.isCheckScheduled = false
+			e.evictLocked()
+		})
+		return
+	}
+	delete(e.idleSince, oldest)
+	go oldest.Close() // TLS writes an alert first
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,4 +52,18 @@ func TestOperatorConnectionsLeaveDescriptorsFree(t *testing.T) {
 		_, err := evicted.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 	}
+}
+
+func TestNewOperatorConnectionIsEvictedOnlyOnceItIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		evictor, start := &connectionEvictor{limit: 2, idleSince: map[net.Conn]time.Time{}}, time.Now()
+		client, first := net.Pipe()
+		_, second := net.Pipe()
+		evictor.recordState(first, http.StateNew)
+		time.Sleep(time.Millisecond)
+		evictor.recordState(second, http.StateNew)
+		_, err := client.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+		require.GreaterOrEqual(t, time.Since(start), 250*time.Millisecond)
+	})
 }
