@@ -150,8 +150,8 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 func (r *restore) readGateways(ctx context.Context, gateways, nodes []Store) error {
 	read := func(gateway Store) error { return r.readGateway(ctx, gateway, &r.answeredGateways) }
 	_ = readNodes("gateway", slices.DeleteFunc(nodes, func(node Store) bool { return containsNode(gateways, node.getID()) }), read)
-	if err := readNodes("gateway", gateways, read); r.header.ClusterVersion >= cluster.Version3 {
-		return err
+	if err := readNodes("gateway", gateways, read); err != nil && r.header.ClusterVersion >= cluster.Version3 {
+		return fmt.Errorf("%w\nrun each of these gateways with enable_gateway = true, or pass --skip-store SITE=NAME", err)
 	}
 	return nil // older builds lack the method
 }
