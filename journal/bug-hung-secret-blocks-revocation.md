@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** The reloader waited for each file without a limit.
 
-**Fix.** A read that takes over 5 s counts as an I/O error.
+**Fix.** A read that takes over 5 s counts as an I/O error. A model testing that fix saw such a gateway attract and refuse 78% of the uploads, even after the file was replaced. So it withdraws from uploads (`TestGatewayWithoutItsTokensIsNotReadyForUploads`), and opens the file anew, until 1,000 reads hang.
 
 **Test.** A case of `TestRemovedTokenIsRevokedWhateverElseIsWrong`, which hung without the fix.
 
-**Cost.** The tokens of a hung file get 503 until its read returns, and other changes take 10 s longer.
+**Cost.** The tokens of a hung file get 503, and other changes take 10 s longer.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,9 +30,13 @@ const (
 	rewriteDelay = 200 * time.Millisecond
 	// secretReadTimeout makes a hung file an I/O error, so that it prevents no revocation.
 	secretReadTimeout = 5 * time.Second
+	// maxPendingSecretReads bounds the threads that hung reads occupy.
+	maxPendingSecretReads = 1000
 )
 
 var errSecretIO = errors.New("a secret file has an I/O error, so unknown tokens and signatures get 503")
+
+var errUploadSecretIO = errors.New("the gateway withdraws from uploads")
 
 // secrets are a process's credentials and tokens, kept equal to their files.
 type secrets struct {
@@ -41,8 +46,9 @@ type secrets struct {
 	tokens      *auth.Tokens
 	// loaded holds the file contents that were last installed.
 	loaded secretFiles
-	// reads has at most one read of each file in progress.
-	reads singleflight.Group
+	// reads shares a hung read once pendingReadCount has reached maxPendingSecretReads.
+	reads            singleflight.Group
+	pendingReadCount atomic.Int64
 }
 
 // secretFiles maps paths to contents. An unreadable file is empty.
@@ -61,9 +67,16 @@ func loadSecrets(fileSystem vfs.FS, config SecurityConfig, role cluster.Role) (*
 
 func (s *secrets) readWithTimeout(path string) ([]byte, error) {
 	select {
-	case result := <-s.reads.DoChan(path, func() (any, error) { return vfs.ReadFile(s.fileSystem, path) }):
+	case result := <-s.reads.DoChan(path, func() (any, error) {
+		s.pendingReadCount.Add(1)
+		defer s.pendingReadCount.Add(-1)
+		return vfs.ReadFile(s.fileSystem, path)
+	}):
 		return result.Val.([]byte), result.Err
 	case <-time.After(secretReadTimeout):
+		if s.pendingReadCount.Load() < maxPendingSecretReads {
+			s.reads.Forget(path) // the file may be replaced
+		}
 		return nil, fmt.Errorf("read of %s exceeds %s", path, secretReadTimeout)
 	}
 }
@@ -86,6 +99,9 @@ func (s *secrets) readFiles() (secretFiles, error) {
 				content = s.loaded[file.path]
 			} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.ENOTDIR) {
 				errs = append(errs, errSecretIO)
+				if file.path == s.config.TokenFile || file.path == s.config.URLSecretFile {
+					errs = append(errs, errUploadSecretIO)
+				}
 			}
 		}
 		files[file.path] = content
@@ -98,6 +114,7 @@ func (s *secrets) readFiles() (secretFiles, error) {
 func (s *secrets) reloadFiles() error {
 	files, err := s.readFiles()
 	s.loaded = files
+	s.tokens.LacksUploadSecrets.Store(errors.Is(err, errUploadSecretIO))
 	if errors.Is(err, errSecretIO) {
 		s.tokens.HasReadFailure.Store(true)
 	} else {

@@ -50,7 +50,12 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 		writeFiles(changes)
 		require.Equal(t, name == "no other token", loaded.reloadFiles() == nil, name)
 		require.Zero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)), name)
+		require.Equal(t, name == "hung file", loaded.tokens.LacksUploadSecrets.Load(), name)
 		require.NoError(t, os.RemoveAll("tokens"))
+
+		writeFiles(secretFiles{"certificate": pair.Certificate, "tokens": []byte(token)})
+		require.NoError(t, loaded.reloadFiles(), name)
+		require.False(t, loaded.tokens.LacksUploadSecrets.Load(), name)
 	}
 }
 

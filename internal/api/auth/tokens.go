@@ -61,6 +61,8 @@ type Tokens struct {
 	URLSecrets URLSecrets
 	// HasReadFailure is set while a secret file gives I/O errors. An unknown token or signature may then be valid.
 	HasReadFailure atomic.Bool
+	// LacksUploadSecrets is set while that file is the token file or the URL secret file.
+	LacksUploadSecrets atomic.Bool
 }
 
 // NewTokens returns a set of unnamed write tokens and admin tokens.
