@@ -128,6 +128,7 @@ Models found, fixed and checked all of these.
 - [HAProxy ended uploads that a stopping gateway would have finished](bug-haproxy-cuts-uploads-at-orderly-stop.md)
 - [An upload through HAProxy outlasted its dark gateway by more than 10 s](bug-haproxy-dark-upload-ends-late.md)
 - [Behind HAProxy, an object stayed although its client had disconnected before the 201](bug-haproxy-disconnect-keeps-object.md)
+- [During a cut, HAProxy closed uploads' connections without a response](bug-haproxy-drops-early-refusal.md)
 - [HAProxy did not start while one site's names did not resolve](bug-haproxy-needs-all-names.md)
 - [`HEAD` answered 200 for an object that every replica had lost](bug-head-of-lost-object.md)
 - [With a wrong path in its URL, the Go client reported live objects as deleted](bug-head-takes-unknown-path-for-deleted.md)
@@ -256,6 +257,7 @@ Models found, fixed and checked all of these.
 - [After both new directories had started too early, every restore failed](bug-restore-cannot-be-repeated.md)
 - [After a restore, the collector missed a manifest in a volume of a writer that it had not listed](bug-restore-collects-live-parts.md)
 - [After a restore, `erasure-status` said `erased` while the parts of the object were on disk](bug-restore-erasure-ignores-parts.md)
+- [A restore failed without a remedy if a gateway had been disabled since the backup](bug-restore-fails-beside-disabled-gateway.md)
 - [A restore lost the tombstones of an emptied volume in which an object had been taken down](bug-restore-forgets-emptied-takedown.md)
 - [A restore lost the deletes of a volume after 1,024 later volumes of its disks had been emptied](bug-restore-forgets-old-emptied-volumes.md)
 - [After a restore, `erasure-status` ignored a removed disk that was newer than the backup](bug-restore-forgets-removed-disk.md)

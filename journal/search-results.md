@@ -22,6 +22,7 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `c7df556` | 1.1 million events, 408 faults and restarts, on a real disk: five upgrades from `4475eda`, power losses, restores and rebuilds | No loss, wrong bytes, wrong 404 or served delete. Sampled uploads were on 2+2 nodes. |
 | `c7df556` | About 232,000 requests, 120 partitions and faults of members, on tmpfs | No loss or wrong read. |
 | `61020c6` and builds near it | About 228,000 requests with restarts and faults; 441 uploads of tus-js-client through both balancers | No loss or wrong read. |
+| `ab9cdbf` | 292,766 events, 138 faults and restarts, on a real disk; upgrades from `4475eda` and `c7df556` | No loss or wrong read. Four keys [from the second after the commit](bug-key-unknown-in-other-site-after-commit.md) got two IDs. |
 
 ## Settled leads about storage
 
@@ -89,6 +90,9 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## Seen, but not examined
 
+- With four of five local nodes dead and two remote peers partitioned, up to 95% of reads failed for 10 s, with and without the demotion of peers that answer with errors.
+- On a hit, the nginx cache once answered a matching `If-None-Match` beside `If-Modified-Since` with 200, and several ranges with 206.
+- During steps of the clocks, listings had expired objects.
 - At load averages above 400, a few deletes got 503 in three rolling upgrades. With less load, `c7df556` and a later build each passed 9 of 9.
 - With ten clusters on nine cores, 12 runs of process tests failed, and passed with more cores.
 - A node that was removed while paused, and then resumed, served correct reads and acknowledged deletes. `recover --since` omitted those, as it does for any removed gateway.

@@ -1,8 +1,11 @@
 package interfaces
 
 import (
+	"bufio"
 	"io"
+	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -43,6 +47,30 @@ func TestNginxReusesNoIdleConnectionToADarkSite(t *testing.T) {
 			f.dropReplies(cluster.SiteB)
 			for range 2 { // four attempts cover the three gateways
 				f.requireContent(imagePath, "nearest")
+			}
+		})
+	})
+}
+
+func TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady(t *testing.T) {
+	findProgram(t, "haproxy")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		t.Run("haproxy", func(t *testing.T) {
+			f := startFakeSites(t, network, "haproxy", func(*fakeSites, http.ResponseWriter, *http.Request) {})
+			f.isWithdrawn.Store(true)
+			waittest.WaitUntil(t, "every gateway has withdrawn", func() bool {
+				status, _, _ := f.sendRequest(http.MethodDelete, imagePath, nil)
+				return status == http.StatusServiceUnavailable
+			})
+			request := append([]byte("POST /v1/objects HTTP/1.1\r\nHost: gateway\r\nContent-Length: 300000\r\n\r\n"), make([]byte, 300_000)...)
+			for range 300 {
+				conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+				require.NoError(t, err)
+				require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+				_, _ = conn.Write(request) // the refusal may precede the end of the body
+				statusLine, _ := bufio.NewReader(conn).ReadString('\n')
+				conn.Close()
+				require.Contains(t, statusLine, " 503 ")
 			}
 		})
 	})
