@@ -99,7 +99,7 @@ func (s *secrets) readFiles() (secretFiles, error) {
 				content = s.loaded[file.path]
 			} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.ENOTDIR) {
 				errs = append(errs, errSecretIO)
-				if file.path == s.config.TokenFile || file.path == s.config.URLSecretFile {
+				if file.path == s.config.TokenFile { // without url_secret_file, uploads with a token still succeed
 					errs = append(errs, errUploadSecretIO)
 				}
 			}

@@ -59,6 +59,18 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 	}
 }
 
+// All gateways may share url_secret_file, and uploads with a token do not need it.
+func TestURLSecretIOErrorDoesNotWithdrawFromUploads(t *testing.T) {
+	t.Chdir(t.TempDir())
+	token := auth.GenerateToken()
+	require.NoError(t, os.WriteFile("tokens", []byte(token), 0o600))
+	require.NoError(t, os.Symlink("url-secret", "url-secret")) // ELOOP counts as an I/O error, like a timeout
+	loaded := &secrets{fileSystem: vfs.OS{}, config: SecurityConfig{TokenFile: "tokens", URLSecretFile: "url-secret"}, tokens: auth.NewTokens(nil, nil)}
+	require.ErrorIs(t, loaded.reloadFiles(), errSecretIO)
+	require.NotZero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)))
+	require.False(t, loaded.tokens.LacksUploadSecrets.Load())
+}
+
 func TestExposedPlainListenerServesOnlyTokenlessPaths(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -61,7 +61,7 @@ type Tokens struct {
 	URLSecrets URLSecrets
 	// HasReadFailure is set while a secret file gives I/O errors. An unknown token or signature may then be valid.
 	HasReadFailure atomic.Bool
-	// LacksUploadSecrets is set while that file is the token file or the URL secret file.
+	// LacksUploadSecrets is set while that file is the token file.
 	LacksUploadSecrets atomic.Bool
 }
 

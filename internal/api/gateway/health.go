@@ -96,7 +96,7 @@ func (g *Gateway) serveReadiness(request *fasthttp.RequestCtx, _ []byte) error {
 
 func (g *Gateway) serveUploadReadiness(request *fasthttp.RequestCtx, _ []byte) error {
 	if g.options.Tokens.LacksUploadSecrets.Load() {
-		return respondHealth(request, "security.token_file or url_secret_file hangs, or gives I/O errors")
+		return respondHealth(request, "security.token_file hangs, or gives I/O errors")
 	}
 	if err := g.CheckLinkReadiness(); err != nil {
 		return g.respondReadiness(request, err.Error())
