@@ -48,6 +48,19 @@ func (e *connectionEvictor) recordState(conn net.Conn, state http.ConnState) {
 	}
 }
 
+// disableKeepAliveAtLimit frees the connections of clients that are never idle for minIdleTime, and fails no request.
+func (e *connectionEvictor) disableKeepAliveAtLimit(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		e.mutex.Lock()
+		isAtLimit := len(e.idleSince) >= e.limit
+		e.mutex.Unlock()
+		if isAtLimit {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 func (e *connectionEvictor) evictLocked() {
 	if len(e.idleSince) < e.limit || e.isCheckScheduled {
 		return

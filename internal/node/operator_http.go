@@ -97,8 +97,9 @@ func (p *process) redirectReads(next http.Handler) http.Handler {
 }
 
 func (p *process) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: auth.AssignRequestID(p.redirectReads(refuseObjectPaths(handler))), MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
-	server.ConnState = (&connectionEvictor{limit: getConnectionLimit(), idleSince: map[net.Conn]time.Time{}}).recordState
+	evictor := &connectionEvictor{limit: getConnectionLimit(), idleSince: map[net.Conn]time.Time{}}
+	handler = evictor.disableKeepAliveAtLimit(auth.AssignRequestID(p.redirectReads(refuseObjectPaths(handler))))
+	server := &http.Server{Handler: handler, ConnState: evictor.recordState, MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -4,12 +4,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func startOperatorListener(t *testing.T) (address string) {
@@ -30,12 +34,40 @@ func TestHeadOfAnUnknownPathDeniesNoObject(t *testing.T) {
 	require.Empty(t, response.Header.Get("Content-Type"))
 }
 
-func TestOperatorConnectionsLeaveDescriptorsFree(t *testing.T) {
-	const descriptorLimit, connectionLimit = 1024, 64
+func setDescriptorLimit(t *testing.T, descriptorLimit uint64) {
 	var original syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: original.Max}))
-	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
+	t.Cleanup(func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) })
+}
+
+// These clients are never idle for minIdleTime, so no eviction frees a connection for the others.
+func TestPollingClientsDoNotBlockTheOperatorListener(t *testing.T) {
+	const descriptorLimit, clientCount = 1024, 70
+	setDescriptorLimit(t, descriptorLimit)
+	require.Greater(t, clientCount, getConnectionLimit())
+	url := "http://" + startOperatorListener(t)
+	var servedClientCount atomic.Int32
+	var clients sync.WaitGroup
+	t.Cleanup(clients.Wait)
+	for range clientCount {
+		clients.Go(func() {
+			client := &http.Client{Transport: new(http.Transport)}
+			countClient := sync.OnceFunc(func() { servedClientCount.Add(1) })
+			for ; t.Context().Err() == nil; time.Sleep(minIdleTime / 10) {
+				if response, err := client.Head(url); err == nil {
+					_ = response.Body.Close()
+					countClient()
+				}
+			}
+		})
+	}
+	waittest.WaitUntil(t, "every client has a response", func() bool { return servedClientCount.Load() == clientCount })
+}
+
+func TestOperatorConnectionsLeaveDescriptorsFree(t *testing.T) {
+	const descriptorLimit, connectionLimit = 1024, 64
+	setDescriptorLimit(t, descriptorLimit)
 	address := startOperatorListener(t)
 	conns := make([]net.Conn, 2*connectionLimit)
 	for index := range conns {
