@@ -2,6 +2,7 @@ package interfaces
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -62,16 +65,38 @@ func TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady(t *testing.T) {
 				status, _, _ := f.sendRequest(http.MethodDelete, imagePath, nil)
 				return status == http.StatusServiceUnavailable
 			})
-			request := append([]byte("POST /v1/objects HTTP/1.1\r\nHost: gateway\r\nContent-Length: 300000\r\n\r\n"), make([]byte, 300_000)...)
 			for range 300 {
-				conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
-				require.NoError(t, err)
-				require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
-				_, _ = conn.Write(request) // the refusal may precede the end of the body
-				statusLine, _ := bufio.NewReader(conn).ReadString('\n')
-				conn.Close()
-				require.Contains(t, statusLine, " 503 ")
+				require.Contains(t, f.sendRawUpload(300_000), " 503 ")
 			}
 		})
 	})
+}
+
+func TestHAProxyAnswersEveryUploadBeforeItsChecksFail(t *testing.T) {
+	findProgram(t, "haproxy")
+	closedURL := fmt.Sprint("http://127.0.0.1:", harness.ReservePorts(t))
+	var gateways []clusterfile.Process
+	for index := range 6 {
+		gateways = append(gateways, clusterfile.Process{Name: fmt.Sprintf("%s-node-%d", cluster.Site(index/3), index%3), URL: closedURL})
+	}
+	// Without checks, the dead gateways stay in the pool for writes.
+	f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", "check fall 4", "no-check fall 4")}
+	statusLine := f.sendRawUpload(5)
+	require.Contains(t, statusLine, " 503 ")
+	for deadline := time.Now().Add(time.Minute); statusLine != "" && time.Now().Before(deadline); {
+		statusLine = f.sendRawUpload(4 << 20)
+	}
+	knownbug.ExpectFailure(t, "haproxy-drops-early-refusal", func(t require.TestingT) { require.Contains(t, statusLine, " 503 ") })
+}
+
+// sendRawUpload returns "" if the connection ends without a response.
+func (f *fakeSites) sendRawUpload(size int) (statusLine string) {
+	request := append(fmt.Appendf(nil, "POST /v1/objects HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n", size), make([]byte, size)...)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+	require.NoError(f.t, err)
+	defer conn.Close()
+	require.NoError(f.t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	_, _ = conn.Write(request) // the refusal may precede the end of the body
+	statusLine, _ = bufio.NewReader(conn).ReadString('\n')
+	return statusLine
 }
