@@ -84,3 +84,14 @@ Two of those were mistakes in the tests, which are corrected:
 
 The other twelve are attributed to the lack of CPU, though not each was traced: calls took seconds, and directories kept losing their leaders. Those tests passed in the run on two cores, and in a run with fewer clusters on more cores.
 One had a second ID for a signed path, from a gateway of `4475eda` whose request took 2.7 s. That build documents this for holders that do not answer; the response's `unrecorded` header was not kept.
+
+## Mistakes in tests after `e46d550`
+
+| test | cause | correction |
+|---|---|---|
+| `TestRestartCheckCoversTheResultOfARunningJob`, once in CI | It ended before its cluster had committed version 3, and version 2 rightly refuses every node beside a reserved one. It fails in the same way when that commit is delayed; no other test of the package does. | It waits for the version. |
+| `TestRemovalOfALastShardNeedsForce` | Inferred: a repair had copied the volume, so the shard was not the last. | Repairs are blocked. |
+| `TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles` | Inferred: an election discarded the operation. | It repeats the request, as the command line does. |
+| `TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted` | Inferred: a retried allocation left a second, empty volume, which the operation counted. | Every volume must be done. |
+
+The last three each failed once in eight runs with random delays, at a load average of 600.

@@ -139,6 +139,10 @@ func TestFileOfAnUnknownVolumeIsShownAndKept(t *testing.T) {
 func TestRemovalOfALastShardNeedsForce(t *testing.T) {
 	t.Parallel()
 	site, volume, holders := startAuditedSite(t, 3)
+	site.interceptJobs(func(ctx context.Context) error { // a repair would add a copy
+		<-ctx.Done()
+		return ctx.Err()
+	})
 	for _, holder := range holders {
 		holder.stop()
 	}

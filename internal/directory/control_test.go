@@ -159,8 +159,10 @@ func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T)
 		return nil
 	})
 	request := protocol.StartOperationRequest{ID: 1, Kind: protocol.OperationConvert, Volume: &id}
-	mustCall(site, protocol.StartOperation, request)
-	waittest.WaitUntil(t, "the job runs", isRunning.Load)
+	waittest.WaitUntil(t, "the job runs", func() bool {
+		mustCall(site, protocol.StartOperation, request) // an election discards the operation
+		return isRunning.Load()
+	})
 	site.findLeader().stop()
 	require.Equal(t, before.Shards, site.awaitVolume(id, "replicated").Shards)
 	_, err := callSite(site, protocol.GetOperation, request.ID)

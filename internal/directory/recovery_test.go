@@ -182,7 +182,8 @@ func TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted(t *tes
 	siteA.awaitVolume(volume.ID, "empty")
 	siteB.awaitVolume(volume.ID, "empty")
 	require.True(t, siteA.listUnderReplicated()[0].IsUnconfirmed)
-	require.Equal(t, 1, siteB.runOperation(protocol.OperationAcceptLoss).DoneCount)
+	operation := siteB.runOperation(protocol.OperationAcceptLoss)
+	require.Equal(t, max(operation.TotalCount, 1), operation.DoneCount) // a retried allocation leaves a second volume
 	waittest.WaitUntil(t, "the audit of the other site passes", func() bool { return len(siteA.listUnderReplicated()) == 0 })
 }
 

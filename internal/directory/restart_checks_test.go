@@ -62,6 +62,7 @@ func TestDrainCountsAReservedNodeAsStopped(t *testing.T) {
 func TestRestartCheckCoversTheResultOfARunningJob(t *testing.T) {
 	t.Parallel()
 	site, _, holders := startAuditedSite(t, 5)
+	site.awaitNewestVersion() // version 2 refuses every node beside a reserved one
 	var isRunning atomic.Bool
 	site.interceptJobs(func(ctx context.Context) error {
 		isRunning.Store(true)
