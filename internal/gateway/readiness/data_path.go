@@ -20,7 +20,8 @@ func (m *Monitor) runDataPathChecks(ctx context.Context) {
 	var checkedCount uint64
 	for passedAt := time.Now(); ctx.Err() == nil; wakeup.Sleep(ctx, probeInterval) {
 		failedCount, busyCount := m.CountFailedVolumes(), m.CountBusyPeriods()
-		if failedCount == checkedCount || m.reachEnoughStores(ctx) || m.CountBusyPeriods() != busyCount {
+		// Load can explain unanswered pings, but only answered ones end a withdrawal.
+		if failedCount == checkedCount || m.reachEnoughStores(ctx) || m.CountBusyPeriods() != busyCount && !m.lacksDataPath.Load() {
 			checkedCount, passedAt = failedCount, time.Now()
 		}
 		m.lacksDataPath.Store(time.Since(passedAt) >= isolationTimeout)

@@ -33,6 +33,11 @@ func TestFailedVolumeStartsLargePingsUntilTwoStoresAnswer(t *testing.T) {
 		require.EqualError(t, monitor.CheckIsolation(), dataPathProblem)
 		require.Empty(t, monitor.GetReadProblem())
 
+		current.Store(&conditions{isBusy: true})
+		time.Sleep(isolationTimeout)
+		require.EqualError(t, monitor.CheckIsolation(), dataPathProblem, "a busy period ended the withdrawal")
+		current.Store(&conditions{})
+
 		isRepaired.Store(true)
 		time.Sleep(2 * largePingTimeout)
 		require.NoError(t, monitor.CheckIsolation())
