@@ -12,12 +12,16 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
+func startCDNBeforeGateway(t *testing.T, c *harness.Cluster) (url string) {
+	return harness.StartBalancer(t, c.ListNodes(), "nginx", "cdn-nginx.conf",
+		"127.0.0.1:8081", fmt.Sprint("127.0.0.1:", harness.ReservePorts(t)), "/var/cache/nginx", t.TempDir())
+}
+
 func TestCDNPassesRangesAndConditionsOfPrivateReads(t *testing.T) {
 	findProgram(t, "nginx")
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.require_signed_urls=true"}})
 	gatewayURL, token := c.Sites[0].Nodes[0].URL, c.GetDescription().Token
-	url := harness.StartBalancer(t, c.ListNodes(), "nginx", "cdn-nginx.conf",
-		"127.0.0.1:8081", fmt.Sprint("127.0.0.1:", harness.ReservePorts(t)), "/var/cache/nginx", t.TempDir())
+	url := startCDNBeforeGateway(t, c)
 	store, err := client.New(client.Options{URLs: []string{gatewayURL}, Token: token})
 	require.NoError(t, err)
 	id := c.UploadObject(gatewayURL, 500).ID

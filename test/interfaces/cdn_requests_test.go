@@ -25,6 +25,24 @@ func TestCDNAnswersUnusualRequests(t *testing.T) {
 			require.Empty(t, f.assertStatus(f.url+f.path, http.StatusOK).Get("X-Cache"))
 		}
 	})
+	t.Run("ranges and conditions of a cached object", func(t *testing.T) {
+		// The origin of startCDN passes on no request header.
+		f := &cdnFixture{t: t, path: "/v1/objects/" + c.UploadObject(c.Sites[0].Nodes[0].URL, 500).ID, url: startCDNBeforeGateway(t, c)}
+		etag := f.assertStatus(f.url+f.path, http.StatusOK).Get("ETag")
+		for expected, header := range map[int]http.Header{
+			http.StatusOK:             {"Range": {"bytes=0-1,4-5"}},
+			http.StatusPartialContent: {"Range": {"bytes=0-1"}},
+			http.StatusNotModified:    {"If-None-Match": {etag}, "If-Modified-Since": {time.Now().UTC().Format(http.TimeFormat)}},
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+f.path, nil)
+			require.NoError(t, err)
+			request.Header = header
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, expected, response.StatusCode, header)
+		}
+	})
 	t.Run("If-Unmodified-Since", func(t *testing.T) {
 		f := startCDN(t, c, 0, func(*cdnFixture) {})
 		f.assertStatus(f.url+f.path, http.StatusOK)
