@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -138,6 +139,9 @@ func (c *call) waitForRetry(ctx context.Context, gateway gateway, lastError erro
 		if wakeup.Sleep(ctx, delay); ctx.Err() == nil {
 			return nil
 		}
+	}
+	if errors.Is(lastError, io.EOF) || errors.Is(lastError, io.ErrUnexpectedEOF) {
+		lastError = errors.New(lastError.Error()) // callers of Read and io.ReadFull take these for the end of the object
 	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("%w; last attempt: %w", ctx.Err(), lastError)
