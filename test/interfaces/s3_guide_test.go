@@ -107,3 +107,21 @@ func TestS3ImportKeepsPrefixesApartAndGuessesNoType(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, "video/mp4", response.Header.Get("Content-Type"))
 }
+
+func TestS3ImportIgnoresAKeyNamedLikeItsPrefix(t *testing.T) {
+	importScript, _, runScript := startS3Guide(t)
+	runScript("rclone mkdir s3:photos --retries 30 --retries-sleep 1s")
+	runScript("printf photo | rclone rcat s3:photos/2027/cover")
+	endpoint, err := url.Parse(runScript("printf %s $RCLONE_CONFIG_S3_ENDPOINT"))
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead && r.URL.Path == "/photos/2027" { // rclone's server cannot hold both keys
+			w.Header().Set("Content-Length", "0")
+		} else {
+			httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	runScript("export RCLONE_CONFIG_S3_ENDPOINT=" + proxy.URL + "\n" + importScript)
+	require.Equal(t, "staging/photos/2027/cover\n", runScript("tail -n +2 imported.csv | cut -d, -f1"))
+}
