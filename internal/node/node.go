@@ -105,7 +105,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		n.heartbeater.handlers = append(n.heartbeater.handlers, deleteLog.RecordRejoin)
 	}
 	expiryClock := objects.NewExpiryClock(p.Clock) // a node without a gateway lists objects too
-	adminOptions.GetRemainingLifetime = expiryClock.GetRemainingLifetime
+	adminOptions.GetLatestTime, adminOptions.GetRemainingLifetime = expiryClock.GetLatestTime, expiryClock.GetRemainingLifetime
 	n.heartbeater.handlers = append(n.heartbeater.handlers, func(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 		expiryClock.RecordSiteTime(response.SiteUnixMilli, response.PeerUnixMilli)
 	})

@@ -39,8 +39,8 @@ func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register fun
 	mux := http.NewServeMux()
 	RegisterHandlers(mux, Options{
 		NodeName: "a-node-0", Directory: startDirectory(cluster.SiteA), PeerDirectory: startDirectory(cluster.SiteB),
-		GetRemainingLifetime: new(objects.ExpiryClock).GetRemainingLifetime,
-		Tokens:               auth.NewTokens([]string{writeToken}, []string{adminToken}), Logger: slog.New(slog.DiscardHandler),
+		GetLatestTime: time.Now, GetRemainingLifetime: new(objects.ExpiryClock).GetRemainingLifetime,
+		Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Logger: slog.New(slog.DiscardHandler),
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -33,7 +33,8 @@ type Options struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// CheckLink starts the gateway's probes of the other site and returns their health status. It is nil without a gateway.
 	CheckLink func() error
-	// GetRemainingLifetime is that of objects.ExpiryClock.
+	// GetLatestTime and GetRemainingLifetime are those of objects.ExpiryClock.
+	GetLatestTime        func() time.Time
 	GetRemainingLifetime func(objectid.ID) (time.Duration, error)
 	// Trash is nil without a gateway.
 	Trash  Trash

@@ -214,9 +214,9 @@ func (l *lister) addObjects(ctx context.Context, volume protocol.VolumeStatus, s
 	return response.Next, response.More, err
 }
 
-// isExpired fails if only this node's clock says so.
+// isExpired fails if only this node's clock says so, or only the site's time.
 func (l *lister) isExpired(expiresUnix uint32) (bool, error) {
-	if expiresUnix == 0 || int64(expiresUnix) > time.Now().Unix() {
+	if expiresUnix == 0 || int64(expiresUnix) > l.GetLatestTime().Unix() {
 		return false, nil
 	}
 	_, err := l.GetRemainingLifetime(objectid.ID{ExpiresUnix: expiresUnix})

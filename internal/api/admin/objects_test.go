@@ -4,13 +4,16 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -45,4 +48,16 @@ func TestUnconfirmedClockOmitsNoObject(t *testing.T) {
 func TestTimeFilterAcceptsAVolumeWithoutALastHeader(t *testing.T) {
 	nodeURL := startListingNode(t)
 	require.Equal(t, http.StatusOK, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?since=2027-01-01T00:00:00Z", "Bearer "+adminToken, ""))
+}
+
+func TestClockThatIsBehindListsNoExpiredObject(t *testing.T) {
+	now := time.Now()
+	expiryClock := objects.NewExpiryClock(clock.Clock{ReadWallTime: func() time.Time { return now.Add(-time.Hour) }})
+	expiryClock.RecordSiteTime(now.UnixMilli(), now.UnixMilli())
+	l := lister{server: &server{Options: Options{GetLatestTime: expiryClock.GetLatestTime, GetRemainingLifetime: expiryClock.GetRemainingLifetime}}}
+	_, err := l.isExpired(uint32(now.Add(-time.Minute).Unix()))
+	require.ErrorIs(t, err, objects.ErrClockUnconfirmed)
+	isExpired, err := l.isExpired(uint32(now.Add(time.Hour).Unix()))
+	require.NoError(t, err)
+	require.False(t, isExpired)
 }

@@ -87,6 +87,11 @@ func (c *ExpiryClock) estimateTime() time.Time {
 	return c.local.GetWallTime()
 }
 
+// GetLatestTime returns the later of the gateway's and the site's time, without confirming either.
+func (c *ExpiryClock) GetLatestTime() time.Time {
+	return time.UnixMilli(max(c.local.GetWallTime().UnixMilli(), c.estimateTime().UnixMilli()))
+}
+
 // GetTime returns the earlier of the gateway's and the site's time if they agree, so that no single clock hides an object.
 func (c *ExpiryClock) GetTime() (time.Time, error) { return c.confirmTime(c.latest.Load()) }
 
