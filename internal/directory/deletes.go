@@ -106,9 +106,14 @@ func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedl
 	if err := l.checkWritable(); err != nil {
 		return response, err
 	}
+	var gateway state.Node
 	l.state.ReadTopology(func(topology *replicated.Topology) {
 		response.CallInterval = l.deletes.recordCall(time.Now(), len(topology.Nodes))
+		gateway = topology.Nodes[request.Gateway]
 	})
+	if gateway.Removed && gateway.Node.Process == request.Process { // neither "admin recover" nor a restore reads its log
+		return response, errcode.Errorf(errcode.Conflict, "gateway %q was removed from the site, and takes no deletes until its restart", request.Gateway)
+	}
 	if greater, err := l.listGreaterCounts(request.WriterCounts); err != nil || len(greater) > 0 {
 		response.GreaterCounts = greater
 		return response, err

@@ -222,6 +222,9 @@ type DeleteNeedlesRequest struct {
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 	// WriterCounts, up to MaxWriterCounts, make the request conditional on the volumes' records having no greater count.
 	WriterCounts []WriterCount `cbor:"WriterCounts,omitempty"`
+	// Gateway and Process name the caller if its delete log gets any of Needles. A removed one gets errcode.Conflict.
+	Gateway string            `cbor:"Gateway,omitempty"`
+	Process cluster.ProcessID `cbor:"Process,omitempty"`
 }
 
 // DeleteNeedlesResponse paces the caller.

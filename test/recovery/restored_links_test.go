@@ -73,6 +73,10 @@ func TestTakedownBarsAnOriginalThatOnlyASkippedGatewayKnows(t *testing.T) {
 
 func killAndRemoveNode(c *harness.Cluster, node clusterfile.Process) {
 	c.KillProcesses(node)
+	removeSilentNode(c, node)
+}
+
+func removeSilentNode(c *harness.Cluster, node clusterfile.Process) {
 	harness.WaitUntil(c.T, "the node is removed", func() error {
 		_, err := c.GetShell().TryCommand("admin", "remove-node", node.Name)
 		return err

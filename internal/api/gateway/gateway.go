@@ -130,7 +130,7 @@ func New(options Options) (*Gateway, error) {
 	g.link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)
 	g.deletion = deletion.NewBatcher(options.Directory, g.link, options.Logger)
 	g.deletion.LoadOrphans(options.FS, options.DataDirectory)
-	g.deletion.LogCopyLinks = g.deleteLog.RecordCopyLinks
+	g.deletion.Node, g.deletion.LogCopyLinks = options.Node, g.deleteLog.RecordCopyLinks
 	g.reader = reader.New(reader.Options{
 		Config: config.Reader, Clock: options.Clock, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
 		Link: g.link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,

@@ -42,6 +42,8 @@ type batch struct {
 	err     error
 	// hasDiscards is set unless clients have asked for all of the deletes.
 	hasDiscards bool
+	// hasRequests is set if a client has asked for any of them.
+	hasRequests bool
 	volumes     map[cluster.VolumeID]bool
 }
 
@@ -58,11 +60,14 @@ func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, isDiscard bool) (isAd
 	}
 	maps.Copy(b.volumes, addedVolumes)
 	b.needles, b.hasDiscards = append(b.needles, needles...), b.hasDiscards || isDiscard
+	b.hasRequests = b.hasRequests || !isDiscard
 	return true
 }
 
 // Batcher commits tombstones in both sites.
 type Batcher struct {
+	// Node is the gateway's own. It is set before Run.
+	Node cluster.Node
 	// WriterHistory is set before Run, unless the process has no writer.
 	WriterHistory WriterHistory
 	// LogCopyLinks, unless nil, records links for a restore. It is set before Run.
@@ -230,7 +235,11 @@ func (b *Batcher) sendBatches(ctx context.Context) {
 		now := time.Now()
 		if sent := b.takeBatch(now); sent != nil {
 			calls.Go(func() {
-				sent.err = b.commitTombstones(ctx, sent.needles, sent.hasDiscards)
+				request := protocol.DeleteNeedlesRequest{Needles: sent.needles}
+				if sent.hasRequests {
+					request.Gateway, request.Process = b.Node.Name, b.Node.Process
+				}
+				sent.err = b.commitTombstones(ctx, request, sent.hasDiscards)
 				b.pacer.endCall(now)
 				close(sent.done)
 			})
@@ -262,7 +271,7 @@ func (b *Batcher) sendOrphans(ctx context.Context) {
 	if len(orphans) == 0 {
 		return
 	}
-	if b.link.IsLinkDown() || b.commitTombstones(ctx, orphans, true) != nil {
+	if b.link.IsLinkDown() || b.commitTombstones(ctx, protocol.DeleteNeedlesRequest{Needles: orphans}, true) != nil {
 		b.orphansQueued.Notify()
 		return
 	}
@@ -272,11 +281,11 @@ func (b *Batcher) sendOrphans(ctx context.Context) {
 	b.orphansChanged.Notify()
 }
 
-func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.NeedleKey, isDiscard bool) error {
+func (b *Batcher) commitTombstones(ctx context.Context, request protocol.DeleteNeedlesRequest, isDiscard bool) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		response, err := b.callDirectory(ctx, needles, isDiscard)
+		response, err := b.callDirectory(ctx, request, isDiscard)
 		if b.pacer.recordAnswer(response, err, time.Now()); err == nil {
 			b.isCommitStalled.Store(false)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -21,13 +20,14 @@ type WriterHistory interface {
 
 // callDirectory calls DeleteNeedles. isDiscard means that the process has chosen the needles itself. After a
 // rollback of its memory they may be acknowledged, so the directory first compares the writer's counts with its records.
-func (b *Batcher) callDirectory(ctx context.Context, needles []cluster.NeedleKey, isDiscard bool) (protocol.DeleteNeedlesResponse, error) {
+func (b *Batcher) callDirectory(ctx context.Context, request protocol.DeleteNeedlesRequest, isDiscard bool) (protocol.DeleteNeedlesResponse, error) {
 	if !isDiscard || b.WriterHistory == nil {
-		return rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles})
+		return rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, request)
 	}
 	for !b.isRolledBack.Load() {
 		counts, markVerified := b.WriterHistory.ListCounts()
-		response, err := rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles, WriterCounts: counts})
+		request.WriterCounts = counts
+		response, err := rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, request)
 		if err != nil {
 			return response, err
 		}
