@@ -14,20 +14,16 @@ import (
 // verifyCheckpoints adds a failure for each log that lacks an entry of which another gateway has a checkpoint, from
 // start on. It checks only the logs of sites.
 func (s *deleteSelection) verifyCheckpoints(ctx context.Context, start time.Time, sites []cluster.Site) {
-	// A log that has the entry of a checkpoint also has those of its predecessors.
-	hasSuccessor := map[protocol.LogPosition]bool{}
-	var positions []protocol.LogPosition
+	var checkpoints []protocol.LogCheckpoint
 	s.searchLogs(s.gateways, func(gateway gatewayKey) (protocol.ListDeletesResponse, error) {
 		return s.client.ListLogCheckpoints(ctx, gateway.site, gateway.name, start)
 	}, func(_ gatewayKey, listed protocol.ListDeletesResponse) {
-		for _, checkpoint := range listed.Checkpoints {
-			positions, hasSuccessor[checkpoint.GetPrevious()] = append(positions, checkpoint.Position), true
-		}
+		checkpoints = append(checkpoints, listed.Checkpoints...)
 	})
 	expected := map[gatewayKey][]protocol.LogPosition{}
-	for _, position := range positions {
+	for _, position := range protocol.FindChainEnds(checkpoints) {
 		gateway := gatewayKey{position.Site, position.Node}
-		if _, isRegistered := s.isDisabled[gateway]; isRegistered && slices.Contains(sites, gateway.site) && !hasSuccessor[position] && s.failures[gateway] == nil {
+		if _, isRegistered := s.isDisabled[gateway]; isRegistered && slices.Contains(sites, gateway.site) && s.failures[gateway] == nil {
 			// The checkpoint proves that the node had a gateway, so it has to answer.
 			expected[gateway], s.isDisabled[gateway] = append(expected[gateway], position), false
 		}

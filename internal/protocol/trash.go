@@ -154,6 +154,20 @@ func (c LogCheckpoint) GetPrevious() LogPosition {
 	return c.Position
 }
 
+// FindChainEnds returns the positions without a successor. A log that has their entries has those of all checkpoints.
+func FindChainEnds(checkpoints []LogCheckpoint) (ends []LogPosition) {
+	hasSuccessor := map[LogPosition]bool{}
+	for _, checkpoint := range checkpoints {
+		hasSuccessor[checkpoint.GetPrevious()] = true
+	}
+	for _, checkpoint := range checkpoints {
+		if !hasSuccessor[checkpoint.Position] {
+			ends = append(ends, checkpoint.Position)
+		}
+	}
+	return ends
+}
+
 // ListDeletesResponse is the last page if Next is empty.
 type ListDeletesResponse struct {
 	IDs  []string `json:"ids"`

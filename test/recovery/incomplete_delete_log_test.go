@@ -5,12 +5,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -27,4 +31,52 @@ func TestRestoreNamesAGatewayWhoseDeleteLogIsIncomplete(t *testing.T) {
 	output := c.RestoreBackup()
 	require.Contains(t, output, "gateway a="+gateway.Name+": the delete log is incomplete")
 	require.Equal(t, 1, strings.Count(output, "the delete log is incomplete"), output)
+}
+
+// loseDirectoriesAfterADelete returns the stopped gateway of a delete that is newer than the backup, and the file of its entry.
+func loseDirectoriesAfterADelete(t *testing.T) (_ *harness.Cluster, gateway clusterfile.Process, logPath string) {
+	c, gateway := startTrashCluster(t)
+	c.SaveBackup()
+	for _, url := range []string{gateway.URL, c.Sites[1].Nodes[0].URL} { // the second log stays intact
+		c.DeleteObject(url, c.UploadObject(url, 100))
+	}
+	harness.WaitUntil(t, "both logs have a checkpoint", func() error {
+		var lines string
+		for _, path := range listCheckpointFiles(c) {
+			lines += string(harness.ReadFileContent(t, path))
+		}
+		if !strings.Contains(lines, gateway.Name) || !strings.Contains(lines, c.Sites[1].Nodes[0].Name) {
+			return errors.New("checkpoints are " + lines)
+		}
+		return nil
+	})
+	c.KillProcesses(gateway)
+	c.DestroyDirectories()
+	paths, err := filepath.Glob(filepath.Join(gateway.DataDirectory, "gateway/deletes/*.jsonl"))
+	require.NoError(t, err)
+	return c, gateway, paths[0]
+}
+
+func TestRestoreNamesAGatewayWhoseDeleteLogWasRolledBack(t *testing.T) {
+	c, gateway, logPath := loseDirectoriesAfterADelete(t)
+	require.NoError(t, os.Truncate(logPath, 0))
+	c.StartProcesses(gateway)
+
+	output := c.RestoreBackup()
+	require.Contains(t, output, "gateway a="+gateway.Name+": the delete log lacks an entry")
+	require.Equal(t, 1, strings.Count(output, "Warning"), output)
+}
+
+func TestSkippedGatewayReportsACorruptLineOfItsReplay(t *testing.T) {
+	c, gateway, logPath := loseDirectoriesAfterADelete(t)
+	content := strings.Replace(string(harness.ReadFileContent(t, logPath)), `"status":204`, `"status":205`, 1)
+	require.NoError(t, os.WriteFile(logPath, []byte(content), 0o600))
+
+	assert.Contains(t, c.RestoreBackup("--skip-store", gateway.Name), "gateway a="+gateway.Name+": the delete log was not read")
+	c.StartProcesses(gateway)
+	c.GetShell().WaitForStatus("the status warns of the corrupt line", func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Sites[0].Warnings, func(warning admin.Warning) bool {
+			return warning.Node == gateway.Name && strings.Contains(warning.Text, "skipped a corrupt line")
+		})
+	})
 }

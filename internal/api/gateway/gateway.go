@@ -231,6 +231,6 @@ func (g *Gateway) CheckLink() error { return uploadLink{g.link, g.sender}.CheckL
 // FillHeartbeat adds the traffic since the previous call.
 func (g *Gateway) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.Traffic = g.traffic.drainReport()
-	request.ReplayedRestoreUnix = g.skippedRestore.replayedUnix.Load()
+	g.skippedRestore.fillHeartbeat(request)
 	g.cpu.reportLoad(request)
 }

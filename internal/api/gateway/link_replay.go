@@ -24,6 +24,8 @@ const (
 	replayBatchSize     = 1000
 	// replayedFileName has skippedRestore.replayedUnix.
 	replayedFileName = "replayed"
+
+	incompleteReplayWarning = "the replay of its logs after a restore skipped a corrupt line: repeat the deletes and takedowns since the backup, and then restart the node"
 )
 
 // skippedRestore describes the latest restore that did not read this gateway's logs.
@@ -33,6 +35,14 @@ type skippedRestore struct {
 	replayedUnix atomic.Int64
 	// isVersion3 is false while the restored directory still refuses links.
 	isVersion3 atomic.Bool
+	// isIncomplete is set if the replay has skipped a corrupt line.
+	isIncomplete atomic.Bool
+}
+
+func (r *skippedRestore) fillHeartbeat(request *protocol.HeartbeatRequest) {
+	if request.ReplayedRestoreUnix = r.replayedUnix.Load(); r.isIncomplete.Load() {
+		request.Warnings = append(request.Warnings, protocol.Warning{Text: incompleteReplayWarning})
+	}
 }
 
 // RecordSkippedRestore takes each heartbeat's response.
@@ -59,6 +69,7 @@ func (g *Gateway) runLinkReplay(ctx context.Context) {
 				backoff = min(2*backoff, linkReplayBackoff)
 				continue
 			}
+			g.skippedRestore.isIncomplete.Store(g.deleteLog.HasSkippedCorruptLine())
 			g.options.Logger.Info("replayed copy links and tombstones that a restore skipped")
 			if err := vfs.WriteFileAtomically(g.options.FS, path, encoded); err != nil {
 				g.options.Logger.Warn("cannot record the replay", "path", path, "error", err)

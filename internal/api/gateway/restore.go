@@ -17,6 +17,14 @@ func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGat
 	if request.CopyLinkLogName != "" {
 		return g.listLoggedCopyLinks(request)
 	}
+	if request.ListsCheckpoints {
+		page, err := g.deleteLog.ListCheckpoints(request.ListDeletesRequest)
+		return protocol.GatewayRecords{Node: g.options.Node.Name, Checkpoints: page.Checkpoints, Next: page.Next}, err
+	}
+	if len(request.ExpectedUnixMillis) > 0 {
+		missing, next, err := g.deleteLog.FindMissingEntries(request.ListDeletesRequest, request.ExpectedUnixMillis)
+		return protocol.GatewayRecords{MissingUnixMillis: missing, Next: next}, err
+	}
 	listTombstones := g.listLoggedDeletes
 	if request.IsTakedownLog {
 		listTombstones = g.deleteLog.Takedowns.ListTakedowns

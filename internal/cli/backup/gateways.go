@@ -51,11 +51,16 @@ func (r *restore) importCopyLinks(ctx context.Context, gateway Store) error {
 	return nil
 }
 
+func (r *restore) fetchGatewayRecords(ctx context.Context, gateway Store, request protocol.ListGatewayRecordsRequest) (protocol.GatewayRecords, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return rpc.Call(ctx, r.Lost.Client, gateway.Endpoint, protocol.ListGatewayRecords, request)
+}
+
 func (r *restore) readGatewayLog(ctx context.Context, gateway Store, request protocol.ListGatewayRecordsRequest) error {
 	for {
-		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := rpc.Call(callCtx, r.Lost.Client, gateway.Endpoint, protocol.ListGatewayRecords, request)
-		if cancel(); err != nil {
+		page, err := r.fetchGatewayRecords(ctx, gateway, request)
+		if err != nil {
 			return err
 		}
 		r.addGatewayRecords(gateway, page)

@@ -7,16 +7,13 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // maxMapsPerSite bounds the gateways whose volume maps are read. Each map has all nodes of its site.
 const maxMapsPerSite = 8
 
 func (r *restore) listKnownNodes(ctx context.Context, gateway Store) (protocol.GatewayRecords, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return rpc.Call(ctx, r.Lost.Client, gateway.Endpoint, protocol.ListGatewayRecords, protocol.ListGatewayRecordsRequest{ListsNodes: true})
+	return r.fetchGatewayRecords(ctx, gateway, protocol.ListGatewayRecordsRequest{ListsNodes: true})
 }
 
 // importKnownNodes imports the disks of the gateways' volume maps, which include those that joined and left since the

@@ -101,6 +101,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	}
 	gatewayErr := r.readGateways(ctx, selectStores(gateways, r.skipped), selectStores(slices.Concat(stores, gateways), nil))
 	r.readUnlistedGateways(ctx, slices.Concat(stores, gateways))
+	r.verifyCheckpoints(ctx)
 	if err := r.checkDeletedIDs(); err != nil {
 		return totals, errors.Join(gatewayErr, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -67,6 +68,7 @@ type Log struct {
 	creation        logCreation
 	tail            logTail
 	hasRejoined     atomic.Bool
+	hasCorruptLine  atomic.Bool
 }
 
 // NewLog returns the log below dataDirectory, without reading it.
@@ -103,6 +105,11 @@ func (l *Log) FindLog(name string) *Log {
 		}
 	}
 	return nil
+}
+
+// HasSkippedCorruptLine reports whether a read of l, or of one of its other logs, has skipped a corrupt line.
+func (l *Log) HasSkippedCorruptLine() bool {
+	return slices.ContainsFunc(l.listLogs(), func(log *Log) bool { return log.hasCorruptLine.Load() })
 }
 
 func encodeEntries(entry LogEntry, ids []objectid.ID) (lines []byte) {
@@ -208,6 +215,7 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 		line, err := lines.ReadBytes('\n')
 		entry, isCorrupt := decodeEntry(line)
 		if isCorrupt { // its time is unknown, so it may match any request
+			l.hasCorruptLine.Store(true)
 			gapErr = fmt.Errorf("%w: the line at offset %d of %s is corrupt", ErrLogIncomplete, offset, filepath.Join(l.name, name))
 		}
 		if errors.Is(err, io.EOF) {

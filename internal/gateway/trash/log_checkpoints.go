@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,4 +89,20 @@ func (l *Log) ListCheckpoints(request protocol.ListDeletesRequest) (response pro
 		err = nil
 	}
 	return response, err
+}
+
+// FindMissingEntries returns those of expectedUnixMillis for which a page has no entry, and the cursor of the next page.
+// It omits the times of a removed node of the same name.
+func (l *Log) FindMissingEntries(request protocol.ListDeletesRequest, expectedUnixMillis []int64) (missingUnixMillis []int64, next string, err error) {
+	isMissing, rejoinedUnixMilli := map[int64]bool{}, l.GetRejoinedUnixMilli()
+	for _, unixMilli := range expectedUnixMillis {
+		if unixMilli >= rejoinedUnixMilli {
+			isMissing[unixMilli] = true
+		}
+	}
+	next, err = l.visitEntries(request, func(entry LogEntry, _ objectid.ID) { delete(isMissing, entry.Time.UnixMilli()) })
+	if errors.Is(err, ErrLogIncomplete) { // ListDeletes reports that
+		err = nil
+	}
+	return slices.Sorted(maps.Keys(isMissing)), next, err
 }
