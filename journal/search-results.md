@@ -61,6 +61,15 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | A restore reads no log of a gateway that joined the other site after the backup. | True, and [fixed](bug-restore-skipped-gateway-loses-links.md). |
 | A stale measurement postpones a compaction; queued jobs time out; stale seeds delay uploads; validating bitmaps is slow. | Not run. None is suspected of a loss or a wrong answer. |
 
+## Leads about the operator's tools
+
+| lead | outcome |
+|---|---|
+| A restore does not compare a delete log with its checkpoints, and a skipped gateway's replay only logs a corrupt line. | True, and [fixed](bug-restore-hides-rolled-back-delete-log.md). |
+| A node that was removed while paused acknowledges deletes, which `recover --since` omits. | True, and [fixed](bug-removed-gateway-acknowledges-deletes.md). |
+| During steps of the clocks, listings have expired objects. | True, and [fixed](bug-list-has-expired-objects.md). |
+| `recover --only-site` fails while a gateway of the other site is down. | True, and not changed. It selected all of its site's deletes, and exited with 1. That gateway may have a checkpoint of this site's logs, or an earlier delete of a selected object. |
+
 ## Leads that did not reproduce
 
 Each had one attempt, or a few.
@@ -92,10 +101,8 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 - With four of five local nodes dead and two remote peers partitioned, up to 95% of reads failed for 10 s, with and without the demotion of peers that answer with errors.
 - On a hit, the nginx cache once answered a matching `If-None-Match` beside `If-Modified-Since` with 200, and several ranges with 206.
-- During steps of the clocks, listings had expired objects.
 - At load averages above 400, a few deletes got 503 in three rolling upgrades. With less load, `c7df556` and a later build each passed 9 of 9.
 - With ten clusters on nine cores, 12 runs of process tests failed, and passed with more cores.
-- A node that was removed while paused, and then resumed, served correct reads and acknowledged deletes. `recover --since` omitted those, as it does for any removed gateway.
 - In one upgrade from `4475eda`, with mixed builds and a stalling disk, a signed path took a second object. A run of 22,394 requests did not repeat it.
 - Two such upgrades on a host with a saturated disk gave 503 to 5 of 518 deletes. Three with a responsive disk failed no request.
 - 1,000 concurrent requests for `/metrics` took 210 MiB. A limit on them was rejected, since clients that do not read would then block the monitoring.
@@ -105,7 +112,6 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## From reading only
 
-- A restore does not compare a delete log with its checkpoints, and a skipped gateway's replay only logs a corrupt line.
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
 - Not run: an expiring volume after an election in a large site.
