@@ -35,3 +35,25 @@ func TestRebuiltDirectoryAdoptsTheNodesRegisterLayout(t *testing.T) {
 	site.awaitStatus("every node has registered", func(status protocol.SiteStatus) bool { return len(status.Nodes) == len(site.nodes) })
 	require.Contains(t, awaitLayout(first).Epochs, first.GetEpoch())
 }
+
+func TestLeaderConfirmsVersion2OnlyAfterContactWithTheOtherSite(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.MaxClusterVersion = 2
+	site, _ := startCluster(t, config, 1, 2)
+	expectsVersion3 := func() bool {
+		var response protocol.HeartbeatResponse
+		waittest.WaitUntil(t, "the leader answers", func() bool {
+			var err error
+			response, err = callSite(site, protocol.Heartbeat, site.nodes[0].newHeartbeat())
+			return err == nil
+		})
+		return response.ExpectsVersion3
+	}
+	site.isCut.Store(true)
+	site.stopDirectory()
+	site.startMember(site.members[0])
+	require.True(t, expectsVersion3())
+	site.isCut.Store(false)
+	waittest.WaitUntil(t, "the leader confirms version 2", func() bool { return !expectsVersion3() })
+}

@@ -84,6 +84,9 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 func (l *leader) expectsVersion3() bool {
 	const commitTimeout = 5 * time.Second
 	l.recordImportProgress()
+	if l.sender.GetStatus().ConfirmedBy.Incarnation == 0 { // the site may be rolled back, and the other one at version 3
+		return true
+	}
 	importingAt, limit := l.importingAt.Load(), cluster.Version(l.options.Config.MaxClusterVersion)
 	return (limit == 0 || limit >= cluster.Version3) && importingAt != nil && time.Since(*importingAt) < commitTimeout
 }

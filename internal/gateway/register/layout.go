@@ -30,6 +30,7 @@ func (t *Table) SetLayout(layout *metadata.RegisterLayout) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if layout.GetRevision() > t.GetLayout().GetRevision() {
+		t.recordEpoch0LossLocked(layout)
 		t.advanceEpochLocked(layout.GetEpoch())
 		t.storePlacementLocked(layout)
 		t.log.addRecords(appendLayout(nil, layout))
@@ -110,7 +111,7 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 // GetReport returns the fields of a report that describe the table.
 func (t *Table) GetReport() protocol.RegisterReport {
 	report := protocol.RegisterReport{LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
-	if !t.mayPredateVersion3.Load() {
+	if !t.mayBeVersion2Copy() {
 		report.CompleteSinceUnix = t.completeSinceUnix.Load()
 	}
 	return report

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -57,5 +58,16 @@ func (f *LayoutFollower) recordRebuildVersion(response protocol.HeartbeatRespons
 		f.Table.mayPredateVersion3.Store(response.RebuiltUnix == nil || *response.RebuiltUnix != f.version2RebuiltUnix.Load())
 	} else if response.RebuiltUnix != nil {
 		f.version2RebuiltUnix.Store(*response.RebuiltUnix)
+	}
+}
+
+// mayBeVersion2Copy reports whether a log without a layout may be an old copy from before the upgrade.
+func (t *Table) mayBeVersion2Copy() bool { return t.mayPredateVersion3.Load() || t.IsEpoch0Suspended() }
+
+// recordEpoch0LossLocked dates such a log by the site's loss in next, if that is the table's first layout.
+func (t *Table) recordEpoch0LossLocked(next *metadata.RegisterLayout) {
+	if sinceUnix := t.completeSinceUnix.Load(); sinceUnix != 0 && t.GetLayout() == nil && t.mayBeVersion2Copy() {
+		t.completeSinceUnix.Store(max(sinceUnix, newPlacement(next).siteLossUnix))
+		t.log.addRecords(t.appendCompleteSince(nil))
 	}
 }
