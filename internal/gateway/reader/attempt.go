@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -14,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/transport/peerstats"
 	"github.com/mipic/haystore/internal/transport/rpc"
-	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 // attempt is one call to a source.
@@ -23,6 +23,8 @@ type attempt struct {
 	startedAt, stallsAt time.Time
 	maxLatency          time.Duration
 	refusesHot          bool
+	// needsReplacement is set once by the call if a peer in the other site is silent, and cleared by the read.
+	needsReplacement atomic.Bool
 	// isFinished is set once the read has received the attempt. Until then the call owns the fields below.
 	isFinished bool
 
@@ -65,7 +67,12 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 			}
 		})
 		ctx, cancel := context.WithTimeout(context.Background(), h.getTimeout())
-		a.err = panics.Catch("read", func() error { return h.callSource(ctx, h.query, a) })
+		a.err = panics.Catch("read", func() error {
+			if a.kind == kindRemote {
+				return h.callRemotePeer(ctx, h.query, a)
+			}
+			return h.callSource(ctx, h.query, a)
+		})
 		cancel()
 		stall.Stop()
 		h.recordFailure(a)
@@ -105,11 +112,6 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 	case kindDecoder:
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.DecodeNeedle, r.newDecodeRequest(request, query.Layout, a.location))
 	case kindRemote:
-		var permit *sitelink.Permit
-		if permit, err = options.LinkBudget.Acquire(ctx, a.node.Endpoint, query.LocateRecord().Length, sitelink.Interactive); err != nil {
-			return err
-		}
-		defer permit.Release()
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadFromSite, protocol.SiteReadRequest(query))
 	case kindDistributor:
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadHotNeedle, protocol.SiteReadRequest(query))

@@ -2,10 +2,12 @@ package reader
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 // maxPeerErrorCount exceeds the length of Link.ListPeers.
@@ -20,7 +22,8 @@ type peerErrorHistory struct {
 }
 
 func (h *peerErrorHistory) recordError(name string, err error) {
-	if code := errcode.GetCode(err); code == errcode.Deleted || code == errcode.Busy {
+	coded, _ := errors.AsType[*errcode.Error](err) // errors.Is would also match the reply of an overloaded peer
+	if code := errcode.GetCode(err); code == errcode.Deleted || code == errcode.Busy || coded == sitelink.ErrBudgetExhausted {
 		return
 	}
 	h.mutex.Lock()

@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
-// remoteAttempts bounds the peers in the other site that one read calls. Each of them tries all holders there.
+// remoteAttempts bounds the peers in the other site that one read calls, except silent ones. Each of them tries all holders there.
 const remoteAttempts = 2
 
 // A source's cost is the latency that a read accepts in order to avoid it. That of a healthy holder is zero until it
@@ -109,21 +109,28 @@ func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 	}
 	plan = append(plan, lookup)
 	if allowed.withRemote && !r.options.Link.IsLinkDown() {
-		start, peers := len(plan), r.options.Link.ListPeers()
-		hasGateway := slices.ContainsFunc(peers, func(peer cluster.Node) bool { return peer.URL != "" })
-		for index := range peers {
-			if peers[index].URL != "" || !hasGateway { // only a gateway serves ReadFromSite
-				plan = append(plan, r.rateSource(kindRemote, &peers[index], cluster.Healthy))
-			}
-		}
-		r.peerErrors.sortByLastError(plan[start:])
-		sortSources(plan[start:])
+		start := len(plan)
+		plan = r.appendRemoteSources(plan)
 		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, cost: lookupCost})
 	}
 	sortSources(plan)
 	if allowed.distributor != nil {
 		plan = slices.Insert(plan, 0, source{kind: kindDistributor, node: allowed.distributor})
 	}
+	return plan
+}
+
+// appendRemoteSources appends the peers in the other site, best first.
+func (r *Reader) appendRemoteSources(plan []source) []source {
+	start, peers := len(plan), r.options.Link.ListPeers()
+	hasGateway := slices.ContainsFunc(peers, func(peer cluster.Node) bool { return peer.URL != "" })
+	for index := range peers {
+		if peers[index].URL != "" || !hasGateway { // only a gateway serves ReadFromSite
+			plan = append(plan, r.rateSource(kindRemote, &peers[index], cluster.Healthy))
+		}
+	}
+	r.peerErrors.sortByLastError(plan[start:])
+	sortSources(plan[start:])
 	return plan
 }
 

@@ -109,6 +109,7 @@ func (h *hedgedRead) getWaitTime() time.Duration {
 
 // callNextSource calls the cheapest source that is due and within the hedge budget, if there is one.
 func (h *hedgedRead) callNextSource() {
+	h.replaceSilentPeers()
 	elapsed, isWaiting := h.getElapsedTime()
 	for index, next := range h.plan {
 		if isWaiting && elapsed < h.getHedgeDelay(next) || !h.chargeBudget(next) {

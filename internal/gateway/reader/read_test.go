@@ -53,6 +53,7 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 		site.peers = []cluster.Node{site.remote.record.Node}
 		site.Reader = New(Options{Config: DefaultConfig(), Routes: site, Link: site, Peers: &peerstats.Recorder{}, Logger: slog.New(slog.DiscardHandler)})
 		site.isConnected = isAlwaysConnected
+		site.pingPeer = func(context.Context, cluster.Endpoint) error { return nil }
 		site.callSource = func(ctx context.Context, query Query, a *attempt) error {
 			if a.kind.isDirectory() {
 				a.location = routes.Location{Holders: []*metadata.NodeRecord{&site.first.record}}

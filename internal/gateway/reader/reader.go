@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -81,12 +82,14 @@ type Reader struct {
 	cache   *cache
 	// handshakeHedges is used only as a budget.
 	hedges, handshakeHedges hedge.Policy
-	// Except in tests, callSource is sendCall and isConnected is that of the client.
+	// Except in tests, callSource is sendCall, and isConnected and pingPeer use the client.
+	pingPeer      func(context.Context, cluster.Endpoint) error
 	isConnected   func(cluster.Endpoint) bool
 	callSource    func(context.Context, Query, *attempt) error
 	metrics       *metrics
 	reportLimiter *rate.Limiter
 	peerErrors    peerErrorHistory
+	peerPings     singleflight.Group
 }
 
 // New returns a reader.
@@ -97,7 +100,7 @@ func New(options Options) *Reader {
 		handshakeHedges: hedge.Policy{Percent: options.Config.HedgePercent, Burst: handshakeHedgeBurst},
 		reportLimiter:   rate.NewLimiter(reportsPerSecond, reportBurst),
 	}
-	r.callSource, r.isConnected = r.sendCall, options.Client.IsConnected
+	r.callSource, r.isConnected, r.pingPeer = r.sendCall, options.Client.IsConnected, sitelink.RPCNetwork{Client: options.Client}.PingNode
 	r.cache = &cache{
 		capacity: int64(options.Config.CacheSize), getTime: options.Clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
 		fetch: r.fetchForCache,
