@@ -27,6 +27,7 @@ import (
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/peerstats"
@@ -66,6 +67,8 @@ type fixture struct {
 	fakeWriter  *fakeWriter
 	logs        logBuffer
 	stopGateway func()
+	// remoteRegisters has site B's layout.
+	remoteRegisters *register.Table
 }
 
 type logBuffer struct {
@@ -172,6 +175,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	})
 	remote, err := New(newOptions(cluster.SiteB, f.remoteStore))
 	require.NoError(t, err)
+	f.remoteRegisters = remote.options.Registers
 	f.remoteStore.stop = network.ServeListener(remoteListener, cluster.SiteB, cluster.NodeRole, func(server *rpc.Server) {
 		f.remoteStore.registerHandlers(server, nil)
 		remote.RegisterHandlers(server)

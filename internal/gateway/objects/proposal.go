@@ -83,20 +83,39 @@ func (p *Proposal) prepareSlot(ctx context.Context) (err error) {
 
 // openRegister finds a key of epoch 0, which is in the site of the gateway that recorded it. The read also ends that
 // epoch at the key's holders, so a gateway that still uses it cannot record the key there afterwards.
+// After an upgrade, the other site is also read before a key is recorded in this one.
 func (p *Proposal) openRegister(ctx context.Context) (err error) {
 	s, local := p.service, p.slot
 	local.Name.Site = s.Client.GetIdentity().Site
-	if since := s.layoutSeenAt.Load(); local.IsKey && local != p.slot && (since == nil || time.Since(*since) < 2*local.Lifetime) {
-		if p.register, err = s.openSlot(ctx, local); err != nil {
+	since, isUpgradeRecent := s.layoutSeenAt.Load(), s.Registers.WasUpgradedWithin(2*local.Lifetime)
+	if local.IsKey && (isUpgradeRecent || local != p.slot && (since == nil || time.Since(*since) < 2*local.Lifetime)) {
+		if isUsed, err := p.openRegisterInSite(ctx, local.Name.Site); isUsed || err != nil {
 			return err
 		}
-		value, err := p.register.ReadValue(ctx)
-		if p.isAwayFromHome = len(value) > 0 || p.register.Holders.Epoch == 0; err != nil || p.isAwayFromHome {
-			return err
+		localRegister := p.register
+		recordsLocally := local == p.slot || localRegister.Holders.Epoch == 0
+		if recordsLocally && isUpgradeRecent {
+			if isUsed, err := p.openRegisterInSite(ctx, local.Name.Site.GetPeer()); isUsed || err != nil {
+				return err
+			}
+		}
+		if p.isAwayFromHome = recordsLocally && local != p.slot; recordsLocally {
+			p.register = localRegister
+			return nil
 		}
 	}
 	p.register, err = s.openSlot(ctx, p.slot)
 	return err
+}
+
+// openRegisterInSite sets p.register to the slot's register in site, and reads it.
+func (p *Proposal) openRegisterInSite(ctx context.Context, site cluster.Site) (isUsed bool, err error) {
+	p.isAwayFromHome = site != p.slot.Name.Site
+	if p.register, err = p.service.OpenRegister(ctx, RegisterName{Site: site, Key: p.slot.Name.Key}, p.slot.Lifetime); err != nil {
+		return false, err
+	}
+	value, err := p.register.ReadValue(ctx)
+	return len(value) > 0, err
 }
 
 // ReadSlot returns the ID that the slot probably holds, or nil.

@@ -28,6 +28,7 @@ func (t *Table) IsFirstLayoutDue(start time.Time) bool {
 func (t *Table) updateEpoch0Suspension(response protocol.HeartbeatResponse) {
 	if response.ClusterVersion < cluster.Version3 && !response.ExpectsVersion3 && response.Site.UploadProblem == "" {
 		t.isEpoch0Suspended.Store(false)
+		t.isVersion2Confirmed.Store(true)
 	} else if t.IsEpoch0Suspended() {
 		t.layoutExpectedAt.Store(new(time.Now()))
 	}

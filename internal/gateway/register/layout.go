@@ -31,6 +31,7 @@ func (t *Table) SetLayout(layout *metadata.RegisterLayout) {
 	defer t.mutex.Unlock()
 	if layout.GetRevision() > t.GetLayout().GetRevision() {
 		t.recordEpoch0LossLocked(layout)
+		t.recordVersion2EndLocked()
 		t.advanceEpochLocked(layout.GetEpoch())
 		t.storePlacementLocked(layout)
 		t.log.addRecords(appendLayout(nil, layout))
@@ -66,6 +67,7 @@ func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response p
 		f.Table.recordCompleteSince(response)
 	}
 	if response.ClusterVersion >= cluster.Version3 && !f.isEnabled.Swap(true) {
+		f.Table.recordVersion2End()
 		f.Table.layoutOutdated.Notify()
 	}
 }

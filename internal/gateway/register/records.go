@@ -24,6 +24,7 @@ const (
 	kindTransferredEntry
 	kindCompleteSince
 	kindUncheckedPositions
+	kindVersion2End
 )
 
 var (
@@ -88,6 +89,13 @@ func (t *Table) appendCompleteSince(encoded []byte) []byte {
 	return appendExtension(encoded, kindCompleteSince, nil, uint64(t.completeSinceUnix.Load()))
 }
 
+func (t *Table) appendVersion2End(encoded []byte) []byte {
+	if t.version2EndUnix.Load() == 0 {
+		return encoded
+	}
+	return appendExtension(encoded, kindVersion2End, nil, uint64(t.version2EndUnix.Load()))
+}
+
 func (t *Table) appendUncheckedPositions(encoded []byte) []byte {
 	return appendExtension(encoded, kindUncheckedPositions, nil, uint64(t.uncheckedUnix[0].Load()), uint64(t.uncheckedUnix[1].Load()))
 }
@@ -116,6 +124,8 @@ func (t *Table) loadRecordLocked(record entry) {
 		t.putEntryLocked(entry{key: protocol.RegisterKey(value[32:]), state: state, expiresUnix: int64(getField(3))})
 	case kind == kindCompleteSince && len(value) == 8:
 		t.completeSinceUnix.Store(int64(getField(0)))
+	case kind == kindVersion2End && len(value) == 8:
+		t.version2EndUnix.Store(int64(getField(0)))
 	case kind == kindUncheckedPositions && len(value) == 8*len(t.uncheckedUnix):
 		for index := range t.uncheckedUnix {
 			t.uncheckedUnix[index].Store(int64(getField(index)))

@@ -66,6 +66,8 @@ type Table struct {
 	// mayPredateVersion3 is set unless the directory ran under cluster version 2 after its rebuild. A log of that
 	// version may then be an old copy.
 	mayPredateVersion3 atomic.Bool
+	// version2EndUnix is the table's time when a node that ran under cluster version 2 learned of version 3, or zero.
+	version2EndUnix atomic.Int64
 	// uncheckedUnix has, for each directory, the earliest loaded position that it has not checked, or zero. The
 	// directory gets no position until a zero is durable.
 	uncheckedUnix [2]atomic.Int64
@@ -81,6 +83,8 @@ type Table struct {
 	// layoutExpectedAt is when a heartbeat last announced the first layout while isEpoch0Suspended, or nil.
 	layoutExpectedAt  atomic.Pointer[time.Time]
 	isEpoch0Suspended atomic.Bool
+	// isVersion2Confirmed is set once a heartbeat has ended the suspension.
+	isVersion2Confirmed atomic.Bool
 
 	mutex   sync.Mutex
 	entries map[protocol.RegisterKey]*entry

@@ -73,3 +73,21 @@ func TestRolledBackVersion2LogReportsTheLossOfEpoch0(t *testing.T) {
 		require.NoError(t, table.CheckEpoch0Loss(now.Unix(), now))
 	}
 }
+
+func TestEndOfVersion2OutlastsARestart(t *testing.T) {
+	disk, committed := vfs.NewMemory(), protocol.HeartbeatResponse{ClusterVersion: cluster.Version3}
+	follower, closeLog := startOnVersion2Log(t, disk)
+	require.False(t, follower.Table.WasUpgradedWithin(time.Hour))
+	follower.HandleHeartbeat(protocol.HeartbeatRequest{}, committed)
+	closeLog()
+	for range 2 { // the second process loads a snapshot
+		restarted := NewTable(1<<20, time.Now(), nil)
+		openTestLog(restarted, disk)()
+		require.True(t, restarted.WasUpgradedWithin(time.Hour))
+		require.False(t, restarted.WasUpgradedWithin(0))
+	}
+	newNode := LayoutFollower{Table: NewTable(1<<20, time.Now(), nil)}
+	newNode.HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: cluster.Version2, ExpectsVersion3: true})
+	newNode.HandleHeartbeat(protocol.HeartbeatRequest{}, committed)
+	require.False(t, newNode.Table.WasUpgradedWithin(time.Hour))
+}
