@@ -44,6 +44,7 @@ type fakeNode struct {
 	reportsTime bool
 	// isPaused stops the heartbeats, and isUnreachable fails the leader's probes and audits.
 	isPaused, isUnreachable bool
+	isIsolated              bool
 	// build, if set, replaces this program's in the heartbeats.
 	build cluster.Build
 	// label, if set, replaces disk as the ID that the node reports.
@@ -161,7 +162,7 @@ func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}
-		request = protocol.HeartbeatRequest{Node: n.node, Build: cmp.Or(n.build, cluster.GetBuild()), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes}
+		request = protocol.HeartbeatRequest{Node: n.node, Build: cmp.Or(n.build, cluster.GetBuild()), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes, IsIsolated: n.isIsolated}
 		if n.reportsTime {
 			request.UnixMilli = time.Now().UnixMilli()
 		}

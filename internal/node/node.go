@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/api/gateway"
@@ -35,7 +36,9 @@ type node struct {
 	pauses      pauseMonitor
 	linkBudget  *sitelink.Budget
 	siteProbe   siteProbe
-	registers   *register.LayoutFollower
+	// failedProbeCount counts the consecutive failures of runIsolationProbes.
+	failedProbeCount atomic.Int64
+	registers        *register.LayoutFollower
 	// rollbackDetector checks the log of registers.
 	rollbackDetector *register.RollbackDetector
 	// store and gateway are nil if their role is off.
@@ -68,7 +71,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	}}
 	n.linkBudget = sitelink.NewBudget(sitelink.RPCNetwork{Client: p.client}.PingNode)
 	n.siteProbe.directory = p.peerDirectory
-	n.heartbeater.reporters = append(n.heartbeater.reporters, n.siteProbe.fillHeartbeat, n.reportCertificates)
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.siteProbe.fillHeartbeat, n.reportIsolation, n.reportCertificates)
 	rpc.Handle(p.server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	rpc.Handle(p.server, protocol.CallMemberBack, p.directory.CallMemberBack)
 	if config.EnableGateway {
@@ -200,5 +203,5 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 	if n.store != nil {
 		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.runChecks)}
 	}
-	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.registers.Run), adaptLoop(n.rollbackDetector.Run), adaptLoop(n.runGCTuner)), runStore}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.runIsolationProbes), adaptLoop(n.registers.Run), adaptLoop(n.rollbackDetector.Run), adaptLoop(n.runGCTuner)), runStore}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -14,6 +15,8 @@ import (
 // an idle or store-only node, and it only informs the detector.
 type siteProbe struct {
 	directory *rpc.DirectoryClient
+	// self, if set, is never probed.
+	self cluster.Endpoint
 	// peer answered the previous probe, unless it is zero.
 	peer     cluster.Endpoint
 	isCutOff atomic.Bool
@@ -29,7 +32,8 @@ func (p *siteProbe) reachPeer(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, protocol.StallTimeout)
 	defer cancel()
 	if p.peer.Address == "" {
-		sample, err := rpc.CallDirectory(ctx, p.directory, protocol.SampleNodes, protocol.SampleNodesRequest{Count: 1})
+		sample, err := rpc.CallDirectory(ctx, p.directory, protocol.SampleNodes, protocol.SampleNodesRequest{Count: 2})
+		sample.Nodes = slices.DeleteFunc(sample.Nodes, func(node cluster.Node) bool { return node.Endpoint == p.self })
 		if err != nil || len(sample.Nodes) == 0 {
 			return false
 		}

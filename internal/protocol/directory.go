@@ -64,6 +64,8 @@ type HeartbeatRequest struct {
 	RefusedDisks []RefusedDisk `cbor:"RefusedDisks,omitempty"`
 	// IsCutOff is set while the node's probes of the other site fail.
 	IsCutOff bool `cbor:"IsCutOff,omitempty"`
+	// IsIsolated is set while the node has reached too few stores of its own site for about 10 s.
+	IsIsolated bool `cbor:"IsIsolated,omitempty"`
 	// Warnings lack their Node.
 	Warnings []Warning `cbor:"Warnings,omitempty"`
 	// UnixMilli is the node's wall clock.
@@ -153,7 +155,8 @@ type HeartbeatResponse struct {
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
 	// ReplayStartUnix, unless zero, precedes that restore's backup.
 	ReplayStartUnix int64 `cbor:"ReplayStartUnix,omitempty"`
-	// ExpectsVersion3 is set during the first seconds of a new directory that may commit cluster version 3.
+	// ExpectsVersion3 is set during the first seconds of a new directory that may commit cluster version 3, and until
+	// the other site, which may have committed it, has confirmed a push of this leader.
 	ExpectsVersion3 bool `cbor:"ExpectsVersion3,omitempty"`
 	// RebuiltUnix is when the directory replaced an earlier one, or zero. It is nil before the import.
 	RebuiltUnix *int64 `cbor:"RebuiltUnix,omitempty"`

@@ -22,3 +22,6 @@ type SiteCondition struct {
 	// UploadProblem is empty if the site can open volumes.
 	UploadProblem string `cbor:"UploadProblem"`
 }
+
+// IsolatedStoresProblem ends the UploadProblem of a site in which even an open volume takes no append.
+const IsolatedStoresProblem = "has no two stores that reach each other"

@@ -18,3 +18,11 @@ func TestUploadsAreRefusedIfMostNodesOfTheOtherSiteAreCutOff(t *testing.T) {
 		require.Equal(t, expected, status.Summary.Uploads.State, "cutOffCount %d", cutOffCount)
 	}
 }
+
+func TestUploadsAreRefusedIfTheOtherSitesStoresAreIsolated(t *testing.T) {
+	status := buildStatus(func(_, b *protocol.SiteStatus) { b.UploadProblem = "site b " + protocol.IsolatedStoresProblem })
+	for site := range status.Sites {
+		status.Sites[site].Volumes.Unsealed = 1
+	}
+	require.Equal(t, "refused", evaluateUploads(status).State)
+}

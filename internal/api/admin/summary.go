@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Summary answers an operator's first questions. The command and the page both show it as it is.
@@ -102,6 +103,8 @@ func evaluateUploads(status Status) Finding {
 		return Finding{"accepted", SeverityOK, "in both sites"}
 	case shortage != "":
 		return Finding{"refused", SeverityCritical, shortage}
+	case strings.Contains(problem, protocol.IsolatedStoresProblem):
+		return Finding{"refused", SeverityCritical, problem}
 	case slices.ContainsFunc(status.Sites[:], Site.lacksOpenVolumes):
 		return Finding{"refused", SeverityCritical, "no volume is open, and none can be opened: " + problem}
 	}

@@ -87,6 +87,7 @@ type heartbeat struct {
 	disabledLogEndUnix int64
 	// cutOffSince is the start of the current run of heartbeats with IsCutOff, or zero.
 	cutOffSince time.Time
+	isIsolated  bool
 }
 
 type readRate struct {

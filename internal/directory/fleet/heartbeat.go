@@ -100,7 +100,7 @@ func (f *Fleet) recordHeartbeat(request protocol.HeartbeatRequest, now time.Time
 	}
 	f.heartbeats[name] = heartbeat{
 		receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings,
-		replayedUnix: request.ReplayedRestoreUnix, disabledLogEndUnix: request.DisabledLogEndUnix, cutOffSince: cutOffSince,
+		replayedUnix: request.ReplayedRestoreUnix, disabledLogEndUnix: request.DisabledLogEndUnix, cutOffSince: cutOffSince, isIsolated: request.IsIsolated,
 	}
 	for _, report := range request.Disks {
 		f.diskReports[report.Disk] = report

@@ -148,12 +148,28 @@ func (f *Fleet) PlaceWriteReplicas(request protocol.PlaceWriteReplicasRequest, p
 	return response, err
 }
 
-// CheckUploads returns why the site cannot place a new volume.
+// CheckUploads returns why the site cannot place a new volume, or append to it.
 func (f *Fleet) CheckUploads() (err error) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		_, err = f.chooseWriteReplicas(topology, protocol.PlaceWriteReplicasRequest{}, "", now)
+		if err == nil && f.areAllStoresIsolated(topology, now) {
+			err = errcode.Errorf(errcode.Unavailable, "site %s %s", f.options.Site, protocol.IsolatedStoresProblem)
+		}
 	})
 	return err
+}
+
+// areAllStoresIsolated reports whether the latest heartbeat of each responding store has IsIsolated.
+func (f *Fleet) areAllStoresIsolated(topology *replicated.Topology, now time.Time) (hasStore bool) {
+	for name, node := range topology.Nodes {
+		if len(node.Node.Disks) == 0 || node.Removed || f.getSilence(name, now) >= absenceTimeout {
+			continue
+		}
+		if hasStore = true; !f.heartbeats[name].isIsolated {
+			return false
+		}
+	}
+	return hasStore
 }
 
 func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, pair protocol.PlaceWriteReplicasRequest, preferredNode string, now time.Time) ([]Target, error) {
