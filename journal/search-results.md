@@ -95,11 +95,10 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 |---|---|
 | A stuck majority that restarts never grants a lease. | True in one in-process run, while the other site had a tombstone that it lacked. That site granted leases meanwhile, and the stuck members did 8 s after a cut. The tombstone [may be an acknowledged delete](bug-stuck-majority-reports-rollback.md). |
 | A leader that is cut off picks a stuck successor. | False by the code, which probes only live members. A slow or stopping leader did, which is [fixed](bug-unreadable-leader-keeps-leading.md). |
-| A site stays ready for uploads while all nodes of the other have lost each other. | True in three of three runs, and not changed. Its uploads get 503 after about 30 s. Both directories reach every node and the link is up, and no gateway could take those uploads instead. |
+| A site stays ready for uploads while all nodes of the other have lost each other. | True, and [fixed](bug-upload-readiness-ignores-isolated-site.md). |
 
 ## Seen, but not examined
 
-- With four of five local nodes dead and two remote peers partitioned, up to 95% of reads failed for 10 s, with and without the demotion of peers that answer with errors.
 - On a hit, the nginx cache once answered a matching `If-None-Match` beside `If-Modified-Since` with 200, and several ranges with 206.
 - At load averages above 400, a few deletes got 503 in three rolling upgrades. With less load, `c7df556` and a later build each passed 9 of 9.
 - With ten clusters on nine cores, 12 runs of process tests failed, and passed with more cores.
