@@ -114,7 +114,7 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set, scannedByte
 	kept.AddRange(0, uint64(job.NeedleCount))
 	kept.AndNot(tombstones)
 	// Trash that this site has erased must not come back from the other one.
-	for sequence := range roaring.Values(job.Trash.ToBitmap()) {
+	for sequence := range roaring.Values(roaring.And(job.Trash.ToBitmap(), kept)) {
 		if sources.LookUpLength(ctx, cluster.Sequence(sequence), source.SameSite) == 0 {
 			// A repair cannot wait. The silent holders' shards are then kept for their trash.
 			if err := sources.CheckAbsence(ctx, cluster.Sequence(sequence)); err != nil && job.Priority == metadata.PriorityRewrite {

@@ -24,6 +24,17 @@ func TestRewriteFailsWhileTheHoldersOfItsTrashAreSilent(t *testing.T) {
 	require.ErrorContains(t, c.runJob(job), "still retained")
 }
 
+func TestRewriteIgnoresTrashBeyondTheLengthWhileAHolderIsSilent(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(5, 5000)
+	silent, target := c.addReplica(siteA), c.addNodes(siteA, 1)[0]
+	c.addReplica(siteA)
+	job := c.newJob(metadata.BuildReplicas, target)
+	job.Priority, job.Trash = metadata.PriorityRewrite, metadata.NewNeedleSet(roaring.BitmapOf(3, uint32(job.NeedleCount), uint32(cluster.FirstUploadFence)))
+	silent.stop()
+	require.NoError(t, c.runJob(job))
+}
+
 func TestOnlyTheCreatingProcessListsAVolumeOfUnconfirmedLength(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(5, 5000)
