@@ -18,6 +18,10 @@ import (
 // concurrencyMarginSeconds exceeds the duration of an append, and the usual difference between two leaders' clocks.
 const concurrencyMarginSeconds = 600
 
+// maxAdjacentDistance is how many earlier and later volumes of a writer count as concurrent whatever their times, which
+// come from one leader's clock.
+const maxAdjacentDistance = 16
+
 const orphanListTimeout = 2 * time.Second
 
 // writerIndex lists this site's volumes by writer. Only its first use in a term reads every record. It includes the
@@ -75,16 +79,19 @@ func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID)
 	}
 	volume = cmp.Or(volume, &state.Volume{}) // an unknown volume may have had any writer, at any time
 	endsBefore := func(earlier, later *state.Volume) bool {
-		return earlier.Sealed && earlier.SealedUnix+concurrencyMarginSeconds < later.GetCreatedUnix()
+		endUnix := earlier.SealedUnix + concurrencyMarginSeconds // precedes the creation only by a wrong clock
+		return earlier.Sealed && earlier.GetCreatedUnix() <= endUnix && endUnix < later.GetCreatedUnix()
 	}
 	writerNode := volume.Volume.WriterNode // a summary lacks it
 	ids, err := l.listVolumesOfWriter(volume.Volume.WriterProcess)
-	for _, otherID := range ids {
+	ownIndex := slices.Index(ids, id)
+	for index, otherID := range ids {
 		other, err := l.state.GetVolume(otherID)
 		if err != nil {
 			return response, err
 		}
-		if otherID != id && !endsBefore(other, volume) && !endsBefore(volume, other) {
+		isAdjacent := getWriterProcess(other) == getWriterProcess(volume) && max(index-ownIndex, ownIndex-index) <= maxAdjacentDistance
+		if otherID != id && (isAdjacent || !endsBefore(other, volume) && !endsBefore(volume, other)) {
 			response.Volumes, writerNode = append(response.Volumes, otherID), cmp.Or(writerNode, other.Volume.WriterNode)
 		}
 	}
