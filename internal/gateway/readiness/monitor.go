@@ -30,6 +30,8 @@ const (
 	resampleRoundCount = 10
 	// heartbeatTimeout exceeds the interval between heartbeats plus an election.
 	heartbeatTimeout = 3 * time.Second
+	// siteProblemDelay covers an election in either site, during which open volumes still take uploads.
+	siteProblemDelay = 5*time.Second + protocol.HeartbeatInterval
 	// isolationTimeout lets the directory notice failed holders of the sample, which are no fault of this gateway.
 	isolationTimeout = 10 * time.Second
 
@@ -76,6 +78,8 @@ type Monitor struct {
 	readProblem string
 	site        protocol.SiteCondition
 	heartbeatAt time.Time
+	// siteWritableAt is the time of the last heartbeat without an UploadProblem.
+	siteWritableAt time.Time
 	// Every round since isolatedAt has been unanswered. It is zero if the latest was not.
 	isolatedAt time.Time
 }
@@ -165,6 +169,9 @@ func (m *Monitor) RecordHeartbeat(site protocol.SiteCondition) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.site, m.heartbeatAt = site, time.Now()
+	if site.UploadProblem == "" {
+		m.siteWritableAt = m.heartbeatAt
+	}
 }
 
 // IsHealthy reports whether the latest round found no problem, even one that the gateway stays ready with.
@@ -211,6 +218,9 @@ func (m *Monitor) GetWriteProblem() string {
 	}
 	if time.Since(m.heartbeatAt) > heartbeatTimeout {
 		return cmp.Or(m.site.UploadProblem, "the site's directory does not answer")
+	}
+	if time.Since(m.siteWritableAt) < siteProblemDelay {
+		return ""
 	}
 	return m.site.UploadProblem
 }

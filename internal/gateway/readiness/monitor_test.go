@@ -141,6 +141,18 @@ func TestWritesNeedTheDirectory(t *testing.T) {
 	})
 }
 
+func TestElectionDoesNotWithdrawAGatewayFromUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var monitor Monitor
+		monitor.RecordHeartbeat(protocol.SiteCondition{})
+		for _, expected := range []string{"", "", "", "", "", "no leader"} {
+			time.Sleep(time.Second)
+			monitor.RecordHeartbeat(protocol.SiteCondition{UploadProblem: "no leader"})
+			require.Equal(t, expected, monitor.GetWriteProblem())
+		}
+	})
+}
+
 func TestGatewayOfAnEmptySiteIsNeverReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var current atomic.Pointer[conditions]
