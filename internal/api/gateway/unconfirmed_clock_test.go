@@ -19,7 +19,6 @@ func TestSignedURLsAreRetryableUntilTheGatewayHasTheSiteTime(t *testing.T) {
 	options := f.options
 	options.Registerer, options.Clock.ReadWallTime = nil, func() time.Time { return time.Now().Add(-time.Hour) }
 	f.stopGateway()
-	startedAt := time.Now()
 	f.startGateway(options)
 	waittest.WaitUntil(t, "the gateway knows its site", f.routes.IsReady)
 	for _, received := range []response{
@@ -30,6 +29,7 @@ func TestSignedURLsAreRetryableUntilTheGatewayHasTheSiteTime(t *testing.T) {
 		received.requireError(t, http.StatusServiceUnavailable, "clock_unconfirmed")
 	}
 	f.requireContent(stored)
+	startedAt := time.Now()
 	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/readyz", nil).status)
 	require.GreaterOrEqual(t, time.Since(startedAt), 2*time.Second, "readiness must wait for the first heartbeat")
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -24,6 +25,13 @@ type parsedUpload struct {
 	content objects.Content
 }
 
+// awaitUploadTime lets a gateway that has just started wait for the site's time, unless the link is down.
+func (g *Gateway) awaitUploadTime() error {
+	g.link.WatchLink()
+	_, err := g.objects.AwaitConfirmedTime(context.Background())
+	return err
+}
+
 // parseUpload makes every check of the request that needs no body. The result's body is set even after an error.
 func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload, err error) {
 	header := &request.Request.Header
@@ -38,7 +46,7 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload
 	}
 	mediaType, err := parsed.terms.selectMediaType(string(header.ContentType()))
 	if err == nil && parsed.terms.ttl != 0 {
-		_, err = g.objects.ExpiryClock.GetTime()
+		err = g.awaitUploadTime()
 	}
 	if err != nil {
 		return parsed, err

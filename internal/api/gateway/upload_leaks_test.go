@@ -84,6 +84,24 @@ func TestStartingGatewayWaitsForTheSiteTimeOfATusRequest(t *testing.T) {
 	f.createTusUpload(signedurl.UploadsPath)
 }
 
+func TestStartingGatewayWaitsForTheSiteTimeOfAnUpload(t *testing.T) {
+	for name, getPath := range map[string]func(*fixture) string{
+		"signed path": func(f *fixture) string { return f.signLocalPath() },
+		"ttl":         func(*fixture) string { return objectsPath + "?ttl=3600" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSlotFixture(t)
+			path, options := getPath(f), f.options
+			options.Registerer = nil
+			f.stopGateway()
+			f.startGateway(options)
+			waittest.WaitUntil(t, "the gateway knows its site", f.routes.IsReady)
+			defer time.AfterFunc(100*time.Millisecond, f.confirmClock).Stop() // the first heartbeat is late
+			f.parseCreated(f.sendWithToken(http.MethodPost, path, strings.NewReader("12")), []byte("12"))
+		})
+	}
+}
+
 func TestOvertakenRepeatIsDeletedWhileAHolderIsDown(t *testing.T) {
 	f := newSlotFixture(t)
 	f.stores[0].registerFault.Store(new(registerFault(failAllCalls)))

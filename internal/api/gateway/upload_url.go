@@ -92,6 +92,9 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 		return terms, err
 	}
 	signed, err := g.verifyUploadURL(string(request.URI().QueryString()))
+	if err == nil {
+		err = g.awaitUploadTime()
+	}
 	now, clockErr := g.getURLTime()
 	remaining := time.Unix(min(signed.ExpiresUnix, math.MaxUint32), 0).Sub(now)
 	switch err = cmp.Or(err, clockErr); {
