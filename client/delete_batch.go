@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 )
 
 // MaxDeleteBatch is the number of IDs that DeleteBatch sends in one request.
@@ -56,6 +57,7 @@ func (c *Client) sendDeleteBatch(ctx context.Context, gateway gateway, ids []ID,
 		switch err := (&StatusError{GatewayURL: gateway.url, StatusCode: result.Status}); {
 		case result.Status == http.StatusNoContent:
 		case isRetryable(err):
+			err.RetryAfter = time.Second // as in a gateway's response to a single delete
 			remaining, failure = append(remaining, indexes[position]), err
 		default:
 			errs[indexes[position]] = err
