@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -42,6 +44,46 @@ func TestCDNAnswersUnusualRequests(t *testing.T) {
 			require.NoError(t, response.Body.Close())
 			require.Equal(t, expected, response.StatusCode, header)
 		}
+	})
+	t.Run("errors and HEAD of a cached object", func(t *testing.T) {
+		f := startCDN(t, c, 0, func(*cdnFixture) {})
+		cacheControl := f.assertStatus(f.url+f.path, http.StatusOK).Get("Cache-Control")
+		for method, expected := range map[string][]any{
+			http.MethodGet: {http.StatusRequestedRangeNotSatisfiable, "no-store"}, http.MethodHead: {http.StatusOK, cacheControl},
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), method, f.url+f.path, nil)
+			require.NoError(t, err)
+			request.Header.Set("Range", "bytes=9000-")
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			assert.Equal(t, expected[0], response.StatusCode, method)
+			assert.Contains(t, response.Header.Values("Cache-Control"), expected[1], method)
+		}
+	})
+	t.Run("miss in an object's last second", func(t *testing.T) {
+		url := startCDNBeforeGateway(t, c)
+		store, err := client.New(client.Options{URLs: []string{c.Sites[0].Nodes[0].URL}, Token: c.GetDescription().Token})
+		require.NoError(t, err)
+		var status int
+		harness.WaitUntil(t, "a read precedes the expiry", func() error {
+			info, err := store.Put(t.Context(), strings.NewReader("photo"), "", client.WithTTL(2*time.Second))
+			if err != nil {
+				return err
+			}
+			time.Sleep(time.Until(info.ID.GetExpiry()) - 900*time.Millisecond)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/v1/objects/"+string(info.ID), nil)
+			require.NoError(t, err)
+			request.Header.Set("Range", "bytes=1-")
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			if status = response.StatusCode; status == http.StatusNotFound {
+				return client.ErrNotFound
+			}
+			return nil
+		})
+		require.Equal(t, http.StatusPartialContent, status)
 	})
 	t.Run("If-Unmodified-Since", func(t *testing.T) {
 		f := startCDN(t, c, 0, func(*cdnFixture) {})

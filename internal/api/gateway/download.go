@@ -80,8 +80,8 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	}
 
 	header := &request.Response.Header
+	g.setCacheExpiry(request, id) // first, or nginx 1.22 obeys max-age=0 and then applies no range or condition
 	setValidators(request, status, etag, cacheControl)
-	g.setCacheExpiry(request, id)
 	if id.MediaCode != 0 {
 		header.SetContentType(objectid.GetMediaType(id.MediaCode))
 	} else {
