@@ -2,7 +2,7 @@
 //
 //   HAYSTORE_URL=http://127.0.0.1:9000 HAYSTORE_TOKEN=... node examples/example.mjs cat.jpg image/jpeg
 import assert from "node:assert";
-import { createHash } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
 
@@ -10,10 +10,18 @@ const objectsUrl = `${process.env.HAYSTORE_URL}/v1/objects`;
 const authorization = { Authorization: `Bearer ${process.env.HAYSTORE_TOKEN}` };
 const maxAttempts = 5;
 
-// Returns a 2xx response. Retries 429 and 503 after their Retry-After.
+// Returns a 2xx response. Retries 429 and 503 after their Retry-After, and failed connections after 1 s.
 async function sendRequest(method, url, headers = {}, body = undefined) {
   for (let attempt = 1; ; attempt++) {
-    const response = await fetch(url, { method, headers, body, signal: AbortSignal.timeout(30_000) });
+    let response;
+    try {
+      response = await fetch(url, { method, headers, body, signal: AbortSignal.timeout(30_000) });
+    } catch (error) {
+      // A load balancer that refuses an upload may reset its connection.
+      if (attempt === maxAttempts) throw error;
+      await setTimeout(1000);
+      continue;
+    }
     if (response.ok) return response;
     const message = await response.text();
     if (![429, 503].includes(response.status) || attempt === maxAttempts) {
@@ -30,6 +38,7 @@ const uploadHeaders = {
   "Content-Type": contentType,
   // Optional; verified before the acknowledgement.
   "Content-Digest": `sha-256=:${createHash("sha256").update(content).digest("base64")}:`,
+  "Idempotency-Key": randomUUID(), // a retry stores no second object
 };
 const { id } = await (await sendRequest("POST", objectsUrl, uploadHeaders, content)).json();
 console.log("uploaded", id);
