@@ -25,6 +25,7 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 		rpc.Handle(n.server, protocol.LocateRegister, table.LocateHolders)
 	}
 	n.registers = &register.LayoutFollower{Table: table, Node: n.heartbeater.node, Directory: n.directory, Logger: n.logger}
+	n.registers.IsStopping = func() bool { return n.gateway != nil && n.gateway.IsStopping() }
 	n.heartbeater.handlers = append(n.heartbeater.handlers, n.registers.HandleHeartbeat)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, table.FillHeartbeat)
 	return closeLog

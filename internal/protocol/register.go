@@ -100,7 +100,7 @@ type RegisterReport struct {
 	Node    string            `cbor:"Node"`
 	Process cluster.ProcessID `cbor:"Process"`
 	LogID   uint64            `cbor:"LogID"`
-	// IsFailing is set while the log cannot be written.
+	// IsFailing is set while the log cannot be written, or the node is stopping.
 	IsFailing        bool   `cbor:"IsFailing"`
 	TransferredEpoch uint64 `cbor:"TransferredEpoch"`
 	// CompleteSinceUnix, unless zero, is a time after which the node has cast no vote that its log lacks.

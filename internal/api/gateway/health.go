@@ -59,6 +59,9 @@ func (g *Gateway) getCondition(context.Context, protocol.Empty) (protocol.Gatewa
 	return protocol.GatewayCondition{IsHealthy: g.readiness.IsHealthy() && !g.withdrawal.isStopping.Load()}, nil
 }
 
+// IsStopping reports whether the context of Serve has ended.
+func (g *Gateway) IsStopping() bool { return g.withdrawal.isStopping.Load() }
+
 // withdraw fails the readiness checks, and returns after Config.WithdrawDelay if a balancer has been making them.
 func (g *Gateway) withdraw() {
 	g.withdrawal.isStopping.Store(true)

@@ -48,10 +48,12 @@ func (t *Table) LocateHolders(_ context.Context, key protocol.RegisterKey) (prot
 
 // LayoutFollower keeps a table's layout current, and transfers its values after each change.
 type LayoutFollower struct {
-	Table     *Table
-	Node      cluster.Node
-	Directory *rpc.DirectoryClient
-	Logger    *slog.Logger
+	// IsStopping, if set, reports a graceful stop, beside which the directory must approve no restart.
+	IsStopping func() bool
+	Table      *Table
+	Node       cluster.Node
+	Directory  *rpc.DirectoryClient
+	Logger     *slog.Logger
 
 	isEnabled        atomic.Bool
 	transferredEpoch atomic.Uint64
@@ -94,6 +96,7 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 			continue
 		}
 		report := t.GetReport()
+		report.IsFailing = report.IsFailing || f.IsStopping != nil && f.IsStopping()
 		report.StartRevision = startRevision
 		if report.Node, report.Process, report.TransferredEpoch = f.Node.Name, f.Node.Process, f.transferredEpoch.Load(); isDirectoryBehind {
 			report.Layout = t.GetLayout()
