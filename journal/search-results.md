@@ -77,6 +77,8 @@ Each had one attempt, or a few.
 - A clone beside its original hides manifests from the collector; the collector stays blocked after a restore; a scrub never ends in a mass failure.
 - Exchanged mounts, or a rollback of both directories under uploads, lose objects.
 - The Go client leaks the losers of hedges; the spool deadlocks; a new cluster's gateway withdraws.
+- A gateway with a wrong clock is ready if it is busy or has no store.
+- A `4475eda` node that starts after the commit of version 3 harms uploads. Its gateway did get 66 volumes, which failed, before it exited after 30 s. It was never ready for uploads and acknowledged none; the others' 712 succeeded, and the audit passed.
 
 ## Leads about connections
 
@@ -99,7 +101,6 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## Seen, but not examined
 
-- On a hit, the nginx cache once answered a matching `If-None-Match` beside `If-Modified-Since` with 200, and several ranges with 206.
 - At load averages above 400, a few deletes got 503 in three rolling upgrades. With less load, `c7df556` and a later build each passed 9 of 9.
 - With ten clusters on nine cores, 12 runs of process tests failed, and passed with more cores.
 - In one upgrade from `4475eda`, with mixed builds and a stalling disk, a signed path took a second object. A run of 22,394 requests did not repeat it.
