@@ -10,4 +10,4 @@ Status: fixed
 
 **Test.** A case of `TestCDNAnswersUnusualRequests`, on real processes.
 
-**Cost.** Such a `HEAD` reaches a gateway.
+**Cost.** Such a `HEAD` reaches a gateway. nginx still evaluates three odd ranges itself: any range of an empty object gets 200, and a trailing comma or an end above 2^63 gets 416.

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** a purge also records the ID in a cache zone of its own, which every read checks first. Such a read goes to the gateway.
   Answering 404 from the record hid live objects that were purged by mistake.
 - **Test:** `TestCDNServesNoDeletedOrExpiredObject`, `TestCDNServesLiveObjects`.
-- **Cost:** one more lookup in nginx's memory for each read, and a zone of 256 MB. A purged ID is not cached for 8 days.
+- **Cost:** one more lookup in nginx's memory for each read, and a zone of 256 MB. A purged ID is not cached for 8 days. [Plain files have replaced that zone](bug-cdn-restart-serves-purged.md).
