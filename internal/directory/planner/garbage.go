@@ -39,10 +39,12 @@ func (i *Input) GetTrashSinceUnix() int64 {
 	return i.Now.Add(i.ClockCorrection - i.Policy.GetRetention()).Unix()
 }
 
-// GetLatestTrashUnix returns the time up to which they do. A delete in the future comes from a wrong clock, and is kept
-// only as long as the volume's oldest garbage would be.
+// GetLatestTrashUnix returns the time up to which they do. A delete in the future comes from a wrong clock, and its age is
+// unknown. It is kept until the volume's garbage has outlasted the erase cycle, which has by then erased all older deletes.
+// The retired shards count too, or their needles would become trash again after the rewrite that drops them.
 func (i *Input) GetLatestTrashUnix() int64 {
-	if oldestUnix := i.Volume.GarbageSinceUnix; oldestUnix == 0 || oldestUnix >= i.GetTrashSinceUnix() {
+	maxAge := i.Policy.EraseDeadline - i.Policy.EraseDeadline/20
+	if oldestUnix := i.Volume.GetOldestGarbageUnix(); oldestUnix == 0 || oldestUnix >= i.Now.Add(min(i.ClockCorrection, 0)-maxAge).Unix() {
 		return math.MaxInt64
 	}
 	return i.Now.Add(i.ClockCorrection + i.ClockSpread + i.Policy.GetRetention()/2).Unix()
