@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -32,6 +33,8 @@ type VolumePage struct {
 	Next    VolumeID   `json:"next,omitempty"`
 	// DiskCount, of the site, tells how many volumes are worth listing at once.
 	DiskCount int `json:"disk_count"`
+	// IsCursorForeign is set if the cluster lacks the key of the cursor's volume.
+	IsCursorForeign bool `json:"foreign_cursor,omitempty"`
 }
 
 func (s *server) serveVolumes(r *http.Request) (any, error) {
@@ -49,6 +52,11 @@ func (s *server) serveVolumes(r *http.Request) (any, error) {
 	page := VolumePage{Volumes: []VolumeID{}, Next: VolumeID(response.Next), DiskCount: response.DiskCount}
 	for _, volume := range response.Volumes {
 		page.Volumes = append(page.Volumes, VolumeID(volume.Volume.ID))
+	}
+	if err == nil && position.Volume != 0 {
+		var known protocol.GetKeysResponse
+		known, err = rpc.CallDirectory(r.Context(), s.Directory, protocol.GetKeys, protocol.Empty{})
+		page.IsCursorForeign = !slices.ContainsFunc(known.Keys, func(key cluster.Key) bool { return key.GetIncarnation() == position.Volume.GetIncarnation() })
 	}
 	return page, err
 }

@@ -4,6 +4,7 @@ package inventory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"sync"
 
@@ -46,6 +47,9 @@ func (s *Scan) Run(ctx context.Context) error {
 	page, err := s.Source.ListVolumes(ctx, s.Filter, s.Cursor.next.Volume)
 	if err != nil {
 		return err
+	}
+	if page.IsCursorForeign {
+		return errors.New("the cursor is of another cluster: continue there, or start again without --cursor and the " + checkpointSuffix + " file")
 	}
 	workers.SetLimit(1 + cmp.Or(s.Parallelism, min(max(page.DiskCount, 1), MaxParallelism)))
 	workers.Go(func() error { return s.startVolumes(ctx, workers, page) })
