@@ -94,7 +94,7 @@ func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64, 
 	if err != nil {
 		return err
 	}
-	_, err = updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
+	counted, err := updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
 		if slices.Contains(record.Uploads, owner) {
 			return nil
 		}
@@ -108,6 +108,9 @@ func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64, 
 		record.Uploads = append(record.Uploads, owner)
 		return nil
 	})
+	if err == nil {
+		s.linkOtherUploads(ctx, counted, 0)
+	}
 	return err
 }
 
@@ -134,6 +137,7 @@ func (s *Service) ConfirmSlotObject(ctx context.Context, slot Slot, owner uint64
 	if err != nil {
 		return objectid.ID{}, err
 	}
+	s.linkOtherUploads(ctx, record, owner)
 	return s.SignRecordedID(record.ObjectID)
 }
 

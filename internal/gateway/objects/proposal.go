@@ -167,6 +167,7 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	chosen, err := p.proposeObject(ctx, stored, &own, pending)
 	var first objectid.ID
 	if err == nil {
+		s.linkOtherUploads(ctx, chosen, p.Owner)
 		first, err = s.SignRecordedID(chosen.ObjectID)
 	}
 	wasProposed := pending.Epoch != neverProposed

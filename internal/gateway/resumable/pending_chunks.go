@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
 )
 
@@ -18,8 +19,6 @@ const (
 	overflowToken = 0
 	// movedChunksToken stands for the chunks of moveUnusedChunks. Random tokens are odd.
 	movedChunksToken = 2
-	// maxVolumeExpiryDelay is how long a volume may outlast its expiring objects.
-	maxVolumeExpiryDelay = 12 * 24 * time.Hour
 )
 
 var errMovedChunksUnknown = errors.New("the directory has no link to the moved chunks")
@@ -132,10 +131,8 @@ func (u *Upload) queueSettlement(token uint64, chunk objectid.ID) {
 // unknown IDs, it links the object to its own needle, with the time by which their volumes have expired.
 func (u *Upload) linkUnrecordedChunks(ctx context.Context, id objectid.ID) {
 	copies, err := u.listUnusedChunks(ctx)
-	if marker := id; err != nil || slices.ContainsFunc(u.PendingChunks, func(token uint64) bool { return token != movedChunksToken }) {
-		// A directory keeps the link to a manifest even after that volume has expired.
-		marker.IsManifest, marker.ExpiresUnix = true, uint32(time.Unix(u.ExpiresUnix, 0).Add(maxVolumeExpiryDelay).Unix())
-		copies = append(copies, marker)
+	if err != nil || slices.ContainsFunc(u.PendingChunks, func(token uint64) bool { return token != movedChunksToken }) {
+		copies = append(copies, objects.NewUnknownChunksID(id, time.Unix(u.ExpiresUnix, 0)))
 	}
 	u.objects.Deletion.LinkCopies(ctx, id.Needle, copies...)
 }

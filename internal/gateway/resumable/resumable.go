@@ -24,7 +24,7 @@ import (
 
 const (
 	// Lifetime is the time from an upload's creation until it and its chunks expire.
-	Lifetime = 24 * time.Hour
+	Lifetime = objects.ChunkLifetime
 	// maxChunkCount bounds the reads that complete an upload.
 	maxChunkCount   = 10_000
 	chunkTypePrefix = "application/x-haystore-chunk;previous="
