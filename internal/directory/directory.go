@@ -170,6 +170,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.TakeDownNeedles, (*leader).takeDownNeedles)
 	handleAsLeader(d, server, protocol.GetSiteTime, (*leader).getSiteTime)
 	rpc.Handle(server, protocol.GetSteadyTime, d.getSteadyTime)
+	rpc.Handle(server, protocol.GetTimeConfirmation, d.getTimeConfirmation)
 	handleAsLeader(d, server, protocol.GetElapsedTime, (*leader).getElapsedTime)
 	handleAsLeader(d, server, protocol.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, protocol.LocateDeleted, (*leader).locateDeleted)

@@ -41,3 +41,11 @@ func (d *Directory) getSteadyTime(context.Context, protocol.Empty) (int64, error
 	}
 	return unixMilli, nil
 }
+
+func (d *Directory) getTimeConfirmation(context.Context, protocol.Empty) (bool, error) {
+	isConfirmed, isKnown := d.siteTime.GetConfirmation()
+	if !isKnown {
+		return false, errcode.Errorf(errcode.Unavailable, "this member has not inherited the confirmation of its site's time")
+	}
+	return isConfirmed, nil
+}

@@ -7,5 +7,8 @@ var GetSiteTime = NewDirectoryMethod[Empty, int64]("GetSiteTime", AllowAll|Leade
 // GetSteadyTime returns a member's copy of that time to a member that has started without one.
 var GetSteadyTime = NewDirectoryMethod[Empty, int64]("GetSteadyTime", AllowLocalDirectory)
 
+// GetTimeConfirmation tells such a member whether the other site has agreed with that time.
+var GetTimeConfirmation = NewDirectoryMethod[Empty, bool]("GetTimeConfirmation", AllowLocalDirectory)
+
 // GetElapsedTime returns the leader's time for erasure to the members of both directories, or zero if it has none.
 var GetElapsedTime = NewDirectoryMethod[Empty, int64]("GetElapsedTime", AllowDirectories|LeaderOnly)

@@ -81,3 +81,45 @@ func TestClusterThatStartsWithAllClocksAheadHidesNoObject(t *testing.T) {
 	isHidden := isReportedNotFound(c, url, upload, harness.ConvergenceTimeout)
 	knownbug.ExpectFailure(t, "wrong-clocks-destroy-unexpired", func(t require.TestingT) { require.False(t, isHidden) })
 }
+
+func TestRollingRestartOfMembersAcceptsNoClockStep(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2})
+	url := c.Sites[1].Nodes[0].URL
+	c.UploadWithTTL(c.Sites[0].Nodes[0].URL, 1000, 3600) // site a has a time too
+	upload := c.UploadWithTTL(url, 1000, 3600)
+	require.False(t, isReportedNotFound(c, url, upload, clockObservationTime/2))
+
+	setClockOffset(c, 48*time.Hour, c.ListNodes()...)
+	c.KillProcesses(c.Sites[0].Directory...)
+	c.StartProcesses(c.Sites[0].Directory...)
+	require.False(t, isReportedNotFound(c, url, upload, clockObservationTime))
+	for _, member := range c.Sites[1].Directory {
+		c.RestartProcess(member)
+	}
+	require.False(t, isReportedNotFound(c, url, upload, clockObservationTime))
+
+	setClockOffset(c, 0, c.ListNodes()...)
+	for _, node := range c.ListNodes() {
+		c.WaitUntilReadStatus(node.URL, upload, http.StatusOK)
+	}
+}
+
+func TestWrongStartIsCorrectedAfterARollingRestartOfMembers(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2})
+	site := c.Sites[0]
+	url := site.Nodes[0].URL
+	upload := c.UploadWithTTL(url, 1000, 3600)
+	require.False(t, isReportedNotFound(c, url, upload, clockObservationTime/2))
+
+	setClockOffset(c, 48*time.Hour, site.Nodes...)
+	c.KillProcesses(site.Directory...)
+	c.StartProcesses(site.Directory...)
+	require.False(t, isReportedNotFound(c, url, upload, clockObservationTime))
+	for _, member := range site.Directory {
+		c.RestartProcess(member)
+	}
+
+	setClockOffset(c, 0, site.Nodes...)
+	c.RestartProcess(site.Nodes[0]) // discards the last time on which the sites agreed
+	c.WaitUntilReadStatus(url, upload, http.StatusOK)
+}

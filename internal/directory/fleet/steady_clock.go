@@ -37,8 +37,10 @@ type SteadyClock struct {
 	// machineCount is the most machines that have agreed with sample. It is math.MaxInt for an inherited one.
 	machineCount int
 	// isConfirmed is set once the other site's time has agreed with sample.
-	isConfirmed     bool
-	hasAskedMembers bool
+	isConfirmed bool
+	// isConfirmationAssumed is set while isConfirmed of the first inherited sample awaits another member's answer.
+	isConfirmationAssumed bool
+	hasAskedMembers       bool
 }
 
 // Run follows the site's leader until ctx ends.
@@ -46,8 +48,10 @@ func (c *SteadyClock) Run(ctx context.Context, directory *rpc.DirectoryClient) {
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.HeartbeatInterval) {
 		if c.GetUnixMilli() == 0 {
 			c.inheritTime(pollUnixMilli(ctx, directory, protocol.GetSteadyTime, protocol.HeartbeatInterval))
+			c.inheritConfirmation(ctx, directory)
 		}
 		c.inheritTime(pollUnixMilli(ctx, directory, protocol.GetSiteTime, clockPollTimeout))
+		c.inheritConfirmation(ctx, directory)
 	}
 }
 
@@ -57,8 +61,35 @@ func (c *SteadyClock) inheritTime(unixMilli int64) {
 	defer c.mutex.Unlock()
 	c.hasAskedMembers = true
 	if reading := time.UnixMilli(unixMilli); unixMilli != 0 && !c.followReading(reading) {
+		isFirstSample := c.sample == nil
 		c.replaceSample(reading, math.MaxInt)
+		if isFirstSample && !c.isConfirmed {
+			c.isConfirmed, c.isConfirmationAssumed = true, true
+		}
 	}
+}
+
+// inheritConfirmation ends isConfirmationAssumed. The sample stays confirmed unless a member answers that it is not.
+func (c *SteadyClock) inheritConfirmation(ctx context.Context, directory *rpc.DirectoryClient) {
+	if _, isKnown := c.GetConfirmation(); isKnown || c.GetUnixMilli() == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)
+	defer cancel()
+	isConfirmed, err := rpc.CallDirectory(ctx, directory, protocol.GetTimeConfirmation, protocol.Empty{})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isConfirmationAssumed && err == nil && !isConfirmed {
+		c.isConfirmed = false
+	}
+	c.isConfirmationAssumed = false
+}
+
+// GetConfirmation reports whether the other site has agreed with the site's time, also before this member's start.
+func (c *SteadyClock) GetConfirmation() (isConfirmed, isKnown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isConfirmed, c.sample != nil && !c.isConfirmationAssumed
 }
 
 // FilterMedian returns the site's time for the leader's answers: medianUnixMilli unless that has stepped, and zero if
@@ -103,7 +134,7 @@ func (c *SteadyClock) followReading(reading time.Time) bool {
 
 func (c *SteadyClock) replaceSample(reading time.Time, machineCount int) {
 	c.sample, c.adjustedAt = c.Local.NewSample(reading), time.Now()
-	c.machineCount, c.isConfirmed = machineCount, c.agreesWithPeer(reading)
+	c.machineCount, c.isConfirmed, c.isConfirmationAssumed = machineCount, c.agreesWithPeer(reading), false
 }
 
 func (c *SteadyClock) agreesWithPeer(reading time.Time) bool {
