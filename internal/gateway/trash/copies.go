@@ -30,6 +30,20 @@ func parseCopyIDs(links []metadata.CopyLink) (copies []objectid.ID, _ error) {
 	return copies, nil
 }
 
+// inheritCopies converts the copies of source to copies of target. A link to an object itself stands for chunks with unknown IDs.
+func inheritCopies(copies []objectid.ID, source, target cluster.NeedleKey) (inherited []objectid.ID) {
+	for _, id := range copies {
+		switch id.Needle {
+		case target:
+			continue
+		case source:
+			id.Needle = target
+		}
+		inherited = append(inherited, id)
+	}
+	return inherited
+}
+
 // listLinkedCopies returns the linked copies of ids, such as the original of a recovered object. It
 // asks only this site's directory. After an error it returns part of them.
 func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID) (linked []objectid.ID, err error) {

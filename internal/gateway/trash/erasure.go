@@ -79,13 +79,27 @@ func (s *Service) checkObjects(ctx context.Context, verified []verifiedID, areCo
 }
 
 // checkCopies covers the chunks of resumable uploads, and the duplicates of repeated ones, of the objects that are erased so far.
-func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) error {
+// It follows links transitively.
+func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (err error) {
+	visited := map[metadata.CopyLink]bool{}
+	for len(links) > 0 && err == nil {
+		for _, link := range links {
+			visited[link] = true
+		}
+		links, err = s.checkLinks(ctx, verified, links)
+		links = slices.DeleteFunc(links, func(link metadata.CopyLink) bool { return visited[link] })
+	}
+	return err
+}
+
+// checkLinks checks the copies that links name. It returns the links of those copies, as links of the verified objects.
+func (s *Service) checkLinks(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (indirectLinks []metadata.CopyLink, _ error) {
 	slices.SortFunc(links, func(left, right metadata.CopyLink) int { return cmp.Compare(left.CopyID, right.CopyID) })
 	var copies, owners []verifiedID
 	for _, link := range slices.Compact(links) {
 		id, err := objectid.Parse(link.CopyID)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, owner := range verified {
 			switch {
@@ -99,22 +113,35 @@ func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links 
 			}
 		}
 	}
-	if _, err := s.checkObjects(ctx, copies, true); err != nil {
-		return err
+	copyLinks, err := s.checkObjects(ctx, copies, true)
+	if err != nil {
+		return nil, err
+	}
+	linksByCopy := map[cluster.NeedleKey][]metadata.CopyLink{}
+	for _, link := range copyLinks {
+		linksByCopy[link.Object] = append(linksByCopy[link.Object], link)
 	}
 	for index, checked := range copies {
 		switch checked.outcome.State {
 		case protocol.ObjectLive:
 			signed, err := s.Objects.SignRecordedID(checked.FormatUnsigned())
 			if err != nil {
-				return err
+				return nil, err
 			}
 			owners[index].markPending("its upload left the copy %s: wait, or delete that ID unless your application uses it", signed)
 		case protocol.ObjectPending:
 			owners[index].markPending("its upload left a copy in volume %s: %s", checked.Needle.Volume, checked.outcome.Detail)
+		case protocol.ObjectErased:
+			ids, err := parseCopyIDs(linksByCopy[checked.Needle])
+			if err != nil {
+				return nil, err
+			}
+			for _, id := range inheritCopies(ids, checked.Needle, owners[index].Needle) {
+				indirectLinks = append(indirectLinks, metadata.CopyLink{Object: owners[index].Needle, CopyID: id.FormatUnsigned()})
+			}
 		}
 	}
-	return nil
+	return indirectLinks, nil
 }
 
 func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids []verifiedID, areCopies bool) ([]metadata.CopyLink, error) {

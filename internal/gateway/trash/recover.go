@@ -79,13 +79,8 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	if err != nil {
 		return err
 	}
-	// Links are not transitive, so the new object also gets those of the original.
-	for index := range copies {
-		if copies[index].Needle == id.Needle { // a link to the object itself stands for chunks with unknown IDs
-			copies[index].Needle = recovered.Needle
-		}
-	}
-	s.Objects.Deletion.LinkCopies(ctx, recovered.Needle, append(copies, id.ID)...)
+	// A takedown follows only direct links, so the new object also gets those of the original.
+	s.Objects.Deletion.LinkCopies(ctx, recovered.Needle, append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID)...)
 	id.outcome.State, id.outcome.Detail = protocol.ObjectRecovered, recovered.String()
 	return nil
 }
