@@ -24,7 +24,10 @@ import (
 
 const readTimeout = 20 * time.Second
 
-var errErased = errors.New("its bytes have been erased")
+var (
+	errErased    = errors.New("its bytes have been erased")
+	errTakenDown = errors.New("it was taken down")
+)
 
 // RecoverObjects stores deleted objects again under new IDs. The old IDs stay deleted.
 func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
@@ -46,7 +49,7 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	case err != nil:
 		return err
 	case located.Deleted.ToBitmap().Contains(mark):
-		return errors.New("it was taken down")
+		return errTakenDown
 	case clockErr != nil:
 		return clockErr
 	case isExpired:
@@ -81,8 +84,24 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	}
 	// A takedown follows only direct links, so the new object also gets those of the original.
 	s.Objects.Deletion.LinkCopies(ctx, recovered.Needle, append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID)...)
+	if err := s.checkTakedownMark(ctx, id.Needle); err != nil { // a takedown may have completed during the copy
+		ctx = context.WithoutCancel(ctx)
+		s.Objects.Deletion.LinkCopies(ctx, id.Needle, recovered)
+		s.Objects.Deletion.DiscardNeedlesDurably(ctx, s.Objects.ListNeedles(ctx, []objectid.ID{recovered})...)
+		return err
+	}
 	id.outcome.State, id.outcome.Detail = protocol.ObjectRecovered, recovered.String()
 	return nil
+}
+
+// checkTakedownMark fails unless both directories answer that key has no takedown mark.
+func (s *Service) checkTakedownMark(ctx context.Context, key cluster.NeedleKey) error {
+	mark := uint32(key.GetTakedownMark().Sequence)
+	located, err := s.locateDeleted(ctx, key.Volume, roaring.BitmapOf(mark))
+	if located.Deleted.ToBitmap().Contains(mark) {
+		return errTakenDown
+	}
+	return err
 }
 
 func (s *Service) openDeleted(ctx context.Context, id objectid.ID) (objects.Content, error) {
