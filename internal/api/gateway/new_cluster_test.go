@@ -31,3 +31,17 @@ func TestOnlyANewClusterWaitsForItsFirstLayout(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitForTheFirstLayoutDetectsALinkOutage(t *testing.T) {
+	f, table := newSlotFixture(t), register.NewTable(1<<20, time.Now(), nil)
+	table.SuspendEpoch0()
+	f.remoteStore.pause.setClosed(true)
+	defer f.remoteStore.pause.setClosed(false)
+	f.restartWithOptions(func(options *Options) { options.FS, options.Registers = vfs.NewMemory(), table })
+	heartbeat := protocol.HeartbeatResponse{ClusterVersion: cluster.Version2, Site: protocol.SiteCondition{UploadProblem: "link is down"}}
+	(&register.LayoutFollower{Table: table}).HandleHeartbeat(protocol.HeartbeatRequest{}, heartbeat)
+	start := time.Now()
+	_, err := f.objects.OpenRegister(t.Context(), objects.RegisterName{Site: cluster.SiteA}, time.Hour)
+	require.Error(t, err)
+	require.True(t, table.IsFirstLayoutDue(start), "OpenRegister returned only after firstLayoutTimeout")
+}

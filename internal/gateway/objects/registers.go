@@ -60,7 +60,7 @@ func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime 
 		} else {
 			opened.Holders, err = s.locateRemoteHolders(ctx, opened)
 		}
-		if err == nil || ctx.Err() != nil || s.Link.GetOutage() != nil || time.Since(start) > locateRetryTimeout && !s.Registers.IsFirstLayoutDue(start) {
+		if err == nil || ctx.Err() != nil || s.Link.CheckLink() != nil || time.Since(start) > locateRetryTimeout && !s.Registers.IsFirstLayoutDue(start) {
 			return opened, err
 		}
 	}
