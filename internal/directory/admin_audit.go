@@ -66,6 +66,7 @@ func (l *leader) fillAuditStatus(ctx context.Context, status *protocol.SiteStatu
 		return true
 	})
 	if err == nil {
+		counts.IsCounting = l.checkNoUnknownVolumeHolder() != nil
 		status.Volumes = counts
 	} else { // an unfinished count is a lower bound
 		status.Volumes.AtRisk, status.Volumes.Unreadable = max(known.AtRisk, counts.AtRisk), max(known.Unreadable, counts.Unreadable)

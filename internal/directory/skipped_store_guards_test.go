@@ -22,9 +22,11 @@ func TestSkippedHoldersOfAnUnknownVolumeFailTheAuditAndNeedForce(t *testing.T) {
 	for _, name := range []string{"a-0", "a-1"} {
 		_, err := callSite(siteA, protocol.AuditVolumes, protocol.PageRequest{})
 		assert.ErrorContains(t, err, "the restore skipped node "+name)
+		assert.True(t, siteA.getStatus().Volumes.IsCounting, "status must not report the data as safe")
 		_, err = callSite(siteA, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: name})
 		require.ErrorContains(t, err, "may hold the last copy")
 		mustCall(siteA, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: name, Force: true})
 	}
 	require.Empty(t, siteA.listUnderReplicated())
+	siteA.awaitStatus("the counts are confirmed", func(status protocol.SiteStatus) bool { return !status.Volumes.IsCounting })
 }
