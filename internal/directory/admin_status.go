@@ -33,10 +33,12 @@ func (d *Directory) describeMember() protocol.MemberStatus {
 }
 
 func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
+	targetCounts := l.CountJobTargets() // first, since a job may commit meanwhile
 	status := l.describeSite(request)
 	if err := l.state.View(func(view state.View) error { return l.addRetainedTrash(view, &status) }); err != nil {
 		return status, err
 	}
+	addJobTargets(targetCounts, &status)
 	if request.Node == "" {
 		status.RebuiltUnix = l.state.GetMeta().RebuiltUnix
 		memberWarnings := make(chan []protocol.Warning, 1)

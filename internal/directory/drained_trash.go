@@ -19,10 +19,7 @@ func (l *leader) addRetainedTrash(view state.View, status *protocol.SiteStatus) 
 			continue
 		}
 		for _, id := range node.Node.Disks {
-			disk := &protocol.DiskStatus{} // status may omit healthy disks
-			if index := slices.IndexFunc(node.Disks, func(listed protocol.DiskStatus) bool { return listed.Disk == id }); index >= 0 {
-				disk = &node.Disks[index]
-			}
+			disk := findDiskStatus(node, id)
 			if disk.RepairDue || !isNodeDrained && !isDiskDrained(*disk) {
 				continue
 			}

@@ -19,3 +19,16 @@ func (s *Scheduler) ListJobVolumes(disks []cluster.DiskID) (ids []cluster.Volume
 	slices.Sort(ids)
 	return ids
 }
+
+// CountJobTargets returns the number of shards that running jobs build on each disk.
+func (s *Scheduler) CountJobTargets() map[cluster.DiskID]int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counts := map[cluster.DiskID]int64{}
+	for _, job := range s.jobs.running {
+		for _, target := range job.record.Targets {
+			counts[target.Disk]++
+		}
+	}
+	return counts
+}
