@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -95,7 +96,7 @@ leave them out.`,
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
 		scan, err := options.newScan(session)
 		if err == nil && cursor != "" {
-			err = scan.Cursor.UnmarshalText([]byte(cursor))
+			err = cmp.Or(scan.Cursor.UnmarshalText([]byte(cursor)), checkAbsoluteSince(command.Flag("since").Value.String()))
 		}
 		if err != nil {
 			return err
@@ -104,8 +105,24 @@ leave them out.`,
 			return inventory.ListFile{Path: outputPath, Format: format, Arguments: describeSelection(command)}.WriteList(ctx, scan)
 		}
 		if err = format.WriteStream(ctx, scan, session.output); err != nil && !scan.Cursor.IsZero() {
-			return fmt.Errorf("the listing is incomplete; continue it with --cursor %s: %w", scan.Cursor, err)
+			return fmt.Errorf("the listing is incomplete; continue it with %s: %w", formatContinuationFlags(scan), err)
 		}
 		return err
 	})
+}
+
+// checkAbsoluteSince refuses an age, which would select fewer objects than it did in the interrupted listing.
+func checkAbsoluteSince(text string) error {
+	if _, err := time.ParseDuration(text); err == nil {
+		return fmt.Errorf("--since %s is an age; with --cursor, use the time in the interrupted listing's error message", text)
+	}
+	return nil
+}
+
+func formatContinuationFlags(scan *inventory.Scan) string {
+	flags := "--cursor " + scan.Cursor.String()
+	if !scan.Filter.Since.IsZero() {
+		flags = "--since " + scan.Filter.Since.UTC().Format(time.RFC3339Nano) + " " + flags
+	}
+	return flags
 }
