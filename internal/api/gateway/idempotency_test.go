@@ -430,7 +430,9 @@ func TestSignedPathWhoseSlotExpiresDuringTheBodyTakesNoOtherObject(t *testing.T)
 func TestStartingGatewayWaitsForAPeerToLocateARegisterOfTheOtherSite(t *testing.T) {
 	f := newSlotFixture(t)
 	f.remoteStore.pause.setClosed(true) // delays the sample of peers
-	f.restartWithOptions(nil)
+	f.restartWithOptions(func(options *Options) {
+		options.FS = vfs.NewMemory() // has no saved peers
+	})
 	require.Empty(t, f.link.ListPeers())
 	go f.remoteStore.pause.setClosed(false)
 	_, err := f.objects.OpenRegister(t.Context(), objects.RegisterName{Site: cluster.SiteB}, time.Hour)
