@@ -51,6 +51,31 @@ func TestErasureWaitsForTheDiskOfARemovedNode(t *testing.T) {
 	site.requirePendingUntilDestroyed(volume, holder)
 }
 
+func TestErasureWaitsForADiskThatReturnedAfterItsConfirmedDestruction(t *testing.T) {
+	site, _ := startUpgradedCluster(t, 1)
+	node, removal := site.nodes[1], protocol.RemoveNodeRequest{Name: "a-1", Force: true}
+	removeNode := func() {
+		node.stop()
+		waittest.WaitUntil(t, "the node is removed", func() bool {
+			_, err := callSite(site, protocol.RemoveNode, removal)
+			return err == nil
+		})
+	}
+	removeNode()
+	mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: removal.Name})
+	node.startProcess()
+	volume := site.nodes[0].writeVolume().ID
+	site.awaitVolume(volume, "replicated")
+	site.addNode()
+	removeNode()
+	var obstacle string
+	waittest.WaitUntil(t, "the removed disk's shard is replaced", func() bool {
+		obstacle = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).Obstacle
+		return obstacle == "" || strings.Contains(obstacle, "confirm-destroyed")
+	})
+	knownbug.ExpectFailure(t, "erased-despite-returned-disk", func(t require.TestingT) { require.NotEmpty(t, obstacle) })
+}
+
 func TestErasureWaitsForANodeThatIsAbsentSinceARebuild(t *testing.T) {
 	site, volume, holder := startWithStoppedHolder(t)
 	site.stopDirectory()
