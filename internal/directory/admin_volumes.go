@@ -27,7 +27,7 @@ func (l *leader) listVolumes(ctx context.Context, request protocol.ListVolumesRe
 		return response, err
 	}
 	if listsObjects := request.WrittenDuring != nil || request.OmitDropped; listsObjects {
-		if err := l.checkNoSkippedStore(); err != nil {
+		if err := l.checkVolumesListable(ctx); err != nil {
 			return response, err
 		}
 	}

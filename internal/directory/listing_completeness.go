@@ -1,9 +1,26 @@
 package directory
 
 import (
+	"context"
+
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/state"
 )
+
+// checkVolumesListable fails while a store may hold objects of a volume without a record.
+func (l *leader) checkVolumesListable(ctx context.Context) error {
+	if err := l.checkNoSkippedStore(); err != nil || l.state.GetMeta().ClusterVersion < cluster.Version3 {
+		return err
+	}
+	if _, err := l.auditor.ContinueAudit(ctx); err != nil { // finds the shards that were reported to an earlier leader
+		return err
+	}
+	if err := l.CheckNoUnadoptableShard(); err != nil {
+		return errcode.Errorf(errcode.Conflict, "%v", err)
+	}
+	return nil
+}
 
 // checkNoSkippedStore fails while a store that a restore skipped may hold a volume without a record. Those of a dark site
 // do not count, because nobody can remove them and every volume was also written to this site.

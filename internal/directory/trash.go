@@ -29,6 +29,9 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
 		return response, err
 	}
+	if err := l.auditForUnknownVolume(ctx, request.Volume); err != nil {
+		return response, err
+	}
 	err = l.state.View(func(view state.View) error {
 		requested := request.Needles.ToBitmap()
 		garbage, tombstonesErr := view.GetTombstones(request.Volume, 0)

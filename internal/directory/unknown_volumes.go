@@ -18,6 +18,16 @@ func (l *leader) adoptUnknownVolumes() {
 	}
 }
 
+// auditForUnknownVolume waits for the term's first audit if volume id has no record, because its shards may have been
+// reported only to an earlier leader.
+func (l *leader) auditForUnknownVolume(ctx context.Context, id cluster.VolumeID) error {
+	volume, err := l.state.GetVolume(id)
+	if err == nil && volume == nil && l.state.GetMeta().ClusterVersion >= cluster.Version3 {
+		_, err = l.auditor.ContinueAudit(ctx)
+	}
+	return err
+}
+
 // checkVolumesKnown serves protocol.CheckVolumesKnown.
 func (l *leader) checkVolumesKnown(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
 	if err := l.auditor.CheckVolumesKnown(ctx); err != nil {

@@ -32,6 +32,8 @@ const (
 type unknownShard struct {
 	process cluster.ProcessID
 	report  metadata.ShardReport
+	// isAttempted is set if the volume had no record after adoptShard. The next report clears it.
+	isAttempted bool
 }
 
 func (s unknownShard) getKey() state.ShardKey {
@@ -86,11 +88,7 @@ func (a *Auditor) AdoptUnknownVolumes(ctx context.Context, auditDelay time.Durat
 				f.options.Logger.Debug("cannot adopt a copy yet", "volume", shard.report.Info.Volume, "error", err)
 				continue
 			}
-			f.mutex.Lock()
-			if f.unknownShards[shard.getKey()] == shard {
-				delete(f.unknownShards, shard.getKey())
-			}
-			f.mutex.Unlock()
+			f.recordAdoptionAttempt(shard)
 		}
 		if err := f.settleSkippedStores(ctx); err != nil {
 			f.options.Logger.Debug("cannot settle the skipped stores", "error", err)
@@ -105,6 +103,8 @@ func (f *Fleet) adoptShard(ctx context.Context, shard unknownShard) error {
 	switch {
 	case err != nil || disk.Process != shard.process: // the next process sends an inventory
 		return err
+	case shard.isAttempted:
+		return nil
 	case shard.report.Open && !disk.IsSettled:
 		return fmt.Errorf("node %s does not respond", disk.Node)
 	case shard.report.Open:

@@ -171,6 +171,9 @@ func (a *Auditor) auditStore(ctx context.Context, view state.View, node cluster.
 					return err
 				}
 			}
+			if disk.InventoryProcess == node.Process {
+				a.fleet.dequeueAbsentShards(disk.ID, findings.unknownVolumes)
+			}
 		}
 		result.addFindings(disk.ID, findings)
 	}

@@ -9,14 +9,19 @@ import (
 // leader fences an open shard, and its store then reports it as closed.
 func (t *transaction) adoptVolume(report metadata.ShardReport) *Volume {
 	info, length := report.Info, newShard(report).GetVolumeLength()
-	hasSuperblock := info.Salt != 0 || !report.Damaged
-	if t.meta.ClusterVersion < cluster.Version3 || report.Open || !hasSuperblock || length > cluster.MaxNeedleCount || !t.meta.HasKey(info.Volume.GetIncarnation()) {
+	if t.meta.ClusterVersion < cluster.Version3 || report.Open || !t.meta.CanAdoptShard(report) {
 		return nil
 	}
 	syncRecord := metadata.NewAdoptedVolume(info.Volume, info.Salt, info.ExpiresUnix, length)
 	t.mergeVolumeSyncRecord(syncRecord)
 	t.appendOutbox(metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{syncRecord}})
 	return t.getVolume(info.Volume)
+}
+
+// CanAdoptShard reports whether the shard, once closed, suffices to record its volume.
+func (m Meta) CanAdoptShard(report metadata.ShardReport) bool {
+	hasSuperblock := report.Info.Salt != 0 || !report.Damaged
+	return hasSuperblock && newShard(report).GetVolumeLength() <= cluster.MaxNeedleCount && m.HasKey(report.Info.Volume.GetIncarnation())
 }
 
 // countAdoption is called for each volume that enters the state.
