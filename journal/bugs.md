@@ -5,10 +5,13 @@ Models found, fixed and checked all of these.
 ## Open
 
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](bug-balancer-fails-half-closed-upload.md)
+- [`erasure-status` ignores a removed disk that had returned after `confirm-destroyed`](bug-erased-despite-returned-disk.md)
 - [A site that starts from old disks serves deleted objects until it reaches a witness of the delete](bug-isolated-rollback-serves-deleted.md)
-- [For some seconds after an upgrade commits version 3, a new key works in only one site](bug-key-unknown-in-other-site-after-commit.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](bug-large-upload-needs-directory.md)
 - [A site with one usable machine keeps deleted bytes beyond `erase_deadline`](bug-single-machine-site-keeps-deleted.md)
+- [A site that restarts with slow clocks while the other is dark serves expired objects again](bug-slow-clocks-serve-expired.md)
+- [A stopping gateway resets the connections in its accept queue, which fails uploads behind nginx](bug-stop-resets-accept-queue.md)
+- [The bytes of a torn append are not erased, and `erasure-status` says `erased`](bug-torn-append-outlives-erasure.md)
 - [A gateway of cluster version 1 answers 404 for the ID of an expiring object](bug-version-1-gateway-answers-404.md)
 - [On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503](bug-window-exceeds-slow-link.md)
 
@@ -21,16 +24,22 @@ Models found, fixed and checked all of these.
 - [One damaged header could hide the intact needles of a file without a superblock](bug-damaged-header-decides-salt.md)
 - [`erasure-status` said `erased` while a stopped gateway's duplicate of the object was live](bug-erased-despite-stopped-gateway.md)
 - [A repeat that overlapped the first register layout left a duplicate](bug-first-layout-keeps-duplicate.md)
+- [A delete under a site's time that was ahead made both sites rewrite its volume without end](bug-future-delete-repeats-rewrites.md)
+- [HAProxy closed the connections of refused uploads without a response](bug-haproxy-drops-early-refusal.md)
 - [The duplicate of a hedged upload stayed live if its gateway was lost right after the 201](bug-hedge-duplicate-outlives-delete.md)
+- [For some seconds after an upgrade committed version 3, a new key worked in only one site](bug-key-unknown-in-other-site-after-commit.md)
+- [A wrong clock of the directory's leader hid a hedged duplicate from `erasure-status`](bug-leader-clock-hides-duplicate.md)
 - [At a `memory_limit` of 256 MiB, the least budgets added up to more than the limit](bug-least-budgets-exceed-memory.md)
 - [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](bug-memory-rollback-seals-short.md)
 - [With one holder down, an overtaken repeat left a live duplicate](bug-overlapping-repeat-keeps-duplicate.md)
 - [Overload can outlast its cause, and starved nodes raise a false "link is down"](bug-overload-outlasts-its-cause.md)
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](bug-rebuild-takes-new-node-for-lost-site.md)
 - [`recover --since` succeeded without the deletes that an older copy of a gateway's `data_dir` lacked](bug-recover-omits-rolled-back-log.md)
+- [`recover --since` omitted the deletes through a site whose time was behind](bug-recover-omits-site-with-slow-clocks.md)
 - [The refill of a restarted node ended without the only holder of a value](bug-refill-skips-last-holder.md)
 - [A register was taken for unused after its holders had lost their logs](bug-registers-lost-with-their-holders.md)
 - [A repeat of a failed keyed upload got 201 with an ID that had expired](bug-repeat-returns-expired-id.md)
+- [`safe-to-restart` approved a node while another was in its graceful stop](bug-restart-check-ignores-stopping-node.md)
 - [After a restore, `erasure-status` searches every volume for an object that is newer than the backup](bug-restore-erasure-searches-all-volumes.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](bug-restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](bug-saturated-gateway-refuses-late.md)
@@ -54,19 +63,26 @@ Models found, fixed and checked all of these.
 - [The balancers truncated paused downloads](bug-balancers-cut-paused-downloads.md)
 - [The body of a batch delete or an admin request had only the headers' 10 s](bug-batch-body-has-header-timeout.md)
 - [A batch delete with `"dry_run": true` deleted its objects](bug-batch-delete-ignores-fields.md)
+- [A batch of deletes used up its attempts sooner than a single delete](bug-batch-delete-ignores-retry-after.md)
 - [A blocked Raft loop blocked the other members' calls](bug-blocked-raft-loop-blocks-calls.md)
+- [A busy period made a gateway with a wrong MTU ready for uploads again](bug-busy-period-ends-mtu-withdrawal.md)
 - [Slow readers of ranges kept whole evicted clips in memory](bug-cached-range-retains-whole-clip.md)
 - [The nginx cache answered `If-Unmodified-Since` with 412](bug-cdn-applies-date-precondition.md)
 - [Behind the nginx balancer, the cache kept a response fresh beyond its object's expiry](bug-cdn-behind-nginx-extends-max-age.md)
 - [The nginx cache served a private object without a signature](bug-cdn-caches-signed-url.md)
 - [The nginx cache answered a strong read of a deleted object with 200](bug-cdn-caches-strong-reads.md)
 - [The nginx cache answered a malformed purge with the status of success](bug-cdn-confirms-malformed-purge.md)
+- [The nginx cache's own 412 and 416 were cacheable](bug-cdn-errors-are-cacheable.md)
 - [The nginx cache kept an object fresh beyond its expiry](bug-cdn-extends-max-age.md)
+- [A hit of the nginx cache answered two kinds of requests unlike a gateway](bug-cdn-hit-differs-from-gateway.md)
 - [Through the cache, a cluster with `require_signed_urls` ignored ranges and conditions](bug-cdn-ignores-private-ranges.md)
+- [In an expiring object's last second, the nginx cache ignored ranges and conditions](bug-cdn-ignores-range-in-last-second.md)
 - [A slow fill put a deleted object back into the nginx cache for 24 hours](bug-cdn-late-fill-restores-deleted.md)
 - [The nginx cache logged an error, with the ID and signature, for every read](bug-cdn-logs-error-for-every-read.md)
 - [A purged object gave `ErrUnavailable` through the nginx cache](bug-cdn-purge-404-is-foreign.md)
 - [On a full disk, a purge of the nginx cache failed, and could answer as if it had succeeded](bug-cdn-purge-fails-on-full-disk.md)
+- [After a restart, the nginx cache served deleted and purged objects](bug-cdn-restart-serves-purged.md)
+- [After a new `cdn-nginx.conf` was installed, the cache served objects that had been purged during a slow fill](bug-cdn-upgrade-forgets-purges.md)
 - [409, 415, 422 and redirects were counted as 500](bug-client-errors-count-as-500.md)
 - [The client took 2 s to fall back from IPv6 to IPv4](bug-client-loses-ipv4-fallback.md)
 - [After an outage of both directories, a volume was rewritten for each delete](bug-clock-gap-repeats-rewrites.md)
@@ -78,9 +94,11 @@ Models found, fixed and checked all of these.
 - [After NTP corrected one site's drift, its expiring objects got 503 for good](bug-corrected-drift-stays-unconfirmed.md)
 - [One flipped bit in a follower's database made a store serve deleted objects](bug-corrupt-member-table-undoes-deletes.md)
 - [A corrupt upload stayed, and ended the whole `put`, if the token could not delete](bug-corrupt-upload-needs-delete-scope.md)
+- [A listing that was continued with `--cursor` evaluated an age in `--since` again, and omitted objects](bug-cursor-shifts-since.md)
 - [A manifest that was cut behind a quote became unreadable](bug-cut-manifest-corrupts-next-row.md)
 - [During a link cut, a slow `data_dir` kept downloads out of the spool](bug-cut-stops-download-spool.md)
 - [A store acknowledged appends to a file that had been unlinked](bug-damaged-open-replica-takes-appends.md)
+- [After a holder died during an upload, rewrites of that volume failed until the trash retention ended](bug-dead-holder-blocks-rewrites.md)
 - [With the first name server silent, restarted processes never rejoined](bug-dead-name-server-blocks-dials.md)
 - [A decode left out holders that were marked down but served](bug-decode-skips-returned-holders.md)
 - [A burst of degraded reads was refused instead of queued](bug-degraded-burst-refused.md)
@@ -93,7 +111,9 @@ Models found, fixed and checked all of these.
 - [A deleted log of registers counted as complete, so a rebuilt directory recorded no loss](bug-deleted-register-logs-count-as-complete.md)
 - [A gateway's batch of deletes in over 16,384 volumes was refused whole](bug-deletes-exceed-volume-limit.md)
 - [The gateway that acknowledged a delete served the object again after 80,000 further deletes](bug-deleting-gateway-forgets-delete.md)
+- [`drain --wait` exited with 0 while a job built a shard on the drained disk](bug-drain-ignores-running-job.md)
 - [A drain reported "holds no copies" for the only nodes with a volume's trash](bug-drain-leaves-imported-trash.md)
+- [An election failed uploads through HAProxy](bug-election-fails-uploads-through-haproxy.md)
 - [After an election, long-dead nodes counted as a mass failure, and repair stopped](bug-election-pauses-repair.md)
 - [An election reset the age behind `HaystorePartCollectionBlocked`](bug-election-resets-blocked-collection.md)
 - [A member without state left restarted gateways of the other site without peers](bug-empty-member-gives-no-peers.md)
@@ -105,13 +125,17 @@ Models found, fixed and checked all of these.
 - [After a rollback, the directory named no obstacle to `erased` although a missing disk had a shard](bug-erased-despite-missing-disk.md)
 - [`erasure-status` said `erased` while the partial file of a job had the bytes](bug-erased-despite-partial-file.md)
 - [`erasure-status` said `erased` for a recovered object while its original was on disk](bug-erased-despite-recovered-original.md)
+- [`erasure-status` of a recovered object omitted a later duplicate of its original](bug-erased-despite-repeat-after-recover.md)
+- [`erasure-status` said `erased` while another tus upload to the same signed path had the bytes](bug-erased-despite-restarted-tus-upload.md)
 - [`erasure-status` said `erased` while the chunks of a resumable upload, or the duplicate of a repeated one, were on disk](bug-erased-despite-tus-chunks.md)
+- [`erasure-status` and `list` ignored a volume that the directory could not adopt](bug-erased-despite-unadoptable-volume.md)
 - [After a directory's rollback, the proof for a duplicate's delete could miss a repeat](bug-erased-epoch-hides-repeat.md)
 - [Errors of the operator endpoints lacked the documented format](bug-error-format-outside-gateway.md)
 - [An append that outlasted its volume's expiry was repeated eight times, and got 503](bug-expired-append-is-repeated.md)
 - [An expired HTTPS certificate replaced a valid one](bug-expired-https-certificate-installed.md)
 - [Expired keys pushed a live signed path out of a table](bug-expired-keys-evict-signed-path.md)
 - [`erasure-status` and `recover` called an expired object `live`](bug-expired-object-reported-live.md)
+- [`admin export` continued the checkpoint of another cluster, and omitted objects](bug-export-resumes-foreign-checkpoint.md)
 - [`admin export` failed with `admin_listen`](bug-export-with-admin-listen.md)
 - [A target could commit its shard after the job had failed](bug-failed-job-commits-its-shard.md)
 - [An upload got its 503 late while every new volume failed](bug-failing-volumes-prolong-upload.md)
@@ -128,8 +152,8 @@ Models found, fixed and checked all of these.
 - [HAProxy ended uploads that a stopping gateway would have finished](bug-haproxy-cuts-uploads-at-orderly-stop.md)
 - [An upload through HAProxy outlasted its dark gateway by more than 10 s](bug-haproxy-dark-upload-ends-late.md)
 - [Behind HAProxy, an object stayed although its client had disconnected before the 201](bug-haproxy-disconnect-keeps-object.md)
-- [During a cut, HAProxy closed uploads' connections without a response](bug-haproxy-drops-early-refusal.md)
 - [HAProxy did not start while one site's names did not resolve](bug-haproxy-needs-all-names.md)
+- [The Python example gave up when HAProxy refused a large upload](bug-haproxy-resets-refused-large-upload.md)
 - [`HEAD` answered 200 for an object that every replica had lost](bug-head-of-lost-object.md)
 - [With a wrong path in its URL, the Go client reported live objects as deleted](bug-head-takes-unknown-path-for-deleted.md)
 - [After a cut, a site with slow clocks acknowledged objects that had already expired](bug-healed-link-accepts-wrong-expiry.md)
@@ -143,6 +167,7 @@ Models found, fixed and checked all of these.
 - [Hung handlers had no bound across connections](bug-hung-handlers-pile-up.md)
 - [A hung secret file kept removed tokens valid](bug-hung-secret-blocks-revocation.md)
 - [A hung `data_dir` hung uploads and clip reads while the gateway reported ready](bug-hung-spool-blocks-gateway.md)
+- [A hung `url_secret_file` that all gateways shared stopped all writes through HAProxy](bug-hung-url-secret-stops-all-writes.md)
 - [Idle clients could take all descriptors, and so keep a removed token valid](bug-idle-clients-block-revocation.md)
 - [At `max_connections`, health checks and new requests got no answer](bug-idle-connections-block-health-checks.md)
 - [An interrupted `put` recorded no upload whose reply was lost](bug-interrupted-put-loses-late-reply.md)
@@ -166,6 +191,7 @@ Models found, fixed and checked all of these.
 - [A link that carried no object counted as up](bug-link-mtu-hangs-uploads.md)
 - [A link outage of over a minute sealed the open volumes](bug-link-outage-seals-volumes.md)
 - [`admin list` failed for a whole site outage if the dark site had just allocated a volume](bug-list-fails-during-site-outage.md)
+- [A node whose clock was behind listed expired objects](bug-list-has-expired-objects.md)
 - [After a restore with skipped stores, `list` and `export` omitted objects and succeeded](bug-list-omits-skipped-stores.md)
 - [`admin list` took an old replica's end for the volume's, and omitted objects with exit code 0](bug-list-trusts-short-replica.md)
 - [A gateway that the directory could not call failed every upload, and reported ready](bug-live-writer-counts-as-gone.md)
@@ -202,6 +228,7 @@ Models found, fixed and checked all of these.
 - [One paused store filled a relay and stalled every clip behind it](bug-paused-store-holds-relay-memory.md)
 - [A takedown exited with 0 while one site still served the object](bug-pending-takedown-exits-zero.md)
 - [Two pipelined requests without a token crashed a node](bug-pipelined-304-crashes-node.md)
+- [Polling clients blocked the health checks on an operator listener](bug-polling-clients-block-operator-listener.md)
 - [A backup whose time was over an hour ahead made the restore skip logged deletes](bug-postdated-backup-skips-logged-deletes.md)
 - [One paused store failed hundreds of uploads while another node was on probation](bug-probation-defeats-hedging.md)
 - [A large `put` failed if the link between the sites was slow](bug-put-fails-on-slow-link.md)
@@ -216,6 +243,7 @@ Models found, fixed and checked all of these.
 - [`safe-to-restart` ignored the directory members of a rack and of reserved nodes](bug-rack-check-ignores-members.md)
 - [A drain that left two nodes released a majority of some registers' holders](bug-rack-drain-loses-registers.md)
 - [Approved restarts and a rebuild left registers without a quorum](bug-rack-restart-loses-register-quorum.md)
+- [The error of a failed download of the Go client could wrap `io.EOF`](bug-reader-failure-wraps-eof.md)
 - [The Go client spent all attempts of a read in a dark site](bug-reads-go-to-dark-site.md)
 - [A directory that was rebuilt during an upgrade committed the new version before its nodes had registered](bug-rebuild-commits-version-early.md)
 - [A rebuilt directory replaced the gateways' routes by empty ones](bug-rebuild-empties-routes.md)
@@ -230,6 +258,7 @@ Models found, fixed and checked all of these.
 - [A gateway's wrong clock hid its deletes from `recover --since`](bug-recover-omits-gateway-with-wrong-clock.md)
 - [`recover --since` succeeded without the deletes of a gateway whose `data_dir` was replaced](bug-recover-omits-replaced-data-dir.md)
 - [`confirm-destroyed` of a gateway without a store also covered each later gateway of that name](bug-recover-omits-reused-gateway-name.md)
+- [A `recover` in progress issued a new ID after the object's takedown had succeeded](bug-recover-outlasts-takedown.md)
 - [`recover --since` stored an object again that its user had deleted before that time](bug-recover-restores-earlier-delete.md)
 - [`recover` stored an object twice after a lost response, and printed one ID](bug-recover-retry-leaves-duplicate.md)
 - [Under cluster version 2, `recover --since` stored objects again that users had deleted long before](bug-recover-revives-earlier-delete-under-version-2.md)
@@ -243,9 +272,11 @@ Models found, fixed and checked all of these.
 - [A restarted gateway could not read from the other site without that site's directory](bug-remote-read-needs-remote-directory.md)
 - [Reads from the other site went to nodes without a gateway, and failed](bug-remote-read-picks-store-only-peers.md)
 - [Reads from the other site kept two peers that answered with errors](bug-remote-reads-keep-failing-peers.md)
+- [Reads from the other site failed for seconds while two of its nodes were unreachable](bug-remote-reads-wait-for-silent-peers.md)
 - [`compact --wait` failed if `removal_delay` exceeded 30 s](bug-removal-delay-fails-compaction.md)
 - [`remove-member` ended the quorum beside two stuck members](bug-remove-member-counts-stuck-members.md)
 - [A dead disk from `add-disk` raised an alarm that no command cleared](bug-removed-added-disk-stays.md)
+- [A removed gateway acknowledged deletes, which `recover --since` omitted](bug-removed-gateway-acknowledges-deletes.md)
 - [Reservations during a drain covered both replicas of a volume](bug-reservation-ignores-running-job.md)
 - [`safe-to-restart` and `drain` approved steps that ended the quorum, the reads or the uploads](bug-restart-check-counts-dead-member.md)
 - [`safe-to-restart` counted a holder of registers that had just stopped](bug-restart-check-counts-stopped-holder.md)
@@ -262,6 +293,7 @@ Models found, fixed and checked all of these.
 - [A restore lost the deletes of a volume after 1,024 later volumes of its disks had been emptied](bug-restore-forgets-old-emptied-volumes.md)
 - [After a restore, `erasure-status` ignored a removed disk that was newer than the backup](bug-restore-forgets-removed-disk.md)
 - [A restore did not tell its operator that a gateway's delete log was incomplete](bug-restore-hides-incomplete-delete-log.md)
+- [A restore did not report a delete log that was rolled back, or a corrupt line in that of a skipped gateway](bug-restore-hides-rolled-back-delete-log.md)
 - [After a restore, `erasure-status` said `erased` despite a copy, and `recover` published content that was taken down](bug-restore-loses-copy-links.md)
 - [A restore kept a takedown but not its mark on the original, so `recover` published the content](bug-restore-loses-takedown-of-original.md)
 - [A restore undid the deletes of a gateway that had no store and was not in the backup](bug-restore-omits-diskless-gateway.md)
@@ -276,11 +308,13 @@ Models found, fixed and checked all of these.
 - [The checkpoints of a removed gateway failed `recover --since` once a new node took its name](bug-reused-name-fails-recover.md)
 - [A rolled-back site served a deleted object while the other site answered but had no leader](bug-rollback-before-mark-serves-deleted.md)
 - [After a rolled-back upgrade, the next upgrade delayed erasure for 72 hours](bug-rollback-leaves-stale-elapsed-time.md)
+- [After a rolling restart of its members, a site accepted a step of the clocks](bug-rolling-restart-accepts-clock-step.md)
 - [A corrupt manifest blocked the search for abandoned parts until the next scrub](bug-rotten-manifest-blocks-collector.md)
 - [The S3 export copied nothing from a private cluster](bug-s3-export-sends-no-token.md)
 - [The S3 import omitted valid keys](bug-s3-import-drops-valid-keys.md)
 - [The S3 import guessed a type when a `HEAD` failed](bug-s3-import-guesses-type.md)
 - [The S3 import confused the keys of different prefixes](bug-s3-import-mixes-prefixes.md)
+- [The S3 import exited with 0 and omitted a whole prefix if a key had the prefix's name](bug-s3-import-takes-prefix-for-file.md)
 - [Registers expired early after a rollback to the previous release, and late after the next upgrade](bug-second-rollback-forgets-registers.md)
 - [The cleanup of crashed uploads deleted acknowledged objects](bug-settler-deletes-acknowledged-after-site-loss.md)
 - [A signed path took a second object after its first was deleted](bug-signed-path-reused-after-delete.md)
@@ -288,6 +322,7 @@ Models found, fixed and checked all of these.
 - [A repeat by tus to a used signed path got 409 instead of the first ID](bug-signed-path-tus-repeat.md)
 - [A read URL that was signed for ten years was served](bug-signed-read-url-lifetime.md)
 - [With a wrong MTU within its site, a gateway failed every upload and stayed ready](bug-site-mtu-gateway-stays-ready.md)
+- [A site that returned from before the upgrade gave keys and signed paths a second object](bug-site-rollback-to-version-2-forgets-registers.md)
 - [Volumes that a restore or a rollback of both sites had lost stayed unknown for good](bug-skip-store-skips-both-sites.md)
 - [A restore ignored the delete logs of some running gateways, and deleted objects returned](bug-skipped-disk-skips-delete-log.md)
 - [A skipped gateway blocked `recover` and `takedown` of objects uploaded after the restore](bug-skipped-gateway-blocks-newer-objects.md)
@@ -302,12 +337,14 @@ Models found, fixed and checked all of these.
 - [A stale location's `Retry-After` failed reads](bug-stale-location-retry-after.md)
 - [A stale member of the other site confirmed a rolled-back directory although a current member ran too](bug-stale-member-verifies-rollback.md)
 - [After the loss of two holders, a tus upload returned to the third one's earlier state](bug-stale-tus-state-after-loss.md)
+- [A gateway that had just started refused signed uploads and those with a `ttl`](bug-starting-gateway-refuses-signed-uploads.md)
 - [A gateway that had just started answered tus with `clock_unconfirmed`](bug-starting-gateway-refuses-tus.md)
 - [`status` said that five members answer while three had frozen disks](bug-status-counts-frozen-members.md)
 - [`status` said `limited` while every upload failed](bug-status-limited-while-all-uploads-fail.md)
 - [`status` reported no problem while all gateways of one site refused uploads](bug-status-misses-refusing-site.md)
 - [`status` did not show a node whose `data_dir` hung](bug-status-omits-failing-data-dir.md)
 - [`status` did not warn of a directory member's expiring certificate](bug-status-omits-member-certificates.md)
+- [`status` said `safe` while stores that a restore had skipped held the only copies of an object](bug-status-safe-despite-skipped-stores.md)
 - [With a site's nodes cut from their directory, `status` said `refused` and `unreadable` while requests succeeded](bug-status-takes-cut-nodes-for-dead.md)
 - [Ten lines of the status and its page were untrue or unreadable](bug-status-untrue-lines.md)
 - [One store's restart failed an upload above 16 MiB after its whole body](bug-store-loss-fails-large-upload.md)
@@ -342,6 +379,7 @@ Models found, fixed and checked all of these.
 - [A directory rebuild under cluster version 2 counted as the loss of the site's registers](bug-upgrade-after-rebuild-declares-registers-lost.md)
 - [Under cluster version 2, a whole rack was approved for a restart](bug-upgrade-by-rack-fails-requests.md)
 - [An upload got 201 after its object had expired](bug-upload-outlasts-ttl.md)
+- [A site stayed ready for uploads while all nodes of the other had lost each other](bug-upload-readiness-ignores-isolated-site.md)
 - [`/readyz/uploads` stayed 200 while the other site could not place a volume](bug-upload-readiness-ignores-other-site.md)
 - [A gateway that reached no store of its site stayed ready for uploads](bug-upload-readiness-ignores-own-site.md)
 - [An upload that could get no volume waited without a limit](bug-upload-waits-forever-for-volume.md)
@@ -351,6 +389,7 @@ Models found, fixed and checked all of these.
 - [A restore from a backup older than the upgrade forgot its skipped stores](bug-version-2-backup-forgets-skipped-stores.md)
 - [Register logs from before the upgrade counted as complete, so a rebuilt directory recorded no loss](bug-version-2-copy-counts-as-complete.md)
 - [Under cluster version 2, `safe-to-restart` approved a node beside a dead holder of its registers](bug-version-2-restart-ignores-dead-holder.md)
+- [Under version 2, a gateway that started during a cut held tus requests for 10 s](bug-version-2-tus-stalls-during-cut.md)
 - [A gateway with a wrong clock accepted expired URLs and refused valid ones for good](bug-wrong-clock-accepts-expired-urls.md)
 - [At a gateway with a wrong clock, each concurrent repeat left a live duplicate](bug-wrong-clock-keeps-duplicates.md)
 - [One gateway's wrong clock let a key store its deleted object again](bug-wrong-clock-revives-deleted-key.md)

@@ -75,3 +75,19 @@ func TestRestartedCDNServesNoLateFill(t *testing.T) {
 		})
 	}
 }
+
+func TestCDNServesNoEntryOfAnEarlierConfiguration(t *testing.T) {
+	findProgram(t, "nginx")
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.purged_cache_max_age=24h"}})
+	f := startCDN(t, c, 0, func(*cdnFixture) {})
+	readThroughNewProcess := func(name, keyDirective string, expected int) {
+		t.Run(name, func(t *testing.T) {
+			url := harness.StartBalancer(t, c.ListNodes(), "nginx", "cdn-nginx.conf", "127.0.0.1:8081", fmt.Sprint("127.0.0.1:", harness.ReservePorts(t)),
+				"/var/cache/nginx", f.cacheDirectory, "proxy_cache_key ", keyDirective)
+			f.assertStatus(url+f.path, expected)
+		})
+	}
+	readThroughNewProcess("earlier key", "proxy_cache_key $haystore_id; # ", http.StatusOK)
+	require.NoError(t, f.store.Delete(t.Context(), f.id))
+	readThroughNewProcess("current key", "proxy_cache_key ", http.StatusNotFound)
+}

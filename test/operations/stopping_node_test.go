@@ -5,15 +5,36 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
 func TestRestartIsRefusedBesideAStoppingNode(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Settings: []string{"gateway.withdraw_delay=10m"}})
+	c.WaitForRegisterHolders(cluster.SiteA, 3)
+	runBesideStoppingNode(t, c, func(otherName string) {
+		c.GetShell().RequireRefusal("would have no quorum", "admin", "safe-to-restart", otherName)
+	})
+}
+
+func TestRestartIsRefusedBesideAStoppingNodeOfVersion2(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Settings: []string{"gateway.withdraw_delay=10m", "directory.max_cluster_version=2"}})
+	runBesideStoppingNode(t, c, func(otherName string) {
+		_, err := c.GetShell().TryCommand("admin", "safe-to-restart", otherName)
+		for attempt := 1; err != nil && attempt < 20; attempt++ { // a busy machine can cause a refusal too
+			time.Sleep(500 * time.Millisecond)
+			_, err = c.GetShell().TryCommand("admin", "safe-to-restart", otherName)
+		}
+		knownbug.ExpectFailure(t, "restart-check-ignores-stopping-node", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
+
+func runBesideStoppingNode(t *testing.T, c *harness.Cluster, checkRestart func(otherName string)) {
 	shell, stopping, other := c.GetShell(), c.GetDescription().Sites[0].Nodes[2], c.Sites[0].Nodes[1]
 	waitForReadiness := func(expected int) {
 		harness.WaitUntil(t, fmt.Sprint("/readyz answers ", expected), func() error {
@@ -27,12 +48,11 @@ func TestRestartIsRefusedBesideAStoppingNode(t *testing.T) {
 			return nil
 		})
 	}
-	c.WaitForRegisterHolders(cluster.SiteA, 3)
 	shell.RunCommand("admin", "safe-to-restart", other.Name, "--wait")
 	waitForReadiness(http.StatusOK)
 	require.NoError(t, syscall.Kill(stopping.PID, syscall.SIGTERM))
 	waitForReadiness(http.StatusServiceUnavailable)
 	_, _ = shell.TryCommand("admin", "safe-to-restart", other.Name) // may get a report from before the signal
-	shell.RequireRefusal("would have no quorum", "admin", "safe-to-restart", other.Name)
+	checkRestart(other.Name)
 	waitForReadiness(http.StatusServiceUnavailable) // the node has not exited
 }

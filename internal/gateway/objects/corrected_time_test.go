@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestCorrectedTimeIgnoresOneWrongSite(t *testing.T) {
@@ -23,4 +24,12 @@ func TestCorrectedTimeIgnoresOneWrongSite(t *testing.T) {
 		}
 		require.WithinDuration(t, now, expiryClock.GetCorrectedTime(), time.Minute, name)
 	}
+}
+
+func TestCorrectedTimeIgnoresASiteThatIsAheadFromTheStart(t *testing.T) {
+	now, expiryClock := time.Now(), NewExpiryClock(clock.Clock{})
+	expiryClock.RecordSiteTime(now.UnixMilli(), now.Add(3*time.Hour).UnixMilli())
+	knownbug.ExpectFailure(t, "recover-omits-site-with-slow-clocks", func(t require.TestingT) {
+		require.WithinDuration(t, now, expiryClock.GetCorrectedTime(), time.Minute)
+	})
 }
