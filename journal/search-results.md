@@ -23,6 +23,9 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `c7df556` | About 232,000 requests, 120 partitions and faults of members, on tmpfs | No loss or wrong read. |
 | `61020c6` and builds near it | About 228,000 requests with restarts and faults; 441 uploads of tus-js-client through both balancers | No loss or wrong read. |
 | `ab9cdbf` | 292,766 events, 138 faults and restarts, on a real disk; upgrades from `4475eda` and `c7df556` | No loss or wrong read. Four keys [from the second after the commit](bug-key-unknown-in-other-site-after-commit.md) got two IDs. |
+| `e46d550` | About 920,000 entries, 430 faults and restarts, six upgrades from `4475eda`; checked against each promise, with time limits on tmpfs and shortened timers | No loss, wrong bytes or served delete. Overload, full disks and the status page were not checked. |
+| `e46d550` | 167,518 requests, 111 faults, 26 of them power losses; about 90,000 during 63 runbook steps; about 120,000 through the clients and proxies | No loss or wrong read. |
+| `5cdfcc9` | 140,329 requests, 72 faults and restarts, and an upgrade from `4475eda` | No loss, wrong read or second ID. |
 
 ## Settled leads about storage
 
@@ -101,6 +104,12 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 
 ## Seen, but not examined
 
+- Three successful `Put` calls left live duplicates during overlapping faults. That resembles [a known cause](bug-crash-before-201-keeps-object.md).
+- In one triple fault with a cut, three repeats got the first object's 201 after up to 5 s.
+- A page of a listing got 503 in two rolling upgrades. `erasure-status` sometimes said that a running store "did not confirm".
+- An election in a site whose stores have lost each other made the other site ready for uploads for 8 s, in two of two runs.
+- A restore that skipped all four holders of a volume once reported missing needles.
+- A purge with `If-None-Match: *` gets 500.
 - At load averages above 400, a few deletes got 503 in three rolling upgrades. With less load, `c7df556` and a later build each passed 9 of 9.
 - With ten clusters on nine cores, 12 runs of process tests failed, and passed with more cores.
 - In one upgrade from `4475eda`, with mixed builds and a stalling disk, a signed path took a second object. A run of 22,394 requests did not repeat it.
@@ -115,3 +124,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 - A rebuilt directory may commit a version although most of its nodes have not registered. It waits as long for them as any directory does for an absent node.
 - A snapshot between a commit and its 201, with no later upload, leaves a rolled-back writer's counts equal.
 - Not run: an expiring volume after an election in a large site.
+- The drop of an expired copy's volume may delete its link although a hedged duplicate of that copy is on an absent disk.
+- A member without a `time` file that leads first after a start with wrong clocks may initialize the elapsed time wrongly.
+- `GET /objects` accepts another cluster's cursor, and a removed gateway may still take takedowns.
+- `get -o` does not keep the mode of a file that it replaces.
