@@ -67,7 +67,8 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	response, err := l.HandleHeartbeat(ctx, request)
 	l.Clock.RecordHeartbeat(request, receivedAt)
-	if siteUnixMilli := l.getSiteUnixMilli(); l.peerTime.HasPolled() { // until then, a gateway would consider the other site unreachable
+	// Before the first poll, a gateway would consider the other site unreachable.
+	if siteUnixMilli := l.getSiteUnixMilli(); l.peerTime.HasPolled() && !l.elapsedTime.IsSiteBehind() {
 		response.SiteUnixMilli, response.PeerUnixMilli = siteUnixMilli, l.peerTime.GetUnixMilli(time.Now())
 	}
 	response.Site, response.ExpectsVersion3 = l.getSiteCondition(), l.expectsVersion3()

@@ -41,6 +41,9 @@ type ElapsedClock struct {
 	mutex sync.Mutex
 	// sample is nil until the file, a leader or InitializeTime has given a time.
 	sample *clock.Sample
+	// savedSample is sample without the leaders' times, which may be a wrong site's. It is nil if the file had no time.
+	savedSample  *clock.Sample
+	isSiteBehind bool
 	// gapSeenAt is zero unless the site's time is over maxIgnoredGap ahead.
 	gapSeenAt    time.Time
 	savedGap     savedGap
@@ -55,7 +58,7 @@ func OpenElapsedClock(site *SteadyClock, fileSystem vfs.FS, dataDirectory string
 		logger.Warn("the saved time is ignored, and a leader's is used", "error", err)
 	}
 	c.advanceTo(unixMilli)
-	c.savedGap = c.loadGap()
+	c.savedSample, c.savedGap = c.sample, c.loadGap()
 	return c
 }
 
@@ -139,13 +142,33 @@ func (c *ElapsedClock) GetGap() time.Duration {
 	return gap
 }
 
+// IsSiteBehind reports whether the site's time is unconfirmed, and over maxIgnoredGap before the saved time.
+func (c *ElapsedClock) IsSiteBehind() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	siteUnixMilli := c.site.GetUnixMilli()
+	return siteUnixMilli != 0 && c.checkSiteBehind(siteUnixMilli)
+}
+
+// checkSiteBehind is IsSiteBehind for a caller that holds mutex. It logs each change to true.
+func (c *ElapsedClock) checkSiteBehind(siteUnixMilli int64) bool {
+	siteTime, wasBehind := time.UnixMilli(siteUnixMilli), c.isSiteBehind
+	isConfirmed, isKnown := c.site.GetConfirmation()
+	c.isSiteBehind = (!isConfirmed || !isKnown) && c.savedSample != nil && c.savedSample.GetStep(siteTime) < -maxIgnoredGap
+	if c.isSiteBehind && !wasBehind {
+		c.logger.Warn("the site's time precedes the saved time, so this member gives gateways no time until the other site confirms it",
+			"site_time", siteTime, "saved_time", c.savedSample.GetTime())
+	}
+	return c.isSiteBehind
+}
+
 func (c *ElapsedClock) readTime() (unixMilli int64, gap time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sample == nil {
 		return 0, 0
 	}
-	if siteUnixMilli := c.site.GetUnixMilli(); siteUnixMilli != 0 {
+	if siteUnixMilli := c.site.GetUnixMilli(); siteUnixMilli != 0 && !c.checkSiteBehind(siteUnixMilli) {
 		siteTime := time.UnixMilli(siteUnixMilli)
 		if c.gapSeenAt.IsZero() {
 			c.gapSeenAt = time.Now()
@@ -153,6 +176,9 @@ func (c *ElapsedClock) readTime() (unixMilli int64, gap time.Duration) {
 		gap = c.sample.GetStep(siteTime)
 		if gap <= maxIgnoredGap || time.Since(c.gapSeenAt) >= gapAcceptanceDelay || c.savedGap.isAccepted(gap, c.sample.GetTime()) {
 			c.sample, c.gapSeenAt, gap = c.site.Local.NewSample(siteTime), time.Time{}, 0
+			if c.savedSample != nil {
+				c.savedSample = c.sample
+			}
 		}
 	}
 	return c.sample.GetTime().UnixMilli(), gap

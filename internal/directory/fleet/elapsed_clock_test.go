@@ -64,6 +64,49 @@ func TestElapsedTimeOmitsAGapUntilItIsConfirmedOrAccepted(t *testing.T) {
 	}
 }
 
+// openUnconfirmedElapsedClock starts a leader that takes its site's time, ahead by siteOffset, from the median.
+func openUnconfirmedElapsedClock(fileSystem vfs.FS, siteOffset time.Duration) *ElapsedClock {
+	site := &SteadyClock{Peer: &PolledClock{}}
+	site.inheritTime(0)
+	site.FilterMedian(time.Now().Add(siteOffset).UnixMilli(), 2)
+	return OpenElapsedClock(site, fileSystem, "/", slog.New(slog.DiscardHandler))
+}
+
+func TestSiteIsBehindItsSavedTimeUntilThePeerConfirmsIt(t *testing.T) {
+	for offset, isBehind := range map[time.Duration]bool{time.Hour: false, 0: false, -50 * time.Second: false, -70 * time.Second: true, -48 * time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := vfs.NewMemory()
+			elapsed := openElapsedClockWithOffset(fileSystem, 0)
+			runForOneHour(t, elapsed, cluster.Version3)
+			for range 2 { // the file keeps the later time
+				elapsed = openUnconfirmedElapsedClock(fileSystem, offset)
+				require.Equal(t, isBehind, elapsed.IsSiteBehind(), offset)
+				runForOneHour(t, elapsed, cluster.Version3)
+				require.Equal(t, isBehind, elapsed.IsSiteBehind(), offset)
+				require.GreaterOrEqual(t, elapsed.GetGap(), time.Duration(0), offset)
+			}
+			require.False(t, openUnconfirmedElapsedClock(fileSystem, 0).IsSiteBehind(), "restart with corrected clocks after %v", offset)
+
+			siteUnixMilli := elapsed.site.GetUnixMilli()
+			elapsed.site.Peer.latest.Store(&clockSample{unixMilli: siteUnixMilli, takenAt: time.Now()})
+			elapsed.site.FilterMedian(siteUnixMilli, 2)
+			require.False(t, elapsed.IsSiteBehind(), offset)
+			runForOneHour(t, elapsed, cluster.Version3)
+			require.False(t, openUnconfirmedElapsedClock(fileSystem, offset).IsSiteBehind(), "restart after the confirmation of %v", offset)
+		})
+	}
+}
+
+func TestLaterElapsedTimeOfThePeerDoesNotPutTheSiteBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMemory()
+		runForOneHour(t, openElapsedClockWithOffset(fileSystem, 0), cluster.Version3)
+		elapsed := openUnconfirmedElapsedClock(fileSystem, 0)
+		elapsed.takePeerTime(time.Now().Add(time.Hour).UnixMilli())
+		require.False(t, elapsed.IsSiteBehind())
+	})
+}
+
 func TestDamagedElapsedTimeIsIgnored(t *testing.T) {
 	fileSystem, intact := vfs.NewMemory(), encodeElapsedTime(1_800_000_000_000)
 	require.Equal(t, "haystore time 1 1800000000000 03a33338\n", string(intact))
