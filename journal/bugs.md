@@ -9,7 +9,6 @@ Models found, fixed and checked all of these.
 - [A site that starts from old disks serves deleted objects until it reaches a witness of the delete](bug-isolated-rollback-serves-deleted.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](bug-large-upload-needs-directory.md)
 - [A site with one usable machine keeps deleted bytes beyond `erase_deadline`](bug-single-machine-site-keeps-deleted.md)
-- [A site that restarts with slow clocks while the other is dark serves expired objects again](bug-slow-clocks-serve-expired.md)
 - [A stopping gateway resets the connections in its accept queue, which fails uploads behind nginx](bug-stop-resets-accept-queue.md)
 - [The bytes of a torn append are not erased, and `erasure-status` says `erased`](bug-torn-append-outlives-erasure.md)
 - [A gateway of cluster version 1 answers 404 for the ID of an expiring object](bug-version-1-gateway-answers-404.md)
@@ -43,6 +42,7 @@ Models found, fixed and checked all of these.
 - [After a restore, `erasure-status` searches every volume for an object that is newer than the backup](bug-restore-erasure-searches-all-volumes.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](bug-restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](bug-saturated-gateway-refuses-late.md)
+- [A site that restarts with slow clocks serves expired objects again](bug-slow-clocks-serve-expired.md)
 - [Stuck members took a cursor beyond their failed command for a rollback](bug-stuck-majority-reports-rollback.md)
 - [A live duplicate outlasted its object's delete](bug-tus-retry-leaves-live-duplicate.md)
 - [A tus chunk that a fault leaves unrecorded stays until its upload's expiry](bug-tus-unrecorded-chunk-stays.md)

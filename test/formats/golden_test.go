@@ -21,7 +21,7 @@ import (
 var updateFlag = flag.Bool("update", false, "rewrite testdata/golden")
 
 // releasedPaths has, for the cluster version of each release, the file that lists its stored types.
-var releasedPaths = map[cluster.Version]string{cluster.Version1: "testdata/released.txt", cluster.Version2: "testdata/released-2.txt"}
+var releasedPaths = map[cluster.Version]string{cluster.Version1: "testdata/released.txt", cluster.Version2: "testdata/released-2.txt", cluster.Version3: "testdata/released-3.txt"}
 
 // flattenSample also checks that the encoded sample decodes to a value with the same encoding.
 func flattenSample(t *testing.T, name string, serialized reflect.Type, version cluster.Version) []string {
