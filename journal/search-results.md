@@ -109,6 +109,7 @@ In one restore of such a backup, the stores and gateways supplied the rest: all 
 - A page of a listing got 503 in two rolling upgrades. `erasure-status` sometimes said that a running store "did not confirm".
 - An election in a site whose stores have lost each other made the other site ready for uploads for 8 s, in two of two runs.
 - A restore that skipped all four holders of a volume once reported missing needles.
+- Volume files were still on drained disks 2 s after `drain --wait`. `erasure-status` covers such a disk.
 - A purge with `If-None-Match: *` gets 500.
 - At load averages above 400, a few deletes got 503 in three rolling upgrades. With less load, `c7df556` and a later build each passed 9 of 9.
 - With ten clusters on nine cores, 12 runs of process tests failed, and passed with more cores.

@@ -92,6 +92,6 @@ One had a second ID for a signed path, from a gateway of `4475eda` whose request
 | `TestRestartCheckCoversTheResultOfARunningJob`, once in CI | It ended before its cluster had committed version 3, and version 2 rightly refuses every node beside a reserved one. It fails in the same way when that commit is delayed; no other test of the package does. | It waits for the version. |
 | `TestRemovalOfALastShardNeedsForce` | Inferred: a repair had copied the volume, so the shard was not the last. | Repairs are blocked. |
 | `TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles` | Inferred: an election discarded the operation. | It repeats the request, as the command line does. |
-| `TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted` | Inferred: a retried allocation left a second, empty volume, which the operation counted. | Every volume must be done. |
+| `TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted` | Inferred: a retried allocation left a second, empty volume, which the operation counted. | It expects the number of volumes that the site lists. |
 
 The last three each failed once in eight runs with random delays, at a load average of 600.

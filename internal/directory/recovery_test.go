@@ -182,8 +182,9 @@ func TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted(t *tes
 	siteA.awaitVolume(volume.ID, "empty")
 	siteB.awaitVolume(volume.ID, "empty")
 	require.True(t, siteA.listUnderReplicated()[0].IsUnconfirmed)
-	operation := siteB.runOperation(protocol.OperationAcceptLoss)
-	require.Equal(t, max(operation.TotalCount, 1), operation.DoneCount) // a retried allocation leaves a second volume
+	volumes := mustCall(siteB, protocol.ListVolumes, protocol.ListVolumesRequest{}).Volumes // a retried allocation leaves a second one
+	require.NotEmpty(t, volumes)
+	require.Len(t, volumes, siteB.runOperation(protocol.OperationAcceptLoss).DoneCount)
 	waittest.WaitUntil(t, "the audit of the other site passes", func() bool { return len(siteA.listUnderReplicated()) == 0 })
 }
 

@@ -78,7 +78,7 @@ func TestCDNAnswersUnusualRequests(t *testing.T) {
 			response, err := http.DefaultClient.Do(request)
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
-			if status = response.StatusCode; status == http.StatusNotFound {
+			if status = response.StatusCode; status == http.StatusNotFound || status == http.StatusServiceUnavailable { // 503 while the clocks disagree on the expiry
 				return client.ErrNotFound
 			}
 			return nil

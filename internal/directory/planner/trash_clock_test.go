@@ -31,8 +31,11 @@ func TestDeleteUnderAClockThatWasAheadIsErasedOnceByTheDeadline(t *testing.T) {
 	s.requireJobs()
 	s.advanceTime(2 * day)
 	require.True(t, isTrash())
-	s.advanceTime(27 * day)
+	s.advanceTime(26 * day)
+	require.True(t, isTrash())
+	s.advanceTime(day)
 	require.False(t, isTrash())
+	require.NotNil(t, s.decideNext().Job)
 
 	// A rewrite retires the old shards, and dates the garbage of the new ones from its start.
 	rewritten, latestUnix := *s.getVolume(), s.input.GetLatestTrashUnix()
