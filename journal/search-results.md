@@ -26,6 +26,7 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `e46d550` | About 920,000 entries, 430 faults and restarts, six upgrades from `4475eda`; checked against each promise, with time limits on tmpfs and shortened timers | No loss, wrong bytes or served delete. Overload, full disks and the status page were not checked. |
 | `e46d550` | 167,518 requests, 111 faults, 26 of them power losses; about 90,000 during 63 runbook steps; about 120,000 through the clients and proxies | No loss or wrong read. |
 | `5cdfcc9` | 140,329 requests, 72 faults and restarts, and an upgrade from `4475eda` | No loss, wrong read or second ID. |
+| `08c659f` | 288,838 requests, 147 faults and restarts, two upgrades from `4475eda`; checked against each promise, at a load average near 150 | No loss, wrong bytes or served delete. Three of six scenarios missed a time limit. In one upgrade, 33 requests failed during the restarts, and 10 others failed without a fault. None of that was traced. |
 
 ## Settled leads about storage
 
