@@ -1,10 +1,0 @@
-# Through HAProxy or nginx, an upload fails if its client shuts down its sending side
-
-Status: open
-
-- **Found by** a model fixing [the objects of disconnected clients](bug-haproxy-disconnect-keeps-object.md).
-- **Symptom:** the client gets no 201, and no object stays. A gateway without a balancer answers it.
-- **Cause:** a close and a shutdown both send a FIN. A gateway tells them apart by sending one byte of the response ahead, but a balancer forwards only whole headers.
-- **Fix:** none. Without HAProxy's `abortonclose` the upload succeeds, but a disconnect does not reach the gateway, which then keeps an object whose ID nobody has. Removing `nolinger` did not help.
-- **Test:** `TestBalancersAnswerAHalfClosedUpload`, expected to fail.
-- **Cost:** none.

@@ -1,11 +1,0 @@
-# The proxies reset a download that paused for six minutes near its end.
-
-Status: narrowed
-
-- **Found by:** a model testing the clients.
-- **Symptom:** through all three files in `deploy/`, a pause of 380 s with up to 1.5 MB left ended in a reset.
-- **Cause:** once the kernel has the rest of a response, a proxy closes the socket after its keep-alive timeout, or at once for `Connection: close`. Linux gives up a closed socket whose peer has no window.
-- **Fix:** nginx's keep-alive timeout is an hour. Two further changes passed the finder's script, and were undone. With that timeout, idle clients filled HAProxy's `maxconn` and stopped all requests.
-  With an hour's wait for the client to close, one client blocked nginx's graceful stop. A client that gets the reset can resume with `Range`.
-- **Test:** `TestProxiesKeepAnIdleConnectionForAnHour` checks the setting. `TestBalancersKeepTheSocketOfAPausedLastResponse` is expected to fail.
-- **Cost:** nginx keeps an idle connection for an hour, unless it needs the slot.

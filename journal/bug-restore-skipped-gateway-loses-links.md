@@ -1,11 +1,0 @@
-# A gateway that a restore did not read never returned its copy links, takedowns and deletes.
-
-Status: narrowed
-
-- **Found by:** a model testing the operator's tools; the gateway that joined after the backup, by one reading the code.
-- **Symptom:** the gateway returned with its `data_dir`. `erasure-status` said `erased` while four files had a tus chunk or a recovered object's original, and a takedown did not bar that original's recovery. The latter also showed on real processes with an unskipped gateway that had no store and was newer than the backup.
-- **Cause:** only the restore read the logs, from the gateways that answered it. A first fix made skipped stores replay their links, but nothing waited for that, and it missed gateways without disks.
-- **Fix:** the restore records which gateways it read, and which it skipped or found only in others' volume maps. Each unread one replays its logs since the backup. Until it reports that, or is given up, erasures and takedowns of older objects are `pending`, and their recovery is refused.
-- **Open:** a gateway in no backup or map replays too, but nothing waits for it, because the restore has no record of it.
-- **Test:** `TestTakedownBarsAnOriginalThatOnlyASkippedGatewayKnows`, `TestSkippedGatewayReplaysItsCopyLinks`, `TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes`; `TestRestoreAwaitsAGatewayThatNoBackupOrVolumeMapKnows` is expected to fail.
-- **Cost:** that wait, message fields, and a file in `data_dir`. The records use the type of skipped stores, because members of version 3 refuse new ones; a leader without this fix takes an awaited gateway for a skipped store.

@@ -1,0 +1,419 @@
+# Bugs
+
+Models found, fixed and checked all of these.
+
+## Open
+
+- [The feed of deletes answers 410 after concurrent deletes in the other site](deletes/reordered-pushes-break-feed.md)
+- [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
+- [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
+- [On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503](transport/window-exceeds-slow-link.md)
+
+## Narrowed
+
+- [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
+- [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
+- [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
+- [The proxies reset a download that paused for six minutes near its end](balancers/balancers-truncate-pause-near-end.md)
+- [The audit passed although the last acknowledged needle of the only surviving write replica was corrupt](store/corrupt-last-needle-raises-no-alarm.md)
+- [One damaged header could hide the intact needles of a file without a superblock](store/damaged-header-decides-salt.md)
+- [HAProxy closed the connections of refused uploads without a response](balancers/haproxy-drops-early-refusal.md)
+- [With one holder down, an overtaken repeat left a live duplicate](uploads/overlapping-repeat-keeps-duplicate.md)
+- [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
+- [A register was taken for unused after its holders had lost their logs](uploads/registers-lost-with-their-holders.md)
+- [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
+- [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
+- [Stuck members took a cursor beyond their failed command for a rollback](directory/stuck-majority-reports-rollback.md)
+- [A live duplicate outlasted its object's delete](uploads/tus-retry-leaves-live-duplicate.md)
+
+## Only in unsupported configurations
+
+- [A gateway of cluster version 1 answers 404 for the ID of an expiring object](upgrades/version-1-gateway-answers-404.md)
+- [A repeat that overlapped the first register layout left a duplicate](uploads/first-layout-keeps-duplicate.md)
+- [For some seconds after an upgrade committed version 3, a new key worked in only one site](uploads/key-unknown-in-other-site-after-commit.md)
+- [`safe-to-restart` approved a node while another was in its graceful stop](operations/restart-check-ignores-stopping-node.md)
+
+## Fixed
+
+- [After a restore, `erasure-status` said `erased` while an unacknowledged duplicate was live](deletes/erased-despite-restore.md)
+- [The S3 key of a taken-down object answered 503 for ever](deletes/takedown-leaves-name.md)
+- [After both sites lost writes of names, the table served what was left](directory/both-sites-lose-names-silently.md)
+- [The refill of a restarted node ended without the only holder of a value](uploads/refill-skips-last-holder.md)
+- [`erasure-status` said `erased` while only stopped stores had a crashed gateway's append of the content](deletes/erased-despite-append-on-stopped-store.md)
+- [After a store was killed during uploads, every later erasure stayed `pending`](deletes/removed-tail-blocks-erasures.md)
+- [`erasure-status` ignores a removed disk that had returned after `confirm-destroyed`](deletes/erased-despite-returned-disk.md)
+- [A site that starts from old disks serves deleted objects until it reaches a witness of the delete](directory/isolated-rollback-serves-deleted.md)
+- [With frozen disks, an upload got no answer for up to 92 s](uploads/attempts-restart-append-timeout.md)
+- [The bytes of a torn append are not erased, and `erasure-status` says `erased`](deletes/torn-append-outlives-erasure.md)
+- [A wrong clock of the directory's leader hid a hedged duplicate from `erasure-status`](time/leader-clock-hides-duplicate.md)
+- [The duplicate of a hedged upload stayed live if its gateway was lost right after the 201](uploads/hedge-duplicate-outlives-delete.md)
+- [After a restore, `erasure-status` searches every volume for an object that is newer than the backup](restore/restore-erasure-searches-all-volumes.md)
+- [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
+- [Overload can outlast its cause, and starved nodes raise a false "link is down"](gateway/overload-outlasts-its-cause.md)
+- [At a `memory_limit` of 256 MiB, the least budgets added up to more than the limit](gateway/least-budgets-exceed-memory.md)
+- [A failed write of the orphan file was not retried](gateway/orphan-file-is-not-retried.md)
+- [A delete under a site's time that was ahead made both sites rewrite its volume without end](uploads/future-delete-repeats-rewrites.md)
+- [`recover --since` omitted the deletes through a site whose time was behind](time/recover-omits-site-with-slow-clocks.md)
+- [A site that restarts with slow clocks serves expired objects again](time/slow-clocks-serve-expired.md)
+- [A step of the clocks erased unexpired objects, or gave 404 for them](time/wrong-clocks-destroy-unexpired.md)
+- [An object stayed although nobody got its ID](gateway/crash-before-201-keeps-object.md)
+- [`erasure-status` said `erased` while a crashed gateway's copy of the content was served](deletes/erased-despite-crash-duplicate.md)
+- [`erasure-status` said `erased` while a stopped gateway's duplicate of the object was live](deletes/erased-despite-stopped-gateway.md)
+- [`GET /objects` accepted another cluster's cursor, and listed only part of the objects](operations/listing-accepts-foreign-cursor.md)
+- [A repeat of a failed keyed upload got 201 with an ID that had expired](time/repeat-returns-expired-id.md)
+- [A tus chunk that a fault leaves unrecorded stays until its upload's expiry](uploads/tus-unrecorded-chunk-stays.md)
+- [The discard of unacknowledged uploads could delete acknowledged chunks and objects](uploads/winner-discards-acknowledged-needles.md)
+- [A request could get 503 in the instant in which a restarted node rejoined the registers](uploads/holder-without-layout-fails-request.md)
+- [An upload with `object_ttl` never expired](uploads/upload-ignores-object-ttl.md)
+- [`HEAD` with `X-HTTP-Method-Override: DELETE` terminated a tus upload](uploads/head-override-terminates-upload.md)
+- [The clients' `HAYSTORE_URL` replaced a node's `url`](operations/client-url-overrides-node-url.md)
+- [`accept-loss` during a site outage could give up an acknowledged object, which `list` and `export` then omitted](gateway/accept-loss-omits-acknowledged.md)
+- [`accept-loss` gave up needles of which a lagging member of the other site knew no shard](directory/accept-loss-trusts-lagging-member.md)
+- [The collector took a manifest whose loss was accepted for absent, although the other site served it](directory/accepted-loss-collects-parts.md)
+- [`add-disk` gave up an unmounted disk of the same node](store/add-disk-abandons-unmounted-disk.md)
+- [A short replica that returned through `add-disk` made the collector delete a live object's parts](directory/added-old-disk-collects-parts.md)
+- [With an isolated node first in `--url`, `status` reported a total outage and admin commands failed](operations/admin-stops-at-isolated-node.md)
+- [No alert fired for repaired corruption, or for unreadable volumes in a mass failure](operations/alerts-miss-their-condition.md)
+- [A stopping gateway resets the connections in its accept queue, which fails uploads behind nginx](gateway/stop-resets-accept-queue.md)
+- [`directory backup --from-disk` succeeded without a corrupt end of the log](restore/backup-ignores-corrupt-log-tail.md)
+- [`directory backup --from-disk` failed on a read-only mount](restore/backup-fails-on-read-only-disk.md)
+- [A backup omitted the tombstones of volumes without a record](restore/backup-omits-tombstones.md)
+- [After a backward step of the clocks, expired volumes stayed until the next sweep](time/backward-step-postpones-expiry.md)
+- [The balancers truncated paused downloads](balancers/balancers-cut-paused-downloads.md)
+- [The body of a batch delete or an admin request had only the headers' 10 s](time/batch-body-has-header-timeout.md)
+- [A batch delete with `"dry_run": true` deleted its objects](gateway/batch-delete-ignores-fields.md)
+- [A batch of deletes used up its attempts sooner than a single delete](gateway/batch-delete-ignores-retry-after.md)
+- [A blocked Raft loop blocked the other members' calls](gateway/blocked-raft-loop-blocks-calls.md)
+- [A busy period made a gateway with a wrong MTU ready for uploads again](transport/busy-period-ends-mtu-withdrawal.md)
+- [Slow readers of ranges kept whole evicted clips in memory](gateway/cached-range-retains-whole-clip.md)
+- [The nginx cache answered `If-Unmodified-Since` with 412](balancers/cdn-applies-date-precondition.md)
+- [Behind the nginx balancer, the cache kept a response fresh beyond its object's expiry](balancers/cdn-behind-nginx-extends-max-age.md)
+- [The nginx cache served a private object without a signature](balancers/cdn-caches-signed-url.md)
+- [The nginx cache answered a strong read of a deleted object with 200](balancers/cdn-caches-strong-reads.md)
+- [The nginx cache answered a malformed purge with the status of success](balancers/cdn-confirms-malformed-purge.md)
+- [The nginx cache's own 412 and 416 were cacheable](balancers/cdn-errors-are-cacheable.md)
+- [The nginx cache kept an object fresh beyond its expiry](balancers/cdn-extends-max-age.md)
+- [A hit of the nginx cache answered two kinds of requests unlike a gateway](balancers/cdn-hit-differs-from-gateway.md)
+- [Through the cache, a cluster with `require_signed_urls` ignored ranges and conditions](balancers/cdn-ignores-private-ranges.md)
+- [In an expiring object's last second, the nginx cache ignored ranges and conditions](balancers/cdn-ignores-range-in-last-second.md)
+- [A slow fill put a deleted object back into the nginx cache for 24 hours](balancers/cdn-late-fill-restores-deleted.md)
+- [The nginx cache logged an error, with the ID and signature, for every read](balancers/cdn-logs-error-for-every-read.md)
+- [A purged object gave `ErrUnavailable` through the nginx cache](balancers/cdn-purge-404-is-foreign.md)
+- [On a full disk, a purge of the nginx cache failed, and could answer as if it had succeeded](balancers/cdn-purge-fails-on-full-disk.md)
+- [After a restart, the nginx cache served deleted and purged objects](balancers/cdn-restart-serves-purged.md)
+- [After a new `cdn-nginx.conf` was installed, the cache served objects that had been purged during a slow fill](balancers/cdn-upgrade-forgets-purges.md)
+- [409, 415, 422 and redirects were counted as 500](gateway/client-errors-count-as-500.md)
+- [The client took 2 s to fall back from IPv6 to IPv4](clients/client-loses-ipv4-fallback.md)
+- [After an outage of both directories, a volume was rewritten for each delete](time/clock-gap-repeats-rewrites.md)
+- [With the other site dark, signed and expiring reads got 503 although the clocks were right](time/clock-remedy-fails-during-cut.md)
+- [A volume that closed while a relay opened its replica left that replica open for a minute](store/close-during-open-keeps-replica.md)
+- [A register's timeout counted as success](uploads/concurrent-slot-takes-many.md)
+- [Before cluster version 3 was committed, one lost log could free a contended key](uploads/contended-register-stays-on-two-holders.md)
+- [A site refused a small correction of its clocks, although the other site agreed with it](time/corrected-clock-refused-despite-peer.md)
+- [After NTP corrected one site's drift, its expiring objects got 503 for good](time/corrected-drift-stays-unconfirmed.md)
+- [One flipped bit in a follower's database made a store serve deleted objects](directory/corrupt-member-table-undoes-deletes.md)
+- [A corrupt upload stayed, and ended the whole `put`, if the token could not delete](gateway/corrupt-upload-needs-delete-scope.md)
+- [A listing that was continued with `--cursor` evaluated an age in `--since` again, and omitted objects](gateway/cursor-shifts-since.md)
+- [A manifest that was cut behind a quote became unreadable](clients/cut-manifest-corrupts-next-row.md)
+- [During a link cut, a slow `data_dir` kept downloads out of the spool](gateway/cut-stops-download-spool.md)
+- [A store acknowledged appends to a file that had been unlinked](store/damaged-open-replica-takes-appends.md)
+- [After a holder died during an upload, rewrites of that volume failed until the trash retention ended](gateway/dead-holder-blocks-rewrites.md)
+- [With the first name server silent, restarted processes never rejoined](transport/dead-name-server-blocks-dials.md)
+- [A decode left out holders that were marked down but served](store/decode-skips-returned-holders.md)
+- [A burst of degraded reads was refused instead of queued](gateway/degraded-burst-refused.md)
+- [`delete ID.csv` deleted the object ID, and not the objects in that file](clients/delete-list-named-by-id.md)
+- [One flipped bit in a delete log made a restore delete a live object](deletes/delete-log-bit-flip-deletes-live-object.md)
+- [`recover --since` exited with 0 without deletes that a gateway had acknowledged](deletes/delete-log-loses-acknowledged.md)
+- [`delete` silently skipped a row whose first cell was `#`](gateway/delete-skips-hash-cell.md)
+- [Other bytes of equal size and CRC32C got a key's deleted ID](uploads/deleted-key-takes-equal-checksum.md)
+- [Three reads of a deleted object made the Go client avoid a healthy site](gateway/deleted-reads-mark-site-down.md)
+- [A deleted log of registers counted as complete, so a rebuilt directory recorded no loss](uploads/deleted-register-logs-count-as-complete.md)
+- [A gateway's batch of deletes in over 16,384 volumes was refused whole](gateway/deletes-exceed-volume-limit.md)
+- [The gateway that acknowledged a delete served the object again after 80,000 further deletes](gateway/deleting-gateway-forgets-delete.md)
+- [`drain --wait` exited with 0 while a job built a shard on the drained disk](directory/drain-ignores-running-job.md)
+- [A drain reported "holds no copies" for the only nodes with a volume's trash](deletes/drain-leaves-imported-trash.md)
+- [An election failed uploads through HAProxy](balancers/election-fails-uploads-through-haproxy.md)
+- [After an election, long-dead nodes counted as a mass failure, and repair stopped](directory/election-pauses-repair.md)
+- [An election reset the age behind `HaystorePartCollectionBlocked`](directory/election-resets-blocked-collection.md)
+- [A member without state left restarted gateways of the other site without peers](directory/empty-member-gives-no-peers.md)
+- [In a large site, a node's transfer of registers could outlast the next epoch](uploads/epoch-rehashes-all-registers.md)
+- [After a directory rollback, `erasure-status` ignored the disk of a removed node](deletes/erased-after-rollback-and-removal.md)
+- [`erasure-status` missed duplicates and parts that their stores did not know as deleted](deletes/erased-before-stores-know-duplicate.md)
+- [`erasure-status` ignored removed disks, and nodes that had been down since a rebuild](deletes/erased-despite-absent-node.md)
+- [`erasure-status` said `erased` while a removed disk had an expired copy](time/erased-despite-expired-original.md)
+- [After a rollback, the directory named no obstacle to `erased` although a missing disk had a shard](deletes/erased-despite-missing-disk.md)
+- [`erasure-status` said `erased` while the partial file of a job had the bytes](deletes/erased-despite-partial-file.md)
+- [`erasure-status` said `erased` for a recovered object while its original was on disk](deletes/erased-despite-recovered-original.md)
+- [`erasure-status` of a recovered object omitted a later duplicate of its original](deletes/erased-despite-repeat-after-recover.md)
+- [`erasure-status` said `erased` while another tus upload to the same signed path had the bytes](deletes/erased-despite-restarted-tus-upload.md)
+- [`erasure-status` said `erased` while the chunks of a resumable upload, or the duplicate of a repeated one, were on disk](deletes/erased-despite-tus-chunks.md)
+- [`erasure-status` and `list` ignored a volume that the directory could not adopt](deletes/erased-despite-unadoptable-volume.md)
+- [After a directory's rollback, the proof for a duplicate's delete could miss a repeat](deletes/erased-epoch-hides-repeat.md)
+- [Errors of the operator endpoints lacked the documented format](gateway/error-format-outside-gateway.md)
+- [An append that outlasted its volume's expiry was repeated eight times, and got 503](time/expired-append-is-repeated.md)
+- [An expired HTTPS certificate replaced a valid one](time/expired-https-certificate-installed.md)
+- [Expired keys pushed a live signed path out of a table](time/expired-keys-evict-signed-path.md)
+- [`erasure-status` and `recover` called an expired object `live`](time/expired-object-reported-live.md)
+- [`admin export` continued the checkpoint of another cluster, and omitted objects](clients/export-resumes-foreign-checkpoint.md)
+- [`admin export` failed with `admin_listen`](clients/export-with-admin-listen.md)
+- [A target could commit its shard after the job had failed](store/failed-job-commits-its-shard.md)
+- [An upload got its 503 late while every new volume failed](gateway/failing-volumes-prolong-upload.md)
+- [After a forward step of the clocks, deleted bytes stayed until the next sweep](time/forward-step-postpones-erasure.md)
+- [With full register tables, one transient 503 made a `Put` fail for good](uploads/full-key-table-fails-put-after-cut.md)
+- [With five open volumes on one store, its pause failed uploads](store/full-pool-waits-for-paused-store.md)
+- [Old data filled a small rebuilt site, and both sites then refused uploads](directory/rebuild-fills-small-site.md)
+- [A full site did not compact a volume that was on flash or due for conversion](gateway/full-site-keeps-deleted-on-flash.md)
+- [`get` wrote 3 of 12 listed objects, and reported success](clients/get-drops-listed-objects.md)
+- [`get ID -d . --overwrite` refused to replace a damaged download](clients/get-refuses-damaged-download.md)
+- [`get -o /dev/stdout >> FILE` destroyed the earlier content of FILE](clients/get-replaces-redirected-output.md)
+- [The collector's wait for a replaced disk kept abandoned parts beyond `erase_deadline`](deletes/given-up-disk-delays-erasure.md)
+- [Pipelining or half-closed clients made an idle gateway refuse other reads](gateway/half-closed-clients-block-reads.md)
+- [HAProxy ended a large upload on a slow link](balancers/haproxy-aborts-backpressured-upload.md)
+- [HAProxy ended uploads that a stopping gateway would have finished](balancers/haproxy-cuts-uploads-at-orderly-stop.md)
+- [An upload through HAProxy outlasted its dark gateway by more than 10 s](balancers/haproxy-dark-upload-ends-late.md)
+- [Behind HAProxy, an object stayed although its client had disconnected before the 201](balancers/haproxy-disconnect-keeps-object.md)
+- [HAProxy did not start while one site's names did not resolve](balancers/haproxy-needs-all-names.md)
+- [The Python example gave up when HAProxy refused a large upload](balancers/haproxy-resets-refused-large-upload.md)
+- [`HEAD` answered 200 for an object that every replica had lost](gateway/head-of-lost-object.md)
+- [With a wrong path in its URL, the Go client reported live objects as deleted](gateway/head-takes-unknown-path-for-deleted.md)
+- [After a cut, a site with slow clocks acknowledged objects that had already expired](time/healed-link-accepts-wrong-expiry.md)
+- [One paused store took a gateway beyond its memory limit](gateway/hedged-clips-exceed-memory.md)
+- [With few attempts, a deleted object gave `ErrUnavailable`](gateway/hints-hide-not-found.md)
+- [Paused HTTPS downloads kept all clip read memory](gateway/https-paused-downloads-hold-memory.md)
+- [One hung read blocked every later scrub of its node](store/hung-disk-blocks-later-scrubs.md)
+- [One hung disk held its node's append memory for ever](store/hung-disk-holds-append-memory.md)
+- [A hung disk made other nodes' reads of its store's healthy disks fail](store/hung-disk-holds-reply-memory.md)
+- [A hung disk raised no alert](operations/hung-disk-raises-no-alert.md)
+- [Hung handlers had no bound across connections](gateway/hung-handlers-pile-up.md)
+- [A hung secret file kept removed tokens valid](operations/hung-secret-blocks-revocation.md)
+- [A hung `data_dir` hung uploads and clip reads while the gateway reported ready](gateway/hung-spool-blocks-gateway.md)
+- [A hung `url_secret_file` that all gateways shared stopped all writes through HAProxy](operations/hung-url-secret-stops-all-writes.md)
+- [Idle clients could take all descriptors, and so keep a removed token valid](gateway/idle-clients-block-revocation.md)
+- [At `max_connections`, health checks and new requests got no answer](gateway/idle-connections-block-health-checks.md)
+- [An interrupted `put` recorded no upload whose reply was lost](clients/interrupted-put-loses-late-reply.md)
+- [An interrupted `put` recorded no upload whose reply took over 15 s](clients/interrupted-put-omits-slow-upload.md)
+- [A node that loses the other nodes of a small site failed the other site's first uploads](transport/isolated-relay-fails-large-upload.md)
+- [A gateway kept two relays that reached no other store of their site](transport/isolated-relays-are-kept.md)
+- [A rolled-back or replaced site behind a cut link answered 404 for IDs whose key it lacked](directory/isolated-rollback-answers-404.md)
+- [Jobs dropped trash whose holders were silent, and the removal then erased it](deletes/job-drops-trash-after-pause.md)
+- [A disk that failed the writes of every job blocked the erasure of its volumes](store/job-write-errors-ignored.md)
+- [One key got two IDs after a crash, in the other site, or without a quorum](uploads/key-forgotten-after-power-loss.md)
+- [A repeated key returned the ID of a deleted duplicate](uploads/key-returns-deleted-duplicate.md)
+- [A repeated `put` with a key deleted the first run's object](uploads/keyed-repeat-deletes-object.md)
+- [Keyed uploads filled the register tables, and stopped tus uploads and signed paths](uploads/keys-block-tus-and-signed.md)
+- [The runbook for erasing an account did not finish for an object above 16 MiB](deletes/large-object-erasure-names-no-volume.md)
+- [Parts that moved from flash to hard disks during their upload counted as lost](gateway/large-upload-fails-after-demotion.md)
+- [Parts that moved into a stripe during their upload counted as lost](gateway/large-upload-fails-after-striping.md)
+- [A volume that expired during a directory's rebuild or rollback stayed on that site's disks](time/late-record-keeps-expired-volume.md)
+- [A leader whose clock was ahead ended reservations early](time/leader-clock-ends-reservation.md)
+- [A partial partition of a leader stopped deletes and new volumes in both sites](directory/leaders-cannot-reach-each-other.md)
+- [Leases expired in the surviving site although its directory was back](directory/lease-waits-for-dark-site.md)
+- [A link that carried no object counted as up](transport/link-mtu-hangs-uploads.md)
+- [A link outage of over a minute sealed the open volumes](directory/link-outage-seals-volumes.md)
+- [`admin list` failed for a whole site outage if the dark site had just allocated a volume](operations/list-fails-during-site-outage.md)
+- [A node whose clock was behind listed expired objects](time/list-has-expired-objects.md)
+- [After a restore with skipped stores, `list` and `export` omitted objects and succeeded](restore/list-omits-skipped-stores.md)
+- [`admin list` took an old replica's end for the volume's, and omitted objects with exit code 0](operations/list-trusts-short-replica.md)
+- [A gateway that the directory could not call failed every upload, and reported ready](gateway/live-writer-counts-as-gone.md)
+- [A starting gateway answered 404 for live tus uploads](gateway/loading-gateway-denies-uploads.md)
+- [A losing proposal deleted an object whose ID a repeat had returned](gateway/losing-proposal-deletes-acknowledged.md)
+- [A volume that its writer never learned of blocked the search for that writer's abandoned parts](directory/lost-allocation-blocks-collector.md)
+- [A low `max_iops` made jobs time out on a disk that served reads](store/low-max-iops-fails-jobs.md)
+- [`put --manifest` and the S3 import kept objects of another type or expiry](clients/manifest-ignores-ttl-and-type.md)
+- [Requests without a token took a node to 2.5 times its memory limit](gateway/many-query-arguments-exceed-memory.md)
+- [A burst of uploads with more than 32 expiry times got 503](time/many-ttls-fail-uploads.md)
+- [More than eight overlaps in a tus upload kept its erasure `pending` for 13 days](deletes/many-tus-overlaps-delay-erasure.md)
+- [After a slow read, `max-age` reached beyond a signed URL's expiry](gateway/max-age-stale-after-wait.md)
+- [A bad sector gave `ENODATA`, which did not count as damage](store/medium-error-never-repaired.md)
+- [A member whose table writes failed used a core and ignored SIGTERM](directory/member-spins-on-write-error.md)
+- [A min_hedge_delay above 50 ms had no effect on reads](gateway/min-hedge-delay-is-capped.md)
+- [After a restore, no command gave up an unread gateway whose disks had moved to another node](store/moved-disk-keeps-gateway-unreplayed.md)
+- [A new cluster took running nodes for restarted, and so kept duplicates](uploads/new-cluster-keeps-duplicate.md)
+- [A node that restarted during an election could skip its refill](uploads/new-leader-skips-refill.md)
+- [Through nginx, a delete waited 30 s for each paused gateway](balancers/nginx-delete-waits-90-seconds.md)
+- [nginx ran out of ports at about 470 requests a second for each gateway](balancers/nginx-exhausts-ports.md)
+- [Through nginx, an HTTP/1.0 upload without `Content-Length` got 201 for an empty object](balancers/nginx-http10-upload-stores-empty.md)
+- [Through nginx, a slow read waited 30 s for the other site, which was dark](balancers/nginx-read-waits-for-dark-site.md)
+- [nginx signed no URL while its nearest site was dark](balancers/nginx-signing-needs-nearest-site.md)
+- [The balancers could not repeat a signing request with a body in the other site](balancers/nginx-signing-with-body-hangs.md)
+- [The collector trusted a provisional length, and deleted the parts of a manifest that a disk brought back later](directory/old-disks-collect-live-parts.md)
+- [After a restore, the commands asked to start a skipped gateway that was running an earlier build of version 3](gateway/old-gateway-never-reports-replay.md)
+- [One node with an old `data_dir` made registers look unused](uploads/one-old-disk-forgets-registers.md)
+- [With little read memory, one paused download made reads of large clips fail](gateway/one-paused-player-blocks-clips.md)
+- [One spool write of over 10 s reset every download in the spool](gateway/one-slow-write-resets-spooled-downloads.md)
+- [A seal during a site outage could raise an alarm that nothing cleared](directory/outage-seal-keeps-unacknowledged-tail.md)
+- [A layout that reached only some nodes blocked registers during a directory outage](uploads/partial-layout-blocks-registers.md)
+- [A download that paused for eight minutes near its end was truncated](gateway/pause-near-end-truncates-download.md)
+- [A paused gateway refused expiring objects until the link returned](time/paused-gateway-keeps-stale-time.md)
+- [One paused store filled a relay and stalled every clip behind it](transport/paused-store-holds-relay-memory.md)
+- [A takedown exited with 0 while one site still served the object](deletes/pending-takedown-exits-zero.md)
+- [Two pipelined requests without a token crashed a node](gateway/pipelined-304-crashes-node.md)
+- [Polling clients blocked the health checks on an operator listener](gateway/polling-clients-block-operator-listener.md)
+- [A backup whose time was over an hour ahead made the restore skip logged deletes](restore/postdated-backup-skips-logged-deletes.md)
+- [One paused store failed hundreds of uploads while another node was on probation](gateway/probation-defeats-hedging.md)
+- [A large `put` failed if the link between the sites was slow](clients/put-fails-on-slow-link.md)
+- [`Put` outlasted its context while its body was stalled](clients/put-ignores-context.md)
+- [Ctrl-C on a pipeline made `put -` store the truncated input with exit code 0](clients/put-interrupt-stores-prefix.md)
+- [Repeating a failed `Put` of a file stored an empty object](clients/put-retry-stores-empty-object.md)
+- [`put` printed an ID that had changed in transit](clients/put-returns-corrupt-id.md)
+- [`put --manifest` skipped files whose objects had just been deleted](clients/put-skips-deleted-objects.md)
+- [`put` with default options failed on a slow uplink](clients/put-slow-uplink.md)
+- [`put` stored a mixture of two versions of a file](clients/put-stores-mixed-file.md)
+- [`haystore put` ended when a connection to a gateway broke](clients/put-takes-socket-epipe-for-interrupt.md)
+- [`safe-to-restart` ignored the directory members of a rack and of reserved nodes](directory/rack-check-ignores-members.md)
+- [A drain that left two nodes released a majority of some registers' holders](uploads/rack-drain-loses-registers.md)
+- [Approved restarts and a rebuild left registers without a quorum](uploads/rack-restart-loses-register-quorum.md)
+- [The error of a failed download of the Go client could wrap `io.EOF`](gateway/reader-failure-wraps-eof.md)
+- [The Go client spent all attempts of a read in a dark site](gateway/reads-go-to-dark-site.md)
+- [A directory that was rebuilt during an upgrade committed the new version before its nodes had registered](upgrades/rebuild-commits-version-early.md)
+- [A rebuilt directory replaced the gateways' routes by empty ones](directory/rebuild-empties-routes.md)
+- [A rebuilt directory erased its site's trash in volumes that the other site had emptied](deletes/rebuild-erases-own-trash.md)
+- [A rebuild or restore gave every delete a new date](deletes/rebuild-restarts-erase-deadline.md)
+- [Stores did not report their tombstones to a rebuilt directory if they had leased from the other site meanwhile](deletes/rebuild-undoes-takedown.md)
+- [After a restore, `recover --since` stored an object again that its user had deleted long before that time](restore/recover-after-restore-revives-earlier-delete.md)
+- [`recover --before --deleted-by` stored an object again that another token had deleted after the time range](deletes/recover-before-hides-other-token.md)
+- [`recover` failed for trash whose data fragment was unavailable in each site](deletes/recover-does-not-decode.md)
+- [`directory recover` gave no leader while a stuck survivor ran](deletes/recover-names-stuck-survivor.md)
+- [After a directory rebuild, `recover --since` succeeded without the log of a gateway that was down](deletes/recover-omits-gateway-after-rebuild.md)
+- [A gateway's wrong clock hid its deletes from `recover --since`](time/recover-omits-gateway-with-wrong-clock.md)
+- [`recover --since` succeeded without the deletes that an older copy of a gateway's `data_dir` lacked](deletes/recover-omits-rolled-back-log.md)
+- [`recover --since` succeeded without the deletes of a gateway whose `data_dir` was replaced](deletes/recover-omits-replaced-data-dir.md)
+- [`confirm-destroyed` of a gateway without a store also covered each later gateway of that name](deletes/recover-omits-reused-gateway-name.md)
+- [A `recover` in progress issued a new ID after the object's takedown had succeeded](deletes/recover-outlasts-takedown.md)
+- [`recover --since` stored an object again that its user had deleted before that time](restore/recover-restores-earlier-delete.md)
+- [`recover` stored an object twice after a lost response, and printed one ID](deletes/recover-retry-leaves-duplicate.md)
+- [Under cluster version 2, `recover --since` stored objects again that users had deleted long before](deletes/recover-revives-earlier-delete-under-version-2.md)
+- [`recover` said that the bytes were erased while their holders were starting, or a disk was missing](deletes/recover-says-erased-during-mount.md)
+- [`recover --deleted-by` skipped objects whose delete the same token repeated meanwhile](deletes/recover-skips-concurrent-repeat.md)
+- [A recovered object was reported as erased while an unrecorded tus chunk had its bytes](deletes/recovered-object-ignores-unknown-chunk.md)
+- [A node of the previous release voted on registers after version 3 was committed](gateway/refused-old-node-votes.md)
+- [Orderly restarts and full tables forgot live registers](uploads/register-log-drops-live-state.md)
+- [After a rollback of the whole cluster a volume ID was issued twice, and old tombstones deleted new objects](gateway/reissued-volume-inherits-tombstones.md)
+- [A relay that answered pings but received no data kept its uploads](transport/relay-mtu-stalls-uploads.md)
+- [A restarted gateway could not read from the other site without that site's directory](directory/remote-read-needs-remote-directory.md)
+- [Reads from the other site went to nodes without a gateway, and failed](store/remote-read-picks-store-only-peers.md)
+- [Reads from the other site kept two peers that answered with errors](gateway/remote-reads-keep-failing-peers.md)
+- [Reads from the other site failed for seconds while two of its nodes were unreachable](gateway/remote-reads-wait-for-silent-peers.md)
+- [`compact --wait` failed if `removal_delay` exceeded 30 s](directory/removal-delay-fails-compaction.md)
+- [`remove-member` ended the quorum beside two stuck members](directory/remove-member-counts-stuck-members.md)
+- [A dead disk from `add-disk` raised an alarm that no command cleared](directory/removed-added-disk-stays.md)
+- [A removed gateway acknowledged deletes, which `recover --since` omitted](directory/removed-gateway-acknowledges-deletes.md)
+- [Reservations during a drain covered both replicas of a volume](store/reservation-ignores-running-job.md)
+- [`safe-to-restart` and `drain` approved steps that ended the quorum, the reads or the uploads](operations/restart-check-counts-dead-member.md)
+- [`safe-to-restart` counted a holder of registers that had just stopped](operations/restart-check-counts-stopped-holder.md)
+- [A restart hid an old register log from the leader that could refute it](uploads/restart-hides-old-register-log.md)
+- [The restart of any node kept the unsettled duplicates of its whole site](uploads/restart-keeps-duplicates-of-site.md)
+- [`admin restart` outlasted `--timeout` if a child of its program hung](time/restart-timeout-ignored.md)
+- [A restarted gateway signed and verified URLs by its own wrong clock](time/restarted-gateway-trusts-its-clock.md)
+- [Erasure stayed late for good if the directory members restarted more often than every 72 hours](time/restarts-prolong-clock-gap.md)
+- [After both new directories had started too early, every restore failed](restore/restore-cannot-be-repeated.md)
+- [After a restore, the collector missed a manifest in a volume of a writer that it had not listed](restore/restore-collects-live-parts.md)
+- [After a restore, `erasure-status` said `erased` while the parts of the object were on disk](restore/restore-erasure-ignores-parts.md)
+- [A restore failed without a remedy if a gateway had been disabled since the backup](restore/restore-fails-beside-disabled-gateway.md)
+- [A restore lost the tombstones of an emptied volume in which an object had been taken down](restore/restore-forgets-emptied-takedown.md)
+- [A restore lost the deletes of a volume after 1,024 later volumes of its disks had been emptied](restore/restore-forgets-old-emptied-volumes.md)
+- [After a restore, `erasure-status` ignored a removed disk that was newer than the backup](restore/restore-forgets-removed-disk.md)
+- [A restore did not tell its operator that a gateway's delete log was incomplete](restore/restore-hides-incomplete-delete-log.md)
+- [A restore did not report a delete log that was rolled back, or a corrupt line in that of a skipped gateway](restore/restore-hides-rolled-back-delete-log.md)
+- [After a restore, `erasure-status` said `erased` despite a copy, and `recover` published content that was taken down](restore/restore-loses-copy-links.md)
+- [A restore kept a takedown but not its mark on the original, so `recover` published the content](restore/restore-loses-takedown-of-original.md)
+- [A restore undid the deletes of a gateway that had no store and was not in the backup](restore/restore-omits-diskless-gateway.md)
+- [The volumes of stores that registered only after a restore stayed unknown](restore/restore-omits-late-stores.md)
+- [After a restore, `admin recover` published an object that had been taken down while its holders were down](restore/restore-permits-recovery-of-takedown.md)
+- [A skipped gateway that returned disabled counted as having replayed its logs](time/restore-settles-disabled-gateway.md)
+- [The collector deleted the parts of an object whose manifest was on stores that a restore had skipped](restore/restore-skip-collects-live-parts.md)
+- [A dead store that a restore had skipped could not be removed, and the audit waited for it without end](restore/restore-skipped-store-blocks-audit.md)
+- [A restore undid the acknowledged deletes that no store had saved](restore/restore-undoes-last-delete.md)
+- [`put --resumable` was not repeatable with a key or an upload URL](clients/resumable-ignores-key.md)
+- [SIGTERM made `put --resumable` delete a complete upload](clients/resumable-interrupt-deletes-upload.md)
+- [The checkpoints of a removed gateway failed `recover --since` once a new node took its name](deletes/reused-name-fails-recover.md)
+- [A rolled-back site served a deleted object while the other site answered but had no leader](directory/rollback-before-mark-serves-deleted.md)
+- [After a rolled-back upgrade, the next upgrade delayed erasure for 72 hours](time/rollback-leaves-stale-elapsed-time.md)
+- [After a rolling restart of its members, a site accepted a step of the clocks](time/rolling-restart-accepts-clock-step.md)
+- [A corrupt manifest blocked the search for abandoned parts until the next scrub](directory/rotten-manifest-blocks-collector.md)
+- [A late attempt of a part failed the completion of its S3 upload](uploads/repeated-part-fails-completion.md)
+- [The S3 export copied nothing from a private cluster](clients/s3-export-sends-no-token.md)
+- [The S3 import omitted valid keys](clients/s3-import-drops-valid-keys.md)
+- [The S3 import guessed a type when a `HEAD` failed](clients/s3-import-guesses-type.md)
+- [The S3 import confused the keys of different prefixes](clients/s3-import-mixes-prefixes.md)
+- [The S3 import exited with 0 and omitted a whole prefix if a key had the prefix's name](clients/s3-import-takes-prefix-for-file.md)
+- [Registers expired early after a rollback to the previous release, and late after the next upgrade](uploads/second-rollback-forgets-registers.md)
+- [The cleanup of crashed uploads deleted acknowledged objects](time/settler-deletes-acknowledged-after-site-loss.md)
+- [A signed path took a second object after its first was deleted](uploads/signed-path-reused-after-delete.md)
+- [Adding or replacing nodes forgot registers](uploads/signed-path-reused-after-nodes-join.md)
+- [A repeat by tus to a used signed path got 409 instead of the first ID](uploads/signed-path-tus-repeat.md)
+- [A read URL that was signed for ten years was served](gateway/signed-read-url-lifetime.md)
+- [With a wrong MTU within its site, a gateway failed every upload and stayed ready](transport/site-mtu-gateway-stays-ready.md)
+- [A site that returned from before the upgrade gave keys and signed paths a second object](upgrades/site-rollback-to-version-2-forgets-registers.md)
+- [Volumes that a restore or a rollback of both sites had lost stayed unknown for good](restore/skip-store-skips-both-sites.md)
+- [A restore ignored the delete logs of some running gateways, and deleted objects returned](restore/skipped-disk-skips-delete-log.md)
+- [A skipped gateway blocked `recover` and `takedown` of objects uploaded after the restore](restore/skipped-gateway-blocks-newer-objects.md)
+- [The audit and `remove-node` took a store that a restore had skipped for empty](restore/skipped-store-passes-guards.md)
+- [After a restore with skipped stores, every gateway of a nearly empty cluster withdrew](restore/skipped-stores-withdraw-all-gateways.md)
+- [After congestion, complete uploads waited for unrelated slow clients](uploads/slow-clients-hang-tus.md)
+- [One replaced node and one slow node freed a used signed path](uploads/slow-holder-frees-signed-path.md)
+- [A round trip of 550 ms failed half of the signed paths](uploads/slow-link-refuses-signed-paths.md)
+- [A slow upload outlived the register of its used signed path](uploads/slow-post-outlives-slot.md)
+- [A partition among one site's nodes stopped the uploads of the other site's gateways](gateway/split-site-hangs-uploads.md)
+- [The spool took 96% of the free space in place of half](gateway/spool-fills-data-dir.md)
+- [A stale location's `Retry-After` failed reads](gateway/stale-location-retry-after.md)
+- [A stale member of the other site confirmed a rolled-back directory although a current member ran too](directory/stale-member-verifies-rollback.md)
+- [After the loss of two holders, a tus upload returned to the third one's earlier state](uploads/stale-tus-state-after-loss.md)
+- [A gateway that had just started refused signed uploads and those with a `ttl`](gateway/starting-gateway-refuses-signed-uploads.md)
+- [A gateway that had just started answered tus with `clock_unconfirmed`](uploads/starting-gateway-refuses-tus.md)
+- [`status` said that five members answer while three had frozen disks](uploads/status-counts-frozen-members.md)
+- [`status` said `limited` while every upload failed](uploads/status-limited-while-all-uploads-fail.md)
+- [`status` reported no problem while all gateways of one site refused uploads](uploads/status-misses-refusing-site.md)
+- [`status` did not show a node whose `data_dir` hung](uploads/status-omits-failing-data-dir.md)
+- [`status` did not warn of a directory member's expiring certificate](uploads/status-omits-member-certificates.md)
+- [`status` said `safe` while stores that a restore had skipped held the only copies of an object](restore/status-safe-despite-skipped-stores.md)
+- [With a site's nodes cut from their directory, `status` said `refused` and `unreadable` while requests succeeded](uploads/status-takes-cut-nodes-for-dead.md)
+- [Ten lines of the status and its page were untrue or unreadable](uploads/status-untrue-lines.md)
+- [One store's restart failed an upload above 16 MiB after its whole body](store/store-loss-fails-large-upload.md)
+- [Plain clip reads took a store to over three times its memory limit](store/store-replies-exceed-memory.md)
+- [Three stuck members granted no lease while two healthy ones ran](directory/stuck-majority-grants-no-lease.md)
+- [The admin API called a live `ID.jpg` never issued](deletes/takedown-api-rejects-extension.md)
+- [`takedown`, `erasure-status` and `recover` stopped at a node without a gateway](deletes/takedown-stops-at-store-node.md)
+- [A TLS handshake that timed out with unread input used a core until the process ended](transport/tls-handshake-busy-loop.md)
+- [A token stayed valid after a directory replaced its file](operations/token-file-becomes-directory.md)
+- [A valid token got 401 while the node's token file gave I/O errors](operations/token-io-error-answers-401.md)
+- [Transferred keys left no room for signed paths and tus uploads](uploads/transferred-keys-exclude-signed-and-tus.md)
+- [A surplus shard that was kept for its trash kept older deleted bytes beyond `erase_deadline`](deletes/trash-keeps-older-deleted-bytes.md)
+- [Each retry of a long last `PATCH` started another copy, and the client never got the ID](uploads/tus-completion-retry-storm.md)
+- [tus completions held read memory while they waited for a slow link](uploads/tus-completion-starves-reads.md)
+- [A tus client's parallel uploads became permanent objects](uploads/tus-concatenation-leaves-objects.md)
+- [A tus request got `100 Continue` before a refusal that needed no body](uploads/tus-continue-before-refusal.md)
+- [A crash undid a tus upload's completion](uploads/tus-crash-leaves-dead-upload.md)
+- [Bytes that differed from their digest were acknowledged](uploads/tus-crc32c-digest-ignored.md)
+- [A tus creation with an empty chunked body got 400](uploads/tus-creation-refuses-empty-chunked.md)
+- [A tus request was refused later than 2 s after a link cut](uploads/tus-cut-refused-late.md)
+- [A tus upload could not be terminated after its last `PATCH` had failed](uploads/tus-failed-completion-blocks-termination.md)
+- [With the manual's options, tus-js-client dropped its upload after one 503](uploads/tus-js-restarts-after-503.md)
+- [Metadata that was not UTF-8 made a tus upload answer 503 for good](uploads/tus-non-utf8-metadata.md)
+- [Overlapping tus requests left live chunks, also beyond `max_size`](uploads/tus-overlap-leaks-chunk.md)
+- [A `PATCH` that stalled before its first byte got 408, after which tus clients give up](uploads/tus-stall-before-body-408.md)
+- [A repeated tus termination left the chunks live](uploads/tus-termination-leaks-chunks.md)
+- [A gateway with a wrong clock failed every signed read, and stayed ready](gateway/unconfirmed-gateway-stays-ready.md)
+- [During a site outage, one mistyped ID made a takedown remove nothing](deletes/unknown-id-blocks-takedown.md)
+- [During a cut, reads of IDs with an unknown key kept other reads out of a busy gateway](uploads/unknown-key-reads-hold-cpu-limiter.md)
+- [One store that the link did not reach failed the other site's uploads above 16 MiB](store/unreachable-store-fails-large-uploads.md)
+- [An idle leader that could not read its tables kept leading](directory/unreadable-leader-keeps-leading.md)
+- [A directory rebuild under cluster version 2 counted as the loss of the site's registers](upgrades/upgrade-after-rebuild-declares-registers-lost.md)
+- [Under cluster version 2, a whole rack was approved for a restart](upgrades/upgrade-by-rack-fails-requests.md)
+- [An upload got 201 after its object had expired](time/upload-outlasts-ttl.md)
+- [A site stayed ready for uploads while all nodes of the other had lost each other](gateway/upload-readiness-ignores-isolated-site.md)
+- [`/readyz/uploads` stayed 200 while the other site could not place a volume](gateway/upload-readiness-ignores-other-site.md)
+- [A gateway that reached no store of its site stayed ready for uploads](gateway/upload-readiness-ignores-own-site.md)
+- [An upload that could get no volume waited without a limit](gateway/upload-waits-forever-for-volume.md)
+- [An upload waited for minutes on a lost connection](gateway/upload-waits-on-dead-connection.md)
+- [An HTTP/1.0 upload without `Content-Length` got 201 for an empty object](store/upload-without-length-stores-nothing.md)
+- [`haystore verify` passed a tombstone file with a flipped bit in a frame's length](gateway/verify-misses-tombstone-damage.md)
+- [A restore from a backup older than the upgrade forgot its skipped stores](restore/version-2-backup-forgets-skipped-stores.md)
+- [Register logs from before the upgrade counted as complete, so a rebuilt directory recorded no loss](upgrades/version-2-copy-counts-as-complete.md)
+- [Under cluster version 2, `safe-to-restart` approved a node beside a dead holder of its registers](upgrades/version-2-restart-ignores-dead-holder.md)
+- [Under version 2, a gateway that started during a cut held tus requests for 10 s](upgrades/version-2-tus-stalls-during-cut.md)
+- [A gateway with a wrong clock accepted expired URLs and refused valid ones for good](time/wrong-clock-accepts-expired-urls.md)
+- [At a gateway with a wrong clock, each concurrent repeat left a live duplicate](time/wrong-clock-keeps-duplicates.md)
+- [One gateway's wrong clock let a key store its deleted object again](time/wrong-clock-revives-deleted-key.md)
+- [One node whose clock was ahead omitted unexpired objects from `admin list` and `admin export`](clients/wrong-clock-shortens-export.md)
+- [Wrong clocks erased trash within its retention](time/wrong-clocks-end-trash.md)

@@ -1,0 +1,12 @@
+# Through HAProxy or nginx, an upload fails if its client shuts down its sending side
+
+Status: open
+
+- **Found by** a model fixing [the objects of disconnected clients](haproxy-disconnect-keeps-object.md).
+- **Symptom:** the client gets no 201, and no object stays. A gateway without a balancer answers it.
+- **Cause:** a close and a shutdown both send a FIN. A gateway tells them apart by sending one byte of the response ahead, but a balancer forwards only whole headers.
+- **Fix:** none. Without HAProxy's `abortonclose` the upload succeeds, but a disconnect does not reach the gateway, which then keeps an object whose ID nobody has. Removing `nolinger` did not help.
+- **Test:** `TestBalancersAbortAHalfClosedUpload` asserts the failure.
+- **Cost:** none.
+
+HAProxy answers 400, and a repeat that shuts down again fails again. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and `TestBalancersAbortAHalfClosedUpload` now asserts that behaviour.

@@ -1,0 +1,10 @@
+# A site with one usable machine kept deleted bytes beyond `erase_deadline`.
+
+Status: narrowed
+
+- **Found by:** a model reproducing the known issues.
+- **Symptom:** with one of two nodes dead, the other kept a deleted object.
+- **Cause:** a shard is removed only on proof of two replicas on distinct machines of its site.
+- **Fix:** a replica is [purged in place](../../decisions/store/purge-in-place.md), which removes no shard. The intent protects the neighbouring needles. An earlier prototype compacted the volume to one replica, but the old file had to stay. A lone data fragment of a stripe still keeps its deleted needles until the parity's nodes return or are removed, because a decode would need them. `HaystoreErasureOverdue` covers that.
+- **Test:** `TestSiteWithOneMachineErasesByTheDeadline`, `TestSingleReplicaIsPurgedBeforeTheDeadline`. `TestSingleDataFragmentKeepsDeletedBytesUntilItsParityReturnsOrIsRemoved` asserts the [remaining limit](../../../docs/use/guarantees.md#bytes-that-outlive-a-delete).
+- **Cost:** none.

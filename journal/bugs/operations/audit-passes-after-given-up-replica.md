@@ -1,0 +1,21 @@
+# `remove-node` gave up the only current write replica without `--force`, and the audit then passed.
+
+Status: narrowed
+
+**Found by** a model reproducing the known issues on real processes.
+
+**How it showed.** Three holders of an open volume started from snapshots, and the fourth was removed. 20 of 20 new objects were unreadable, and both commands exited with 0.
+
+**Cause.** The check of a removal considered only the needles below the provisional length.
+
+**Fix.** `remove-node` and `remove-disk` need `--force` while a volume's length awaits that replica. The [minimum length](../store/corrupt-last-needle-raises-no-alarm.md) raises the alarm after any other way of giving it up.
+A writer's seal that no store can confirm raises that length too, because a writer that stops sends no further report.
+
+**What remains.** If the writer dies and all four write replicas are rolled back or given up, the objects since the last minimum length vanish. From cluster version 4 the audit reports an unverified tail, and the case is in the failure model. Two executions leave the same bytes on every disk:
+(A) the five machines lose power after needle 5; (B) their disks are snapshotted after needle 5, needles 6 to 9 are acknowledged, and the machines restart from the snapshots before the next report.
+The audit knows in both that no process can vouch for the tail. Failing for that would fail after every power loss, which loses nothing, until an operator accepts a loss for each open volume without any evidence.
+Only a directory commit before each 201 would separate them.
+
+**Tests.** `TestVolumeKeepsItsRedundancyUntilAnAbsentWriteReplicaIsAbandoned` and `TestDeadMachineAfterRestartOfEveryProcess` were changed to expect the refusal before they force the removal. `TestWritersCountBecomesTheMinimumLengthIfNoStoreConfirmsIt` covers the writer's seal. `TestAuditReportsATailThatAllWriteReplicasMayHaveLost` covers the report.
+
+**Cost.** A node that dies in a power loss of all four holders needs `--force` or `accept-loss` to be removed.

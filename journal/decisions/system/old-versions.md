@@ -1,0 +1,19 @@
+# Versions 1 and 2 no longer run beside this build
+
+**Problem.** Four known issues existed only while version 2 was committed, in the seconds after it, or beside a gateway of version 1.
+Epoch 0 of the registers alone needed six flags in the table, two record kinds, and a second lookup of every key for 150 minutes after each start of a gateway.
+
+| option | result |
+|---|---|
+| refuse stored state below version 3 | rejected: released data must open |
+| raise the stored version when a member opens it | rejected: members must apply the rest of an old log by the old rules, and at the same index |
+| refuse old builds in the handshake | impossible: versions 2 and 3 have one wire protocol |
+| extend the gate of version 1 to version 2 | chosen: one constant |
+
+Below version 3 a directory creates, seals and removes nothing, and gateways have no register layout, so they refuse uploads. Reads and deletes go on, which lets
+the sites be upgraded in turn. A new directory starts at version 3, not 4, because it may be a rebuild beside a site that can still roll back.
+
+The proposer's side of epoch 0 is deleted. Its log records still load and are transferred, so signed paths and tus uploads survive. A key of version 2 was kept in
+its gateway's site, and is now looked up only in its home site: after a direct upgrade, about half of the last 75 minutes' keys are unknown. Going through version 3 avoids that.
+
+The version checks in `directory/state` stay, since stored Raft logs replay through them.
