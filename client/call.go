@@ -24,15 +24,19 @@ type call struct {
 	holders  []string // in the nearest site
 	usedURLs []string
 	isWrite  bool
-	// pinnedSite, if set, may have stored the upload, and under cluster version 2 is the one site that knows its key.
+	// pinnedSite, if set, may have stored the upload.
 	pinnedSite *int
 	// notBefore is when each site may be tried again, as its Retry-After demands.
 	notBefore    [siteCount]time.Time
 	failureCount int
+	// answerCount is the client's at the last refusal of a batch call.
+	answerCount uint64
 	// fallbackStreak counts the latest consecutive picks in the fallback site.
 	fallbackStreak int
-	// hasFreeRetry is set after the failure of a location hint, which uses up no attempt.
+	// hasFreeRetry is set after a reroute or the failure of a location hint, which use up no attempt.
 	hasFreeRetry bool
+	// isRerouted keeps a read in the site whose gateway has referred it to another.
+	isRerouted bool
 }
 
 // pickGateway prefers one site for two requests and then alternates, so that a dark site with many gateways does not
@@ -54,7 +58,7 @@ func (c *call) pickGateway() gateway {
 		return c.markUsed(preferred)
 	}
 	isOtherHealthy = isOtherHealthy && (share == 0 || c.client.getSiteShare(fallbackSite) > 0)
-	if share == 0 || count == 0 && rand.Float64() >= share || count > 0 && count%2 == 0 {
+	if share == 0 || count == 0 && !c.isRerouted && rand.Float64() >= share || count > 0 && count%2 == 0 {
 		preferred, isPreferredHealthy, other, isOtherHealthy = other, isOtherHealthy, preferred, isPreferredHealthy && share > 0
 	}
 	if isOtherHealthy && (!isPreferredHealthy || c.getDelay(other) < c.getDelay(preferred)) {
@@ -93,6 +97,8 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 	switch {
 	case errors.Is(err, context.Canceled):
 	case err == nil || isStatus && !isRetryable(err):
+		c.client.answerCount.Add(1)
+		c.client.retries.RecordSuccess()
 		c.client.gateways.recordSuccess(gateway)
 		c.client.sites[gateway.site].recordSuccess()
 	case isRetryable(err):
@@ -135,7 +141,7 @@ func (c *call) waitForRetry(ctx context.Context, gateway gateway, lastError erro
 	}
 	backoff := min(initialBackoff<<min(c.failureCount, 16), maxBackoff)
 	delay := c.getDelay(gateway) + backoff/2 + rand.N(backoff/2)
-	if c.failureCount++; c.failureCount < c.client.options.MaxAttempts && delay <= maxRetryAfter {
+	if c.takeAttempt(ctx, lastError) && delay <= maxRetryAfter {
 		if wakeup.Sleep(ctx, delay); ctx.Err() == nil {
 			return nil
 		}

@@ -14,21 +14,21 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/format/storedheaders"
 	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/sys/hostdial"
 )
 
 const (
-	objectsPath      = "/v1/objects"
-	maxReplySize     = MaxDeleteBatch << 10
-	locationLifetime = 30 * time.Second
-	lookupTimeout    = time.Second
+	objectsPath  = "/v1/objects"
+	maxReplySize = MaxDeleteBatch << 10
+	// idleConnectionTimeout is just below a gateway's default idle_timeout.
+	idleConnectionTimeout = 110 * time.Second
+	lookupTimeout         = time.Second
 )
 
 // Options configures a Client. Only URLs is required.
@@ -59,18 +59,21 @@ type Info struct {
 	Size        int64
 	ContentType string
 	ETag        string
+
+	storedHeaders storedheaders.Fields
 }
 
 // Client calls one cluster. It is safe for concurrent use, and learns from its calls, so share one.
 type Client struct {
-	options   Options
-	http      *http.Client
-	gateways  *gatewaySet
-	locations *locations.Cache
-	hedges    hedge.Policy
-	sites     [siteCount]siteHealth
-	// readsNeedToken is set once a configured gateway has refused an anonymous lookup. Until then no location hint gets the token.
-	readsNeedToken atomic.Bool
+	options  Options
+	http     *http.Client
+	gateways *gatewaySet
+	direct   *directReads
+	hedges   hedge.Policy
+	sites    [siteCount]siteHealth
+	// retries is the budget of retries in an overload, and answerCount counts the requests that got a final answer.
+	retries     hedge.Policy
+	answerCount atomic.Uint64
 }
 
 // New returns a client. It does not contact the cluster.
@@ -87,8 +90,9 @@ func New(options Options) (*Client, error) {
 	if options.Transport == nil {
 		options.Transport = NewTransport()
 	}
-	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: validation.CheckRedirect}, gateways: &gatewaySet{}}
+	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: checkRedirect}, gateways: &gatewaySet{}}
 	c.hedges = hedge.Policy{MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
+	c.retries = hedge.Policy{Percent: retryPercent, Burst: retryBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
 		for _, text := range urls {
 			parsed, err := validation.ParseServerURL(text)
@@ -98,7 +102,8 @@ func New(options Options) (*Client, error) {
 			c.gateways.urls[site] = append(c.gateways.urls[site], parsed.String())
 		}
 	}
-	c.locations = locations.NewCache(locationLifetime, c.lookUpLocations)
+	c.gateways.sortURLs()
+	c.direct = newDirectReads()
 	return c, nil
 }
 
@@ -108,7 +113,7 @@ func NewTransport() *http.Transport {
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           newPacedDialer(dialGateway).dialContext,
 		MaxIdleConnsPerHost:   4096,
-		IdleConnTimeout:       30 * time.Second,
+		IdleConnTimeout:       idleConnectionTimeout,
 		ExpectContinueTimeout: time.Second,
 		DisableCompression:    true,
 	}
@@ -134,29 +139,6 @@ func (c *Client) Delete(ctx context.Context, id ID) error {
 		}
 		return call.recordOutcome(gateway, err)
 	})
-}
-
-func (c *Client) lookUpLocations(id string) (locations.Response, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-	defer cancel()
-	gateway, _ := c.gateways.pickInSite(nearestSite, false, nil, nil)
-	var response locations.Response
-	lookup := request{method: http.MethodGet, path: ID(id).getPath() + "/locations", isAnonymous: !c.readsNeedToken.Load()}
-	err := c.fetchJSON(ctx, gateway, lookup, &response)
-	if lookup.isAnonymous && errors.Is(err, ErrUnauthorized) {
-		c.readsNeedToken.Store(true)
-		return c.lookUpLocations(id)
-	}
-	if err != nil {
-		return response, err
-	}
-	// A hint must not move the token or the ID from HTTPS to plain HTTP.
-	for _, holder := range response.URLs {
-		if strings.HasPrefix(gateway.url, "https:") && !strings.HasPrefix(holder, "https:") {
-			return locations.Response{}, nil
-		}
-	}
-	return response, nil
 }
 
 func (c *Client) fetchJSON(ctx context.Context, gateway gateway, request request, reply any) error {

@@ -21,7 +21,7 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // pacedDialer keeps a burst of small reads, such as the backlog of a failover, from opening a connection each, which would
 // overload the gateway. While a request's dial waits, http.Transport gives it the next idle connection.
-// See journal/dark-site.md.
+// See journal/decisions/gateway/dark-site.md.
 type pacedDialer struct {
 	dial  dialFunc
 	mutex sync.Mutex

@@ -14,7 +14,7 @@ import (
 // Test for these errors with errors.Is.
 var (
 	// ErrNotFound means that the object is deleted or expired, or that its ID was never issued. It is final, except as
-	// docs/guarantees.md describes for wrong clocks and old disks.
+	// docs/use/guarantees.md describes for wrong clocks and old disks.
 	ErrNotFound = errors.New("object not found")
 	// ErrUnavailable means that every attempt failed. The call may succeed later.
 	ErrUnavailable = errors.New("cluster unavailable")

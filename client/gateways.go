@@ -1,10 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 const (
@@ -29,9 +34,11 @@ type gateway struct {
 
 // gatewaySet holds the configured gateways, and which gateways or holders have failed lately.
 type gatewaySet struct {
+	// urls is in the order of sortURLs.
 	urls [siteCount][]string
 	// failures maps a gateway to its failure, until it answers again.
 	failures sync.Map
+	keys     keyGenerator
 }
 
 type failure struct {
@@ -55,12 +62,23 @@ func (s *gatewaySet) recordFailure(picked gateway) {
 
 func (s *gatewaySet) recordSuccess(picked gateway) { s.failures.Delete(picked) }
 
+// sortURLs orders the gateways by a hash, so that all clients write through the same ones, which are spread over the racks.
+func (s *gatewaySet) sortURLs() {
+	for _, urls := range s.urls {
+		slices.SortFunc(urls, func(left, right string) int { return cmp.Compare(xxhash.Sum64String(left), xxhash.Sum64String(right)) })
+	}
+}
+
 // pickInSite returns a random holder or else a random gateway, among those neither used nor avoided.
 // If there is none, isHealthy is false and the pick is an avoided gateway or, as the last choice, a used one.
 func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) (picked gateway, isHealthy bool) {
 	now, configured := time.Now(), s.urls[site]
 	picked = gateway{url: configured[rand.IntN(len(configured))], site: site, isForWrites: isForWrites}
-	for listIndex, urls := range [][]string{holders, configured} {
+	var writers []string
+	if isForWrites {
+		writers = configured[:min(len(configured), cluster.MaxUploadGateways)]
+	}
+	for listIndex, urls := range [][]string{holders, writers, configured} {
 		first := rand.IntN(max(len(urls), 1))
 		for offset := range urls {
 			if url := urls[(first+offset)%len(urls)]; !slices.Contains(usedURLs, url) {

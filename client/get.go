@@ -7,6 +7,10 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 // Head returns an object's description.
@@ -62,6 +66,8 @@ func (c *Client) GetRange(ctx context.Context, id ID, offset, length int64) (*Re
 type Reader struct {
 	// Info describes the whole object.
 	Info
+	// LastModified is the time of the upload, or zero if the gateway has not sent it.
+	LastModified time.Time
 
 	ctx         context.Context
 	call        *call
@@ -70,6 +76,9 @@ type Reader struct {
 	checksum    hash.Hash32 // nil for a partial range
 	attempt     *readAttempt
 	err         error
+	needle      cluster.NeedleKey
+	// rerouteBudget is how often gateways may still refer the read to another.
+	rerouteBudget int
 }
 
 func (c *Client) openReader(ctx context.Context, method string, id ID, offset, end int64) (*Reader, error) {
@@ -77,18 +86,19 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 	if err != nil {
 		return nil, err
 	}
-	var holders []string
-	if !c.options.DisableDirectReads {
-		holders = c.locations.Get(decoded.Needle, string(id))
+	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: &call{client: c}, needle: decoded.Needle, method: method, offset: offset, end: end}
+	if holders, isDirect := c.direct.findHolders(r.needle); isDirect && !c.options.DisableDirectReads && !decoded.IsManifest {
+		r.call.holders, r.rerouteBudget = holders, maxRerouteCount
 	}
-	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: &call{client: c, holders: holders}, method: method, offset: offset, end: end}
 	if end-offset == r.Size {
 		r.checksum = newChecksum()
 	}
 	if err := r.call.retry(ctx, r.requestRemainder); err != nil {
 		return nil, err
 	}
-	r.ContentType, r.ETag = r.attempt.response.Header.Get("Content-Type"), r.attempt.response.Header.Get("ETag")
+	header := r.attempt.response.Header
+	r.ContentType, r.ETag, r.storedHeaders = header.Get("Content-Type"), header.Get("ETag"), selectStoredHeaders(header)
+	r.LastModified, _ = http.ParseTime(header.Get("Last-Modified")) // zero if it is absent
 	return r, nil
 }
 
@@ -101,7 +111,10 @@ func (r *Reader) requestRemainder(first gateway) error {
 		read.byteRange = fmt.Sprintf("bytes=%d-%d", r.offset, r.end-1)
 		expectedRange = fmt.Sprintf("bytes %d-%d/%d", r.offset, r.end-1, r.Size)
 	}
+	mayReroute, isHolder := r.mayReroute(first), slices.Contains(r.call.holders, first.url)
 	r.attempt = r.call.sendHedged(r.ctx, first, func(ctx context.Context, gateway gateway) (*http.Response, error) {
+		read := read
+		read.mayReroute = mayReroute && gateway == first
 		response, err := r.call.client.sendRequest(ctx, gateway, read)
 		if err != nil {
 			return nil, err
@@ -113,6 +126,7 @@ func (r *Reader) requestRemainder(first gateway) error {
 		}
 		return response, nil
 	})
+	r.updateRoute(first, isHolder)
 	return r.attempt.err
 }
 

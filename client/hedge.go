@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 )
@@ -66,7 +67,7 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 		case <-overdue:
 			// Leaving a site that is down is failover, which needs no budget.
 			isFailover := c.recordOverdue(pending)
-			if isFailover || hedgeCount < maxHedgeCount && policy.TakeTokens(1) {
+			if c.abandonSilentHints(pending) || isFailover || hedgeCount < maxHedgeCount && policy.TakeTokens(1) {
 				hedgeCount++
 				if gateway := c.pickGateway(); c.getDelay(gateway) == 0 {
 					startAttempt(gateway)
@@ -74,6 +75,10 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 			}
 		case attempt := <-finished:
 			delete(pending, attempt)
+			if _, isRerouted := errors.AsType[*rerouteError](attempt.err); isRerouted {
+				attempt.cancel()
+				return attempt
+			}
 			if c.recordOutcome(attempt.gateway, attempt.err) == nil {
 				policy.RecordLatency(time.Since(attempt.start))
 				c.avoidOvertaken(pending, attempt)
@@ -85,6 +90,20 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 			}
 		}
 	}
+}
+
+// abandonSilentHints counts an overdue hint, and reports whether the call should now turn to the configured gateways.
+func (c *call) abandonSilentHints(pending map[*readAttempt]bool) bool {
+	for attempt := range pending {
+		if !attempt.gateway.isHint {
+			return false
+		}
+	}
+	if c.client.direct.recordHintOutcome(false); !c.client.direct.isSuspended() {
+		return false
+	}
+	c.holders = nil
+	return true
 }
 
 // recordOverdue counts pending attempts against their site if they share one, and reports whether the call should leave it.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash"
@@ -42,10 +41,10 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 	if err != nil {
 		return Info{}, fmt.Errorf("read upload body: %w", err)
 	}
-	info := Info{ContentType: cmp.Or(contentType, "application/octet-stream")}
+	info := Info{ContentType: cmp.Or(contentType, "application/octet-stream"), storedHeaders: settings.storedHeaders}
 	call := &call{client: c, isWrite: true}
-	if source.stream != nil && !settings.hasCallerKey {
-		settings.idempotencyKey = "" // no attempt follows one that has sent the whole stream
+	if source.stream == nil && !settings.hasCallerKey { // no attempt follows one that has sent a whole stream
+		settings.idempotencyKey = c.gateways.keys.generateKey()
 	}
 	var keys keyTracker
 	err = call.retry(ctx, func(gateway gateway) error {
@@ -70,6 +69,9 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 	if err != nil {
 		return Info{}, err
 	}
+	if !settings.hasCallerKey && !settings.hasUploadURL {
+		c.gateways.keys.recordUpload(info.ID)
+	}
 	source.markConsumed()
 	return info, nil
 }
@@ -77,7 +79,7 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 // sendUpload makes one attempt, and fills in info.
 func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putSettings, content *uploadAttempt, info *Info) error {
 	upload := request{method: http.MethodPost, path: settings.path, contentType: info.ContentType, body: contextio.NewReader(ctx, content), size: content.source.getSize()}
-	if upload.header = (http.Header{}); settings.idempotencyKey != "" {
+	if upload.header = settings.header.Clone(); settings.idempotencyKey != "" {
 		upload.header.Set("Idempotency-Key", settings.idempotencyKey)
 	}
 	if upload.size >= 0 {
@@ -99,7 +101,7 @@ func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putS
 	}
 	if err := reply.ID.checkContent(size, checksum); err != nil {
 		// The gateway had no digest to check: the body is a long stream, or a proxy removed the header.
-		settings.idempotencyKey = rand.Text() // the old one belongs to that object
+		settings.idempotencyKey = c.gateways.keys.generateKey() // the old one belongs to that object
 		return fmt.Errorf("upload to %s: %w", gateway.url, c.discardCorruptObject(ctx, reply.ID, settings.hasCallerKey || settings.hasUploadURL, err))
 	}
 	info.ID, info.Size, info.ETag = reply.ID, size, reply.ETag

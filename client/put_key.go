@@ -3,6 +3,10 @@ package client
 import (
 	"crypto/rand"
 	"errors"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/registerkey"
 )
 
 const (
@@ -13,6 +17,24 @@ const (
 	// maxRefusedKeyCount is how many of its own keys Put tries before it sends none.
 	maxRefusedKeyCount = 2
 )
+
+// keyGenerator draws idempotency keys whose home is the site of the client's gateways, so that recording them does not
+// cross the link. It learns that site from the last upload.
+type keyGenerator struct{ site atomic.Pointer[cluster.Site] }
+
+func (g *keyGenerator) generateKey() string {
+	if site := g.site.Load(); site != nil {
+		return registerkey.GenerateIdempotencyKey(*site)
+	}
+	return rand.Text()
+}
+
+// recordUpload takes an ID that the answering gateway has probably stored itself.
+func (g *keyGenerator) recordUpload(id ID) {
+	if decoded, err := id.decode(); err == nil {
+		g.site.Store(new(decoded.Needle.Volume.GetIncarnation().GetSite()))
+	}
+}
 
 // keyTracker follows the attempts of one Put.
 type keyTracker struct {
@@ -33,7 +55,9 @@ func (t *keyTracker) replaceRefusedKey(settings *putSettings, err error, isBodyS
 	if t.mayBeRecorded || settings.hasCallerKey || settings.idempotencyKey == "" {
 		return false
 	}
-	settings.idempotencyKey = rand.Text()
+	// A site that has lost its registers refuses all of its keys.
+	refusedSite := registerkey.GetHomeSite(registerkey.HashIdempotencyKey([]byte(settings.idempotencyKey)))
+	settings.idempotencyKey = registerkey.GenerateIdempotencyKey(refusedSite.GetPeer())
 	if t.refusedCount++; t.refusedCount >= maxRefusedKeyCount {
 		settings.idempotencyKey = ""
 	}

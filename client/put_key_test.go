@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/registerkey"
 )
 
 func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
@@ -83,4 +86,24 @@ func writeInjectedError(w http.ResponseWriter, status int, code string) {
 	w.Header().Set("X-Request-Id", "1")
 	w.WriteHeader(status)
 	_, _ = fmt.Fprintf(w, `{"code":%q,"message":"injected","request_id":"1"}`, code)
+}
+
+func TestPutDrawsKeysInItsGatewaysSiteUntilThatRefusesOne(t *testing.T) {
+	store, gateways := startClient(t, 1, 0, client.Options{})
+	first, err := objectid.Parse(string(putContent(t, store, makeContent(1))))
+	require.NoError(t, err)
+	gatewaySite, homeSites := first.Needle.Volume.GetIncarnation().GetSite(), make(chan cluster.Site, 8)
+	gateways.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		homeSite := registerkey.GetHomeSite(registerkey.HashIdempotencyKey([]byte(r.Header.Get("Idempotency-Key"))))
+		if homeSites <- homeSite; homeSite == gatewaySite {
+			writeInjectedError(w, http.StatusServiceUnavailable, "idempotency_key_unavailable")
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+	for range 12 {
+		putContent(t, store, makeContent(1))
+		require.Equal(t, gatewaySite, <-homeSites)
+		require.Equal(t, gatewaySite.GetPeer(), <-homeSites)
+	}
 }

@@ -2,15 +2,16 @@ package client
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"strings"
 	"time"
 	"unicode"
 
 	"github.com/mipic/haystore/internal/format/signedurl"
+	"github.com/mipic/haystore/internal/format/storedheaders"
 )
 
 // PutOption changes one upload.
@@ -20,6 +21,8 @@ type putSettings struct {
 	path           string
 	ttl            time.Duration
 	idempotencyKey string
+	header         http.Header
+	storedHeaders  storedheaders.Fields
 	// With either of these, the gateway may return the ID of an earlier call's object.
 	hasCallerKey, hasUploadURL bool
 }
@@ -35,12 +38,15 @@ func WithUploadURL(path string) PutOption {
 	return func(settings *putSettings) { settings.path = path }
 }
 
-func applyPutOptions(defaultPath string, options []PutOption) (settings putSettings, _ error) {
+func applyPutOptions(defaultPath string, options []PutOption) (settings putSettings, err error) {
+	settings.header = http.Header{}
 	for _, applyOption := range options {
 		applyOption(&settings)
 	}
+	if settings.storedHeaders, err = storedheaders.Encode(settings.header); err != nil {
+		return settings, err
+	}
 	settings.hasCallerKey, settings.hasUploadURL = settings.idempotencyKey != "", settings.path != ""
-	settings.idempotencyKey = cmp.Or(settings.idempotencyKey, rand.Text())
 	switch {
 	case settings.ttl < 0:
 		return settings, fmt.Errorf("ttl is %s, expected a positive duration, or 0 for no expiry", settings.ttl)

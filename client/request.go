@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/mipic/haystore/internal/api/locations"
 )
 
 // expectContinueSize is the upload size from which the gateway is asked for permission first. That costs a round
@@ -29,6 +31,7 @@ type request struct {
 	size         int64 // of body; -1 if unknown
 	isAnonymous  bool
 	isSmallRead  bool
+	mayReroute   bool
 	header       http.Header
 }
 
@@ -60,7 +63,13 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 			httpRequest.Header.Set(name, value)
 		}
 	}
-	if c.options.Token != "" && !r.isAnonymous && (!gateway.isHint || c.readsNeedToken.Load()) {
+	if r.mayReroute {
+		httpRequest.Header.Set(locations.HeaderRouting, locations.RoutingDirect)
+	}
+	if hasBatchPriority(ctx) {
+		httpRequest.Header.Set("Priority", "u=7")
+	}
+	if c.options.Token != "" && !r.isAnonymous && (!gateway.isHint || c.direct.needsToken.Load()) {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
 	if r.size != 0 {
@@ -70,6 +79,9 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		}
 	}
 	response, err := c.http.Do(httpRequest)
+	if gateway.isHint && !errors.Is(err, context.Canceled) {
+		c.direct.recordHintOutcome(err == nil)
+	}
 	if err != nil {
 		cancel(nil)
 		if urlError, ok := errors.AsType[*url.Error](err); ok {
@@ -83,6 +95,9 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
+		if reroute := parseReroute(response); r.mayReroute && reroute != nil {
+			return nil, reroute
+		}
 		return nil, readFailure(gateway, r.method, response)
 	}
 	return response, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -47,10 +48,11 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 	if err != nil || source.stream != nil {
 		return Info{}, fmt.Errorf("read upload body: %w", cmp.Or(err, errors.New("a long stream cannot be resumed")))
 	}
-	info := Info{Size: source.getSize(), ContentType: cmp.Or(contentType, "application/octet-stream")}
+	info := Info{Size: source.getSize(), ContentType: cmp.Or(contentType, "application/octet-stream"), storedHeaders: settings.storedHeaders}
 	creation := request{method: http.MethodPost, path: settings.path, header: http.Header{
 		"Upload-Length": {fmt.Sprint(info.Size)}, "Upload-Metadata": {"filetype " + base64.StdEncoding.EncodeToString([]byte(info.ContentType))},
 	}}
+	maps.Copy(creation.header, settings.header)
 	u, call := &resumableUpload{client: c, content: source.replayable}, &call{client: c, isWrite: true}
 	err = call.retry(ctx, func(gateway gateway) error {
 		first, previousOffset := creation, u.offset

@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/registerkey"
 	"github.com/mipic/haystore/internal/format/signedurl"
 )
 
@@ -17,6 +19,11 @@ type UploadLimits struct {
 	ContentType string
 	// ObjectTTL, unless zero, makes the object expire.
 	ObjectTTL time.Duration
+	// Site, "a" or "b", is where the upload will probably arrive, which saves it two round trips between the sites.
+	// It may be empty. CreateUploadURL ignores it, and takes the site of its gateway.
+	Site string
+	// Tenant is the owner of SignUploadURL's secret, or empty for the default tenant. CreateUploadURL takes that of its token.
+	Tenant string
 }
 
 func checkURLExpiry(expires time.Time) error {
@@ -27,7 +34,7 @@ func checkURLExpiry(expires time.Time) error {
 }
 
 // SignReadURL returns a path that reads the object on any gateway until expires, which must be within 7 days. secret is a
-// line of the cluster's security.url_secret_file. It makes no request.
+// line of the cluster's security.url_secret_file, or the URL secret of the object's tenant. It makes no request.
 func SignReadURL(secret string, id ID, expires time.Time) (string, error) {
 	if _, err := id.decode(); err != nil {
 		return "", err
@@ -43,7 +50,14 @@ func SignReadURL(secret string, id ID, expires time.Time) (string, error) {
 func SignUploadURL(secret string, limits UploadLimits, expires time.Time) (string, error) {
 	signed := signedurl.Upload{
 		MaxSize: limits.MaxSize, ExpiresUnix: expires.Unix(), ObjectTTLSeconds: roundUpToSeconds(limits.ObjectTTL),
-		Nonce: signedurl.GenerateNonce(time.Now()), ContentType: limits.ContentType,
+		Nonce: signedurl.GenerateNonce(time.Now()), ContentType: limits.ContentType, Tenant: limits.Tenant,
+	}
+	if limits.Site != "" {
+		var site cluster.Site
+		if err := site.UnmarshalText([]byte(limits.Site)); err != nil {
+			return "", err
+		}
+		signed.Nonce = registerkey.GenerateNonce(signed, time.Now(), site)
 	}
 	if err := checkURLExpiry(expires); err != nil {
 		return "", err

@@ -2,6 +2,30 @@
 rule_files: [alerts.yaml]
 evaluation_interval: 15s
 tests:
+  - name: a loss of names raises an alert although the table is empty
+    interval: 1m
+    input_series:
+      - {series: haystore_table_rows, values: 0x10}
+      - {series: haystore_table_names_lost, values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"HaystoreName.*"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="HaystoreNamesLost"}', value: 1}]
+  - name: the name table raises alerts at 80% of its limit, and while a rebuilt site has no names
+    interval: 1m
+    input_series:
+      - {series: 'haystore_table_rows{instance="filling"}', values: 9x10}
+      - {series: 'haystore_table_stored_bytes{instance="filling"}', values: 81x10}
+      - {series: 'haystore_table_max_bytes{instance="filling"}', values: 100x10}
+      - {series: 'haystore_table_unavailable{instance="filling"}', values: 0x10}
+      - {series: 'haystore_table_rows{instance="rebuilt"}', values: 0x10}
+      - {series: 'haystore_table_unavailable{instance="rebuilt"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"HaystoreNameTable.*"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="HaystoreNameTableFilling",instance="filling"}', value: 1}
+          - {labels: '{alertname="HaystoreNameTableUnavailable",instance="rebuilt"}', value: 1}
   - name: one failing gateway of 1,500 is reported
     interval: 15s
     input_series:
@@ -11,6 +35,22 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HaystoreGatewayFailing",instance="one"}', value: 1}]
+  - name: space raises alerts only above the planned 90%, or while jobs wait for it
+    interval: 1m
+    input_series:
+      - {series: 'haystore_directory_used_share{site="a"}', values: 0.89x70}
+      - {series: 'haystore_directory_used_share{site="b"}', values: 0.95x70}
+      - {series: 'haystore_directory_jobs_waiting_for_space{site="a",purpose="repair"}', values: 0x70}
+      - {series: 'haystore_directory_jobs_waiting_for_space{site="b",purpose="repair"}', values: 24x70}
+      - {series: 'haystore_directory_resync_time_until_full_seconds{site="a"}', values: 1800000x70}
+      - {series: 'haystore_directory_resync_time_until_full_seconds{site="b"}', values: 900000x70}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing",alertname=~".*(Filling|FullSoon|Space)"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="HaystoreSiteFilling",site="b"}', value: 1}
+          - {labels: '{alertname="HaystoreSiteFullSoon",site="b"}', value: 1}
+          - {labels: '{alertname="HaystoreJobsWaitForSpace",site="b"}', value: 1}
   - name: an outage of 45 s pages nobody after its end
     interval: 15s
     input_series:
@@ -79,17 +119,20 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HaystoreClocksStepped",site="a"}', value: 1}]
-  - name: a gap in a site's time is reported for six hours
+  - name: a gap in a site's time is reported until it is closed
     interval: 1m
     input_series:
-      - {series: 'haystore_directory_clock_gap_seconds{site="a"}', values: 7200x400}
+      - {series: 'haystore_directory_clock_gap_seconds{site="a"}', values: 7200x400 0x9}
       - {series: 'haystore_directory_clock_gap_seconds{site="b"}', values: 0x400}
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: '{alertname="HaystoreClocksUnconfirmed",site="a"}', value: 1}]
-      - expr: ALERTS{alertname="HaystoreClocksUnconfirmed"}
+      - expr: count(ALERTS{alertname="HaystoreClocksUnconfirmed"})
         eval_time: 370m
+        exp_samples: [{labels: '{}', value: 1}]
+      - expr: ALERTS{alertname="HaystoreClocksUnconfirmed"}
+        eval_time: 405m
         exp_samples: []
   - name: corruption that a scrub repairs is reported
     interval: 1m
@@ -99,3 +142,32 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HaystoreCorruptionFound",site="a"}', value: 1}]
+  - name: unconfirmed disks are reported, unless a witness answers soon
+    interval: 15s
+    input_series:
+      - {series: 'haystore_directory_disks_unconfirmed{site="a"}', values: 1x8}
+      - {series: 'haystore_directory_disks_unconfirmed{site="b"}', values: 0 0 0 0 1 0x3}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="HaystoreDisksUnconfirmed",site="a"}', value: 1}]
+  - name: the HTTPS certificate raises an alert 14 days before it expires
+    interval: 1m
+    input_series:
+      - {series: 'haystore_gateway_certificate_expiry_timestamp_seconds{site="a"}', values: 1200000x5}
+      - {series: 'haystore_gateway_certificate_expiry_timestamp_seconds{site="b"}', values: 1300000x5}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="HaystorePublicCertificateExpiring",site="a"}', value: 1}]
+  - name: a backup is overdue 26 hours after the last one of either site
+    interval: 4m
+    input_series:
+      - {series: 'haystore_directory_backup_timestamp_seconds{site="a"}', values: 0x420}
+      - {series: 'haystore_directory_backup_timestamp_seconds{site="b"}', values: 3600x420}
+      - {series: haystore_directory_cluster_version, values: 4x420}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 26h50m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 27h10m
+        exp_samples: [{labels: '{alertname="HaystoreBackupOverdue"}', value: 1}]

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs "haystore-lab scale" at a small size on one machine, without link latency. docs/scaling.md has the full size, for
+# Runs "haystore-lab scale" at a small size on one machine, without link latency. docs/reference/scaling.md has the full size, for
 # which each of these processes gets a machine. BIN holds haystore and haystore-lab.
 set -euo pipefail
 if [ $# -lt 3 ]; then
@@ -28,11 +28,15 @@ for site in a b; do
 done
 
 start_time=$(($(date +%s) + 10))
+shard_count=${SHARD_COUNT:-1} # processes for each site's nodes; one has descriptors for about 1,500
 shard_ids=()
 for site in a b; do
-	"$bin/haystore-lab" scale nodes "${model[@]}" --config "$directory/site-$site/node/node.toml" --start-at "$start_time" \
-		--member-urls "$(list_addresses http:// $((first_ports[$site] + 5)))" --output "$directory/$site.json" "$@" >"$directory/$site.log" &
-	shard_ids+=($!)
+	for ((shard = 0; shard < shard_count; shard++)); do
+		"$bin/haystore-lab" scale nodes "${model[@]}" --config "$directory/site-$site/node/node.toml" --start-at "$start_time" \
+			--shard "$shard" --shard-count "$shard_count" --member-urls "$(list_addresses http:// $((first_ports[$site] + 5)))" \
+			--output "$directory/$site-$shard.json" "$@" >"$directory/$site-$shard.log" &
+		shard_ids+=($!)
+	done
 done
 wait "${shard_ids[@]}"
-"$bin/haystore-lab" scale report "$directory"/{a,b}.json
+"$bin/haystore-lab" scale report "$directory"/{a,b}-*.json

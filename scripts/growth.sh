@@ -1,6 +1,6 @@
 #!/bin/bash
 # Fills a local cluster with unequal disks and racks, adds nodes under load, and prints site a's disks until they are
-# balanced. See docs/scaling.md. The disks are tmpfs mounts, which need 7 GB of memory.
+# balanced. See docs/reference/scaling.md. The disks are tmpfs mounts, which need 7 GB of memory.
 # Usage, as root: unshare --mount growth.sh HAYSTORE NEW_DIR BASE_PORT
 set -u
 haystore=$1 directory=$2 base_port=$3

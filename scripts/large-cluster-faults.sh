@@ -1,5 +1,5 @@
 #!/bin/bash
-# Injects faults into a large local cluster under the verified mix, and checks the history. See docs/scaling.md.
+# Injects faults into a large local cluster under the verified mix, and checks the history. See docs/reference/scaling.md.
 # Usage: large-cluster-faults.sh HAYSTORE DIR, while "haystore dev --dir DIR --nodes-per-site 500 --racks 20" runs.
 # HAYSTORE is the path of haystore, and haystore-lab must be beside it.
 set -u

@@ -25,7 +25,7 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// Each benchmark runs its scenario once, whatever b.N is. docs/failures.md has the commands and the results.
+// Each benchmark runs its scenario once, whatever b.N is. docs/reference/failures.md has the commands and the results.
 var (
 	peakFlag      = flag.Float64("load.peak", 0, "requests per second that BenchmarkPeak found")
 	routeFlag     = flag.String("load.route", string(bench.RouteAny), "server that a read is sent to, as in haystore bench")

@@ -22,10 +22,10 @@ import (
 // computedDefaults are the settings whose documented default is a rule and not a value.
 var computedDefaults = []string{"name", "machine", "http_listen", "rpc_listen", "rpc_address", "url", "disks"}
 
-// loadDocumentedDefaults returns the text of each default in docs/configuration.md, by key.
+// loadDocumentedDefaults returns the text of each default in docs/reference/configuration.md, by key.
 func loadDocumentedDefaults(t *testing.T) map[string]string {
 	defaults := map[string]string{}
-	for _, table := range strings.Split(string(harness.ReadFileContent(t, "../docs/configuration.md")), "| key | default | meaning |\n|---|---|---|\n")[1:] {
+	for _, table := range strings.Split(string(harness.ReadFileContent(t, "../docs/reference/configuration.md")), "| key | default | meaning |\n|---|---|---|\n")[1:] {
 		table, _, _ = strings.Cut(table, "\n\n")
 		for row := range strings.Lines(strings.ReplaceAll(table, "`", "")) {
 			cells := strings.Split(row, "|")
@@ -47,21 +47,21 @@ func TestEverySettingIsDocumentedWithItsDefault(t *testing.T) {
 			text, isDocumented := documented[setting.Key]
 			delete(unknown, setting.Key)
 			actual := setting.FormatTOML()
-			if !assert.True(t, isDocumented, "docs/configuration.md has no row for %s, whose default is %s", setting.Key, actual) ||
+			if !assert.True(t, isDocumented, "docs/reference/configuration.md has no row for %s, whose default is %s", setting.Key, actual) ||
 				slices.Contains(computedDefaults, setting.Key) {
 				continue
 			}
 			if actual == `""` || actual == "[]" {
-				assert.Contains(t, []string{"none", "required"}, text, "default of %s in docs/configuration.md", setting.Key)
+				assert.Contains(t, []string{"none", "required"}, text, "default of %s in docs/reference/configuration.md", setting.Key)
 				continue
 			}
 			changed := newDefaults()
 			assert.NoError(t, config.Assign(changed, setting.Key+"="+text))
-			assert.Equal(t, actual, config.ListSettings(changed)[index].FormatTOML(), "default of %s in docs/configuration.md", setting.Key)
+			assert.Equal(t, actual, config.ListSettings(changed)[index].FormatTOML(), "default of %s in docs/reference/configuration.md", setting.Key)
 		}
 	}
-	require.Empty(t, unknown, "docs/configuration.md has rows that are no settings")
-	for path, page := range loadPages(t, "docs/*.md") {
+	require.Empty(t, unknown, "docs/reference/configuration.md has rows that are no settings")
+	for path, page := range loadPages(t, "docs/*.md", "docs/*/*.md") {
 		for _, match := range regexp.MustCompile("`((?:security|gateway|store|jobs|directory)\\.[a-z_.]+)[`=]").FindAllStringSubmatch(page, -1) {
 			isSection := slices.ContainsFunc(slices.Collect(maps.Keys(documented)), func(key string) bool { return strings.HasPrefix(key, match[1]+".") })
 			_, isSetting := documented[match[1]]
@@ -84,7 +84,7 @@ func loadPages(t *testing.T, patterns ...string) map[string]string {
 func TestManualNamesExistingTests(t *testing.T) {
 	listing, err := exec.Command("grep", "-rho", "--include=*_test.go", `^func Test\w*(`, "..").Output()
 	require.NoError(t, err)
-	for path, page := range loadPages(t, "docs/*.md", "README.md") {
+	for path, page := range loadPages(t, "docs/*.md", "docs/*/*.md", "README.md") {
 		for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(page, -1) {
 			assert.True(t, bytes.Contains(listing, fmt.Appendf(nil, " %s(", match[1])), "%s names %s, which does not exist", path, match[1])
 		}
@@ -100,7 +100,7 @@ func listAnchors(page string) (anchors []string) {
 }
 
 func TestManualLinksResolve(t *testing.T) {
-	for path, page := range loadPages(t, "docs/*.md", "*.md") {
+	for path, page := range loadPages(t, "docs/*.md", "docs/*/*.md", "*.md", "journal/README.md", "journal/bugs/README.md") {
 		for _, match := range regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`).FindAllStringSubmatch(page, -1) {
 			target, anchor := path, match[2]
 			if match[1] != "" {
@@ -115,12 +115,15 @@ func TestManualLinksResolve(t *testing.T) {
 
 func TestManualIndexListsEveryPage(t *testing.T) {
 	index := string(harness.ReadFileContent(t, "../docs/README.md"))
-	for path := range loadPages(t, "docs/[a-z]*.md") {
-		assert.True(t, strings.Contains(index, "("+filepath.Base(path)+")"), "docs/README.md has no link to %s", path)
+	deeperPages, err := filepath.Glob("../docs/*/*/*")
+	require.NoError(t, err)
+	require.Empty(t, deeperPages, "the documentation tests cover only docs/SECTION/PAGE.md")
+	for path := range loadPages(t, "docs/*/*.md") {
+		assert.True(t, strings.Contains(index, "("+strings.TrimPrefix(path, "../docs/")+")"), "docs/README.md has no link to %s", path)
 	}
 }
 
-func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
+func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 	listNames := func(pattern string, text []byte) (names []string) {
 		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
 			names = append(names, string(match[1]))
@@ -130,5 +133,5 @@ func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
 	}
 	calls, err := exec.Command("grep", "-rh", "--include=*_test.go", `knownbug\.ExpectFailure(t,`, "..").Output()
 	require.NoError(t, err)
-	require.Equal(t, listNames(`\(t, "([^"]+)"`, calls), listNames(`\(journal/bug-([^)]+)\.md\) \|`, harness.ReadFileContent(t, "../README.md")))
+	require.Equal(t, listNames(`\(t, "([^"]+)"`, calls), listNames(`/journal/bugs/\w+/([^)]+)\.md\) \|`, harness.ReadFileContent(t, "../docs/reference/known-issues.md")))
 }

@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +23,7 @@ import (
 type featureLoad struct {
 	name          string
 	editUpload    func(*bench.Request)
+	sendsKeys     bool
 	signsReads    bool
 	pollsStatus   bool
 	generator     loadGenerator
@@ -60,7 +60,7 @@ func BenchmarkFeatureCost(b *testing.B) {
 	secret := strings.TrimSpace(string(harness.ReadFileContent(b, secretPath)))
 	loads := []*featureLoad{
 		{name: "plain"},
-		{name: "idempotency-key", editUpload: func(request *bench.Request) { request.Header += "Idempotency-Key: " + rand.Text() + "\r\n" }},
+		{name: "idempotency-key", sendsKeys: true},
 		{name: "ttl", editUpload: func(request *bench.Request) { request.Path += "?ttl=86400" }},
 		{name: "control"},
 		{name: "upload-url", editUpload: func(request *bench.Request) {
@@ -75,6 +75,7 @@ func BenchmarkFeatureCost(b *testing.B) {
 	config.PreloadCount = 200
 	for _, load := range loads {
 		target := bench.NewHaystoreTarget(description.Sites, description.Token)
+		target.OmitsIdempotencyKeys = !load.sendsKeys
 		if target.EditUpload = load.editUpload; load.signsReads {
 			load.generator = c.newTargetGenerator(config, signedReadTarget{target, secret})
 		} else {

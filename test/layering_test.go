@@ -15,7 +15,7 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// layer is a row of the code map in docs/architecture.md. A package belongs to the longest prefix in the map.
+// layer is a row of the code map in docs/design/architecture.md. A package belongs to the longest prefix in the map.
 type layer struct {
 	name     string
 	prefixes []string
@@ -30,7 +30,7 @@ const (
 
 // loadLayers returns the code map from the top down.
 func loadLayers(t *testing.T) (layers []layer) {
-	_, section, _ := strings.Cut(string(harness.ReadFileContent(t, "../docs/architecture.md")), "\n## Code map\n")
+	_, section, _ := strings.Cut(string(harness.ReadFileContent(t, "../docs/design/architecture.md")), "\n## Code map\n")
 	for line := range strings.Lines(section) {
 		if cells := strings.Split(line, "|"); len(cells) == 4 && strings.Contains(cells[2], "`") {
 			row := layer{name: strings.TrimSpace(cells[1])}
@@ -79,7 +79,7 @@ func TestImportsPointDownTheCodeMap(t *testing.T) {
 	require.True(t, slices.ContainsFunc(layers, func(row layer) bool { return row.name == rolesLayer }))
 	for importer, imports := range loadImports(t) {
 		index, prefix := findLayer(layers, importer)
-		require.NotEqual(t, -1, index, "the code map in docs/architecture.md lacks %s", importer)
+		require.NotEqual(t, -1, index, "the code map in docs/design/architecture.md lacks %s", importer)
 		usedPrefixes[prefix] = true
 		for _, imported := range imports {
 			if imported, isInModule := strings.CutPrefix(imported, "github.com/mipic/haystore/"); isInModule {

@@ -75,6 +75,7 @@ func measureWriteOutage(t testing.TB, inject func(*harness.Cluster, clusterfile.
 }
 
 func TestWritesResumeWhenTheLeaderIsPartlyCutOff(t *testing.T) {
+	t.Parallel()
 	for _, fault := range leaderFaults[3:] {
 		t.Run(fault.name, func(t *testing.T) { t.Log(measureWriteOutage(t, fault.inject)) })
 	}

@@ -1,5 +1,5 @@
 // Package test checks the promises on real processes, and the repository's own rules. It also has the benchmarks of
-// failures. docs/guarantees.md maps each promise to its tests.
+// failures. docs/use/guarantees.md maps each promise to its tests.
 package test
 
 import (

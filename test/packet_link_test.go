@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
-	"os"
 	"testing"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 )
 
 func TestUploadsSurviveLostPacketsAndAreRefusedDuringACut(t *testing.T) {
+	directory, _ := harness.ReserveDirectoryAndPorts(t)
 	executable := harness.ReleaseBuild.GetExecutable(t)
 	conditions := packetlink.Conditions{RoundTrip: 60 * time.Millisecond, LossPercent: 1}
 	link, err := packetlink.Open(conditions)
@@ -29,9 +29,6 @@ func TestUploadsSurviveLostPacketsAndAreRefusedDuringACut(t *testing.T) {
 	}
 	require.NoError(t, err)
 	defer link.Close()
-	directory, err := os.MkdirTemp("", "haystore-packet-link-") //nolint:usetesting // the unprivileged user cannot enter t.TempDir
-	require.NoError(t, err)
-	defer os.RemoveAll(directory)
 	c, err := packetcluster.Deploy(t.Context(), link, packetcluster.Options{Executable: executable, Directory: directory, NodesPerSite: 3})
 	require.NoError(t, err)
 	defer c.Stop()

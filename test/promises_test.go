@@ -96,6 +96,7 @@ func TestPowerLossLosesNothing(t *testing.T) {
 }
 
 func TestLossOfSiteAndOneMachineLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, lostSite := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
 		t.Run(lostSite.String(), func(t *testing.T) {
 			c := harness.StartCluster(t, harness.Options{Settings: []string{harness.NoCache}})
@@ -117,6 +118,7 @@ func TestLossOfSiteAndOneMachineLosesNothing(t *testing.T) {
 			// The survivors do not depend on anything that only their memory holds.
 			c.KillProcesses(c.ListProcesses()...)
 			c.StartProcesses(slices.Concat(survivor.Nodes[1:], survivor.Directory[1:])...)
+			c.ConfirmDisks(lostSite.GetPeer())
 			c.AuditObjects(harness.ConvergenceTimeout)
 			c.RequireNoViolations()
 		})

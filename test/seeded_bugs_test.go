@@ -44,8 +44,8 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 		"seal short": {
 			bug: harness.Mutation{ // a full volume has eight needles
 				PathPrefix: "internal/cluster/metadata/volume_sync_record.go",
-				OldText:    "max(f.FinalLength, f.MinLength)",
-				NewText:    "min(max(f.FinalLength, f.MinLength), 6)",
+				OldText:    "max(r.FinalLength, r.MinLength)",
+				NewText:    "min(max(r.FinalLength, r.MinLength), 6)",
 			},
 			options: harness.ConversionOptions,
 			scenario: func(c *harness.Cluster) {

@@ -14,6 +14,6 @@ func main() { cli.RunRootCommand(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "haystore-lab", Short: "Test and measure haystore", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newHistoryCommand(), newScreensCommand(), compare.NewCommand(), linkbench.NewCommand(), scale.NewCommand())
+	root.AddCommand(newHistoryCommand(), newScreensCommand(), compare.NewCommand(), linkbench.NewCommand(), linkbench.NewDrillCommand(), scale.NewCommand())
 	return root
 }

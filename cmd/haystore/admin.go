@@ -36,7 +36,7 @@ func newAdminCommand() *cobra.Command {
 	command := cli.RequireKnownSubcommand(&cobra.Command{
 		Use:   "admin",
 		Short: "Seal, convert, compact, scrub, drain, audit and list",
-		Long:  "Operate a cluster with the admin token. docs/operations.md has the runbooks.",
+		Long:  "Operate a cluster with the admin token. docs/operate/operations.md has the runbooks.",
 	})
 	flags.connection.RegisterFlags(command)
 	command.PersistentFlags().StringVar(&flags.onlySite, "only-site", "", "act in this `site` (a or b) only, and look for names there")
@@ -45,11 +45,13 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand(flags, protocol.OperationConvert, "Convert sealed volumes from replicas to 4+2 stripes"),
 		newOperationCommand(flags, protocol.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
 		newOperationCommand(flags, protocol.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
-		newRecoverObjectsCommand(flags), newTakedownCommand(flags), newErasureStatusCommand(flags),
+		newRecoverObjectsCommand(flags), newTakedownCommand(flags), newEraseCommand(flags), newErasureStatusCommand(flags), newConfirmInUseCommand(flags),
 		newAcceptLossCommand(flags), newAuditCommand(flags), newListCommand(flags), newExportCommand(flags),
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
 		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newConfirmDestroyedCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
-		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags),
+		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags), newConfirmDisksCommand(flags), newConfirmTimeCommand(flags),
+		newAcceptNameLossCommand(flags), newTenantCommand(flags), newKeyCommand(flags), newLimitResyncCommand(flags),
+		newSubstituteSiteCommand(flags), newConfirmUnreachableCommand(flags),
 	)
 	return command
 }
@@ -96,7 +98,7 @@ func (s *adminSession) findSite(ctx context.Context, selection admin.Selection) 
 	if len(s.sites) == 1 {
 		return s.sites[0], nil
 	}
-	status, err := s.client.GetStatus(ctx)
+	status, err := s.client.GetStatusAfterElections(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -58,7 +58,7 @@ const diskFlagUsage = "select one disk of the node, by its `path` or ID"
 func newDrainCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{Use: "drain {NODE [--disk DISK] | --rack RACK}", Short: "Move the copies of a node, disk or rack away, and give it no new ones"}
 	waits := command.Flags().Bool("wait", false, "show the progress, and return when no copy is left")
-	isForced := command.Flags().Bool("force", false, "drain even if the site is left with too few machines for uploads")
+	isForced := command.Flags().Bool("force", false, "drain even if the site is left with too few machines or no space for uploads")
 	command.Flags().String("disk", "", diskFlagUsage)
 	return flags.bindSelection(command, func(ctx context.Context, session *adminSession, site cluster.Site, selection admin.Selection) error {
 		if err := session.client.SetDraining(ctx, site, selection, true, *isForced); err != nil || !*waits {

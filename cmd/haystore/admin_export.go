@@ -29,7 +29,7 @@ export is complete, and until then the same command continues it. With --partiti
 		if err != nil {
 			return err
 		}
-		batch, err := (&transferFlags{connection: flags.connection, parallelism: options.parallelism}).createBatch(command)
+		batch, err := (&transferFlags{connection: flags.connection, parallelism: options.parallelism, usesAdminToken: true}).createBatch(command)
 		if err != nil {
 			return err
 		}
@@ -50,7 +50,11 @@ export is complete, and until then the same command continues it. With --partiti
 			}
 			return nil
 		}
+		hasTenants, err := options.checkTenants(ctx, session)
+		if err != nil {
+			return err
+		}
 		listName := fmt.Sprintf("objects-%d-of-%d.csv", options.partition.Number, options.partition.Count)
-		return inventory.ListFile{Path: filepath.Join(arguments[0], listName), Arguments: describeSelection(command)}.WriteList(ctx, scan)
+		return inventory.ListFile{Path: filepath.Join(arguments[0], listName), Format: inventory.Format{HasTenants: hasTenants}, Arguments: describeSelection(command)}.WriteList(ctx, scan)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cli/inventory"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/validation"
 )
 
@@ -40,9 +42,21 @@ func (f *timeFlag) Set(text string) (err error) {
 	return fmt.Errorf("expected a time like %s, a date, or an age like 90m", time.Now().UTC().Format(time.RFC3339))
 }
 
+// tenantFlag refuses an empty name, which would select every object.
+type tenantFlag string
+
+func (*tenantFlag) Type() string     { return "name" }
+func (f *tenantFlag) String() string { return string(*f) }
+
+func (f *tenantFlag) Set(text string) error {
+	*f = tenantFlag(text)
+	return cluster.ValidateTenantName(text)
+}
+
 // scanFlags are shared by list and export.
 type scanFlags struct {
 	filter      admin.ObjectFilter
+	tenant      string
 	partition   inventory.Partition
 	parallelism int
 }
@@ -52,19 +66,33 @@ func (f *scanFlags) register(command *cobra.Command, defaultParallelism int) {
 	f.partition = inventory.Partition{Number: 1, Count: 1}
 	flags.Var(&timeFlag{Time: &f.filter.Since}, "since", "only objects uploaded at or after this time (RFC 3339), UTC date or age (such as 24h)")
 	flags.Var(&timeFlag{Time: &f.filter.Before}, "before", "only objects uploaded before this time, date or age")
+	flags.Var((*tenantFlag)(&f.tenant), "tenant", "only the objects of this tenant")
 	flags.Var(&f.partition, "partition", "only the I-th of N disjoint sets of volumes")
 	flags.IntVarP(&f.parallelism, "parallel", "p", defaultParallelism, "volumes to read at once")
 }
 
 func (f *scanFlags) newScan(session *adminSession) (*inventory.Scan, error) {
-	scan := &inventory.Scan{Source: session.client, Filter: f.filter, Partition: f.partition, Parallelism: f.parallelism}
+	scan := &inventory.Scan{Source: session.client, Filter: f.filter, Tenant: f.tenant, Partition: f.partition, Parallelism: f.parallelism}
 	return scan, validation.CheckRange("--parallel", f.parallelism, 0, inventory.MaxParallelism)
+}
+
+// checkTenants reports whether the cluster has tenants, and refuses an unknown --tenant.
+func (f *scanFlags) checkTenants(ctx context.Context, session *adminSession) (hasTenants bool, _ error) {
+	page, err := session.client.ListVolumes(ctx, f.filter, 0)
+	if err != nil || f.tenant == "" {
+		return page.HasTenants, err
+	}
+	tenants, err := readFromEitherSite(ctx, session, session.client.ListTenants)
+	if err == nil && !slices.ContainsFunc(tenants, func(tenant admin.Tenant) bool { return tenant.Name == f.tenant }) {
+		err = fmt.Errorf("tenant %q does not exist", f.tenant)
+	}
+	return page.HasTenants, err
 }
 
 // describeSelection returns the flags that decide the content of a list.
 func describeSelection(command *cobra.Command) string {
 	var arguments []string
-	for _, name := range []string{"since", "before", "partition", "json"} {
+	for _, name := range []string{"since", "before", "tenant", "partition", "json"} {
 		if flag := command.Flags().Lookup(name); flag != nil && flag.Value.String() != flag.DefValue {
 			arguments = append(arguments, "--"+name+"="+flag.Value.String())
 		}
@@ -80,7 +108,7 @@ func newListCommand(flags *adminFlags) *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "list",
-		Short: "List the live objects with their sizes and upload times",
+		Short: "List the live objects with their sizes, upload times and tenants",
 		Long: `List the live objects in no particular order, as CSV, which "haystore get" and "haystore delete" accept.
 
 The stores read the objects' headers in the background, by default from as many volumes at once as the site has disks.
@@ -97,6 +125,9 @@ leave them out.`,
 		scan, err := options.newScan(session)
 		if err == nil && cursor != "" {
 			err = cmp.Or(scan.Cursor.UnmarshalText([]byte(cursor)), checkAbsoluteSince(command.Flag("since").Value.String()))
+		}
+		if err == nil {
+			format.HasTenants, err = options.checkTenants(ctx, session)
 		}
 		if err != nil {
 			return err

@@ -11,7 +11,7 @@ import (
 
 func TestRecoverySinceFailsForAnUnregisteredNode(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(w, `{"sites": [{"name": "a"}, {"name": "b", "unregistered_nodes": ["b-1"]}]}`)
+		fmt.Fprint(w, `{"problem": "no delete history", "sites": [{"name": "a"}, {"name": "b", "unregistered_nodes": ["b-1"]}]}`)
 	}))
 	defer server.Close()
 	_, _, err := startClientFixture(t).runCommand("", "admin", "recover", "--since", "1h", "--url", server.URL)

@@ -40,7 +40,7 @@ Without --reserve the answer holds only while nothing else is stopped.`,
 func (s *adminSession) checkRestart(ctx context.Context, site cluster.Site, selection admin.Selection, reservation time.Duration, waits bool) error {
 	var refusal error
 	err := s.waitForCondition(ctx, waits, func() (string, error) {
-		check, err := s.fetchRestartCheck(ctx, site, selection, reservation)
+		check, err := s.client.CheckRestart(ctx, site, selection, reservation)
 		if err != nil || check.Safe {
 			return "", err
 		}
@@ -52,22 +52,6 @@ func (s *adminSession) checkRestart(ctx context.Context, site cluster.Site, sele
 		return obstacle, nil
 	})
 	return cmp.Or(err, refusal)
-}
-
-// fetchRestartCheck refuses a rack before cluster version 3 itself, since a leader or node of an earlier build would not.
-func (s *adminSession) fetchRestartCheck(ctx context.Context, site cluster.Site, selection admin.Selection, reservation time.Duration) (admin.RestartCheck, error) {
-	if selection.Rack != "" {
-		status, err := s.client.GetStatus(ctx)
-		if err != nil {
-			return admin.RestartCheck{}, err
-		}
-		own := status.Sites[site]
-		selected := slices.DeleteFunc(own.Nodes, func(node admin.Node) bool { return !isSelected(selection, node) })
-		if len(selected) > 1 && own.ClusterVersion.Committed < cluster.Version3 {
-			return admin.RestartCheck{Reasons: []string{"cluster version 3 is not committed: restart its nodes one at a time"}, RequiresSequentialRestart: true}, nil
-		}
-	}
-	return s.client.CheckRestart(ctx, site, selection, reservation)
 }
 
 // sequentialRestartError refuses a rack whose nodes can stop only one at a time.
@@ -95,7 +79,7 @@ func newRestartCommand(flags *adminFlags) *cobra.Command {
 		Use:   "restart {--all | --rack RACK} --only-site SITE -- PROGRAM [ARGUMENT...]",
 		Short: "Restart the nodes of a rack, or of a site rack by rack",
 		Long: `Restart the nodes of a rack, or of a site rack by rack. Nodes go one at a time without a rack label, in a site with fewer
-than three racks, and before cluster version 3.
+than three racks.
 
 For each rack it waits for a reservation, runs PROGRAM for all the rack's nodes at once, and waits until they are back. In each
 ARGUMENT, {node} and {machine} stand for the node's name and machine. It skips nodes that are down, and stops at the first failure.`,

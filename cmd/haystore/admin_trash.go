@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/cli/recovery"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -26,17 +28,28 @@ const (
 
 func newTakedownCommand(flags *adminFlags) *cobra.Command {
 	return bindObjectReport(flags, (*admin.Client).TakeDownObjects, []string{protocol.ObjectDeleted}, &cobra.Command{
-		Use:   "takedown" + idListUsage,
+		Use:   "takedown s3://BUCKET/KEY|" + idListUsage[1:],
 		Short: "Delete objects beyond recovery, also while a site is dark",
 		Long: `Delete objects in each site that answers. An object is "pending" until the other site has confirmed it, which
-happens by itself when that site returns. Until then the exit code is 1, so repeat the command.`,
+happens by itself when that site returns. Until then the exit code is 1, so repeat the command.
+
+The key of an S3 object is deleted by the run that reaches both sites. That run prints its IDs, for "admin erase".`,
 	})
 }
 
 func newErasureStatusCommand(flags *adminFlags) *cobra.Command {
-	return bindObjectReport(flags, (*admin.Client).CheckErasure, []string{protocol.ObjectErased}, &cobra.Command{
+	return bindObjectReport(flags, (*admin.Client).CheckPurge, []string{protocol.ObjectErased}, &cobra.Command{
 		Use:   "erasure-status" + idListUsage,
 		Short: "Succeed once the objects' bytes have left every disk of both sites",
+	})
+}
+
+func newConfirmInUseCommand(flags *adminFlags) *cobra.Command {
+	return bindObjectReport(flags, (*admin.Client).ConfirmInUse, []string{protocol.ObjectInUse}, &cobra.Command{
+		Use:   "confirm-in-use" + idListUsage,
+		Short: "Confirm that your application has the IDs that erasure-status names",
+		Long: `Confirm that your application has these IDs. "erasure-status" then no longer takes their objects for duplicates of
+deleted ones with the same content. It cannot be undone.`,
 	})
 }
 
@@ -61,29 +74,51 @@ func bindObjectReport(
 		if err != nil {
 			return err
 		}
-		output, badCount := csv.NewWriter(session.output), 0
-		_ = output.Write([]string{"id", "state", "detail"}) // Error reports a failed write
+		report := newObjectReport(session, goodStates...)
 		for batch := range slices.Chunk(ids, admin.MaxTrashBatch) {
 			outcomes, err := call(session.client, ctx, batch)
 			if err != nil {
 				return err
 			}
-			for _, outcome := range outcomes {
-				if _ = output.Write([]string{outcome.ID, outcome.State, outcome.Detail}); !slices.Contains(goodStates, outcome.State) {
-					badCount++
-				}
-			}
-			output.Flush()
+			report.addOutcomes(outcomes)
 		}
-		if badCount > 0 {
-			return fmt.Errorf("%d of %d objects are not %s", badCount, len(ids), goodStates[0])
-		}
-		return output.Error()
+		return report.getError()
 	})
 }
 
+// objectReport prints outcomes as CSV, and counts those that are not in goodStates.
+type objectReport struct {
+	output               *csv.Writer
+	goodStates           []string
+	totalCount, badCount int
+}
+
+func newObjectReport(session *adminSession, goodStates ...string) *objectReport {
+	report := &objectReport{output: csv.NewWriter(session.output), goodStates: goodStates}
+	_ = report.output.Write([]string{"id", "state", "detail"}) // getError reports a failed write
+	return report
+}
+
+func (r *objectReport) addOutcomes(outcomes []protocol.ObjectOutcome) {
+	for _, outcome := range outcomes {
+		if _ = r.output.Write([]string{outcome.ID, outcome.State, outcome.Detail}); !slices.Contains(r.goodStates, outcome.State) {
+			r.badCount++
+		}
+	}
+	r.totalCount += len(outcomes)
+	r.output.Flush()
+}
+
+func (r *objectReport) getError() error {
+	if r.badCount > 0 {
+		return fmt.Errorf("%d of %d objects are not %s", r.badCount, r.totalCount, r.goodStates[0])
+	}
+	return r.output.Error()
+}
+
 func readIDs(command *cobra.Command, arguments []string) (ids []string, _ error) {
-	entries, err := readEntries(command, arguments)
+	ids = slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool { return !protocol.IsObjectName(argument) })
+	entries, err := readEntries(command, slices.DeleteFunc(slices.Clone(arguments), protocol.IsObjectName))
 	for _, entry := range entries {
 		ids = append(ids, string(entry.ID))
 	}
@@ -116,9 +151,12 @@ output: each run makes new copies.`,
 		}
 		if !since.IsZero() {
 			if before.IsZero() {
-				before = time.UnixMilli(math.MaxInt64) // a log's clock may be ahead of this one
+				before = time.UnixMilli(math.MaxInt64) // the cluster's clock may be ahead of this one
 			}
-			ids, err = session.listDeletes(ctx, protocol.ListDeletesRequest{SinceUnixMilli: since.UnixMilli(), BeforeUnixMilli: before.UnixMilli(), TokenName: tokenName})
+			if before.UnixMilli() <= since.UnixMilli() {
+				return errors.New("--before must be later than --since")
+			}
+			ids, err = session.selectDeleted(ctx, protocol.HistorySearch{SinceUnixMilli: since.UnixMilli(), BeforeUnixMilli: before.UnixMilli(), TokenName: tokenName})
 		}
 		slices.Sort(ids)
 		if ids = slices.Compact(ids); !isDryRun {
@@ -129,6 +167,28 @@ output: each run makes new copies.`,
 		}
 		return err
 	})
+}
+
+var exclusionTexts = map[protocol.Exclusion]string{
+	protocol.DeletedEarlier:      "its first delete precedes --since",
+	protocol.DeletedByOtherToken: "another token has deleted it too",
+	recovery.MayBeDeletedEarlier: "an incomplete log may hide a delete before --since",
+	protocol.TakenDown:           "it was taken down",
+	protocol.DeleteTimeUncertain: "its delete may lie outside the time range",
+}
+
+// selectDeleted reports each object that it skips.
+func (s *adminSession) selectDeleted(ctx context.Context, search protocol.HistorySearch) ([]string, error) {
+	if len(s.sites) == 1 {
+		search.Site = &s.sites[0]
+	}
+	selection, err := recovery.SelectObjects(ctx, s.client, search)
+	for _, id := range slices.Sorted(maps.Keys(selection)) {
+		if exclusion := selection[id]; exclusion != "" {
+			fmt.Fprintf(s.progress, "%s: skipped, because %s\n", id, exclusionTexts[exclusion])
+		}
+	}
+	return selection.ListIDs(""), err
 }
 
 // recoverObjects finishes the requests in flight after an interrupt, so that every new ID is printed.

@@ -114,7 +114,9 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 			underReplicated, err = session.listUnderReplicated(ctx)
 		}
 		if len(underReplicated) > 0 {
-			err = errors.Join(fmt.Errorf("%d volumes lack copies", len(underReplicated)), err)
+			err = errors.Join(fmt.Errorf("%d volumes fail the audit", len(underReplicated)), err)
+		} else if err == nil {
+			err = session.reportUnverifiedTails(ctx)
 		}
 		switch {
 		case printsJSON:
@@ -133,6 +135,8 @@ func checkAuditable(site admin.Site) error {
 	switch {
 	case site.Error != "":
 		return errors.New(site.Error)
+	case site.Directory.DisksUnconfirmed:
+		return errors.New(`the directory awaits the other site or "haystore admin confirm-disks"`)
 	case !site.Directory.Imported:
 		return errors.New("the directory is importing the other site's state")
 	}
@@ -170,7 +174,7 @@ func (s *adminSession) describeAuditObstacle(ctx context.Context) (string, error
 		}
 		counts, first := status.Sites[site].Volumes, page.Volumes[0]
 		count := max(int64(len(page.Volumes)), counts.Degraded+counts.AtRisk+counts.Unreadable)
-		return fmt.Errorf("%d volumes lack copies, such as %s: %s", count, first.Volume, first.Reason)
+		return fmt.Errorf("%d volumes fail the audit, such as %s: %s", count, first.Volume, first.Reason)
 	})
 	if obstacle == nil {
 		return "", nil

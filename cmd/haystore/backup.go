@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cli/backup"
 	"github.com/mipic/haystore/internal/cli/transfer"
+	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/protocol"
@@ -25,8 +27,8 @@ func newBackupCommand() *cobra.Command {
 	settings := node.DefaultDirectoryConfig()
 	command := &cobra.Command{
 		Use:   "backup --output FILE",
-		Short: "Save a directory's keys, volumes and tombstones",
-		Long: `Save a directory's keys, volumes and tombstones. Whoever reads the file can forge object IDs.
+		Short: "Save a directory's keys, volumes, tombstones and names",
+		Long: `Save a directory's keys, volumes, tombstones and names. Whoever reads the file can forge object IDs.
 
 The other site need not be reachable. If this site's directory has no leader, the backup is read from the data_dir of
 this member, which must be stopped. That disk may be old, so such a backup never replaces an existing file.`,
@@ -37,28 +39,75 @@ this member, which must be stopped. That disk may be old, so such a backup never
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
 			source, save := "the running directory", func(output io.Writer) (backup.Totals, error) { return backup.Save(ctx, own, peer, output) }
+			appendNames := func(output io.Writer) (int, error) { return backup.AppendNames(ctx, own, output) }
 			// GetKeys is a linearizable read. A leader that has just lost its quorum would still report its status.
-			if *isFromDisk || !isAnswering(ctx, own, protocol.GetKeys, protocol.Empty{}) {
+			isRunning := !*isFromDisk && isAnswering(ctx, own, protocol.GetKeys, protocol.Empty{})
+			if !isRunning {
 				if _, err := os.Lstat(*path); err == nil {
 					return fmt.Errorf("%s exists, and may be newer than a stopped member's disk; wait for a leader, or choose another --output", *path)
 				}
 				source, save = "the stopped member's disk", func(output io.Writer) (backup.Totals, error) {
 					return backup.SaveFromDisk(settings.DataDirectory, own.Client.GetIdentity(), output)
 				}
+				appendNames = func(output io.Writer) (int, error) { return backup.AppendNamesFromDisk(settings.DataDirectory, output) }
 			}
 			var totals backup.Totals
+			var namesErr error
 			err := writeSecretFile(*path, func(output io.Writer) (err error) {
-				totals, err = save(output)
-				return err
+				if totals, err = save(output); err != nil {
+					return err
+				}
+				// The table must not prevent a backup of the keys. Flush repeats any error of a write.
+				buffered := bufio.NewWriter(output)
+				totals.TableRowCount, namesErr = appendNames(buffered)
+				if _, err := os.Lstat(*path); err == nil && namesErr != nil {
+					return fmt.Errorf("%s is kept, because the new backup would lack names; choose another --output: %w", *path, namesErr)
+				}
+				return buffered.Flush()
 			})
 			if err != nil {
 				return fmt.Errorf("back up %s: %w", source, err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Saved %d keys and %d volumes in %s, from %s.\n", totals.KeyCount, totals.VolumeCount, *path, source)
+			printTableRowCount(command.OutOrStdout(), totals)
+			if isRunning && namesErr == nil && !isAnswering(ctx, own, protocol.RecordBackup, protocol.Empty{}) {
+				fmt.Fprintln(command.OutOrStdout(), "The directory has not recorded this backup's time for its metrics, which needs a leader and cluster version 4.")
+			}
+			if totals.OmittedCommandCount > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "Warning: the last %d commands of its log cannot be applied. Unless the other members are stuck too, back up one of them.\n", totals.OmittedCommandCount)
+			}
 			printUnlistedSite(command.OutOrStdout(), totals)
-			return nil
+			return errors.Join(reportUnreadTail(command.OutOrStdout(), totals.UnreadTail), reportMissingNames(command.OutOrStdout(), namesErr))
 		})
 	})
+}
+
+// reportMissingNames gives only a warning for a table that was read completely.
+func reportMissingNames(output io.Writer, cause error) error {
+	if errors.Is(cause, backup.ErrTableMerging) {
+		fmt.Fprintf(output, "Warning: the backup may lack names: %v.\n", cause)
+	} else if cause != nil {
+		return fmt.Errorf("the backup may lack names; repeat it, on another member if it is from a disk: %w", cause)
+	}
+	return nil
+}
+
+// reportUnreadTail returns an error unless tail is nil or is the normal result of a kill, which gives a warning.
+func reportUnreadTail(output io.Writer, tail *consensus.UnreadTail) error {
+	if tail == nil {
+		return nil
+	}
+	if !tail.MayBeRecycled {
+		return fmt.Errorf("the backup may lack committed entries: %s is unreadable from offset %d, because of corruption or a torn last write; back up another member, and use this file only if none succeeds", tail.Path, tail.Offset)
+	}
+	fmt.Fprintf(output, "Warning: the member did not close %s, and the bytes from offset %d cannot be verified. They resemble the file's earlier content; if they are corrupt records, the backup lacks those. Prefer a member that was stopped with SIGTERM.\n", tail.Path, tail.Offset)
+	return nil
+}
+
+func printTableRowCount(output io.Writer, totals backup.Totals) {
+	if totals.TableRowCount > 0 {
+		fmt.Fprintf(output, "Rows of the name table: %d.\n", totals.TableRowCount)
+	}
 }
 
 func printUnlistedSite(output io.Writer, totals backup.Totals) {
@@ -87,7 +136,7 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore --input FILE --deleted FILE",
 		Short: "Restore a backup into the other site's new directory, after both directories were lost",
-		Long: `Restore a backup after both directories were lost. Follow the runbook in docs/operations.md.
+		Long: `Restore a backup after both directories were lost. Follow the runbook in docs/operate/operations.md.
 
 The command stands in for this site's directory, which must be stopped: it gives the other site's newly bootstrapped
 directory the backup, the volumes and tombstones on the stores' disks, and the gateways' keys and logged deletes. The
@@ -129,6 +178,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 					totals.KeyCount, totals.VolumeCount, site.GetPeer(), site)
 				fmt.Fprintf(command.OutOrStdout(), "Stores read: %d. Stores skipped: %d. Volumes skipped for lack of a key: %d.\n",
 					totals.ReadStoreCount, totals.SkippedStoreCount, totals.KeylessCount)
+				printTableRowCount(command.OutOrStdout(), totals)
 				for gateway, problem := range totals.LogProblems {
 					fmt.Fprintf(command.OutOrStdout(), "Warning: gateway %s: %s. Once both directories run, repeat the deletes and takedowns since the backup.\n", gateway, problem)
 				}

@@ -18,14 +18,15 @@ import (
 )
 
 func newDevCommand() *cobra.Command {
-	options := devcluster.Options{VolumeSize: 256 * units.MiB}
+	options := devcluster.Options{VolumeSize: 256 * units.MiB, ConfirmsTime: true}
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a two-site cluster on this machine",
 		Long: `Run a two-site cluster on this machine, in the foreground, until SIGINT or SIGTERM.
 
 Every node, every directory member and the link between the sites is its own process. A process that dies stays
-down until "haystore dev restart". Run again with the same --dir, the cluster resumes with its data and nodes.`,
+down until "haystore dev restart". Run again with the same --dir, the cluster resumes with its data and nodes,
+and "haystore admin confirm-time" runs once.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runDevCluster(command, options) },
 	}
@@ -62,6 +63,7 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) (err erro
 	} else if err != nil {
 		return err
 	}
+	cluster.WaitForGatewayVersions(ctx)
 	printDevSummary(output, cluster, options.Directory, time.Since(start))
 	<-ctx.Done()
 	fmt.Fprintln(output, "Stopping ...")

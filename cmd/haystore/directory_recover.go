@@ -12,6 +12,8 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -23,10 +25,10 @@ func newDirectoryRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --force",
 		Short: "Restart a directory that has too few members left, from the surviving members' disks",
-		Long: `Restart a directory that has too few members left. Follow the runbook in docs/operations.md.
+		Long: `Restart a directory that has too few members left. Follow the runbook in docs/operate/operations.md.
 
 Run it on one stopped member whose disk is intact. Then start all surviving members, that one last. After 15 s the
-survivor with the newest log takes over, and members with empty disks can join it.
+survivor with the newest log takes over, and members with empty disks can join it. The name table recovers in the same way.
 
 The members that are absent then must be gone for good: three of them could form a second directory. Whatever only
 they held is imported from the other site, or else lost.`,
@@ -37,16 +39,32 @@ they held is imported from the other site, or else lost.`,
 			return errors.New("recovery gives up the absent members; read --help, and confirm with --force")
 		}
 		return node.CallAsDirectory(settings, func(own, _ *rpc.DirectoryClient) error {
-			if isAnswering(ctx, own, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true}) {
+			if hasBothLeaders(ctx, own) {
 				return errors.New("the directory has a leader and needs no recovery; start this member as usual")
 			}
 			if err := consensus.ForceRecovery(settings.DataDirectory); err != nil {
 				return err
 			}
+			if err := table.ForceRecovery(settings.DataDirectory); err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: names stay unavailable until you repeat this on another member: %v\n", err)
+			}
 			fmt.Fprintf(command.OutOrStdout(), "Prepared %s. Start all surviving members, this one last.\n", settings.DataDirectory)
 			return nil
 		})
 	})
+}
+
+// hasBothLeaders reports whether the directory has a leader, and the name table too if it has started.
+func hasBothLeaders(ctx context.Context, directory *rpc.DirectoryClient) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, leaderProbeTimeout/20) {
+		status, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true})
+		if err == nil && (status.Directory.Table == nil || status.Directory.Table.Leader != "") {
+			return true
+		}
+	}
+	return false
 }
 
 // isAnswering reports whether a member of directory serves a call within leaderProbeTimeout.

@@ -24,6 +24,7 @@ and on each node:
   haystore node --config /etc/haystore/node.toml
 
 Uploads and deletes need the token in %[2]s/site-a/node/tokens; administration needs the one in admin-tokens.
+S3 clients need the keys in %[2]s/s3-credentials.
 `
 
 func newInitCommand() *cobra.Command {
@@ -61,6 +62,6 @@ func newInitCommand() *cobra.Command {
 	}
 	renew.Flags().StringVar(&outputDirectory, "output", "", "`directory` for the new files")
 	_ = renew.MarkFlagRequired("output")
-	command.AddCommand(renew, newAuthorityCommand(&directory))
+	command.AddCommand(renew, newAuthorityCommand(&directory), newStandbyCommand(&directory))
 	return command
 }

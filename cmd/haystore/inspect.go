@@ -74,7 +74,8 @@ func describeID(output io.Writer, id objectid.ID) error {
 	fmt.Fprintf(table, "sequence\t%d\n", id.Needle.Sequence)
 	fmt.Fprintf(table, "size\t%s\n", describeByteCount(id.Size))
 	fmt.Fprintf(table, "crc32c\t%08x\n", id.Checksum)
-	fmt.Fprintf(table, "media type\t%s\n", describeMediaType(id.MediaCode, int(id.MediaTypeLength)))
+	fmt.Fprintf(table, "media type\t%s\n", describeMediaType(id.MediaCode, id.GetSectionLength()))
+	fmt.Fprintf(table, "tenant ID\t%d\n", id.Tenant)
 	fmt.Fprintf(table, "manifest\t%t\n", id.IsManifest)
 	if id.ExpiresUnix != 0 {
 		fmt.Fprintf(table, "expires\t%s\n", time.Unix(int64(id.ExpiresUnix), 0).UTC().Format(time.RFC3339))
@@ -145,8 +146,11 @@ func describeHeader(c *volume.Shard, sequence cluster.Sequence) string {
 }
 
 func describeMediaType(code uint8, storedLength int) string {
-	if code == 0 {
+	if code == 0 || storedLength > 0 {
 		return fmt.Sprintf("(%d bytes in the record)", storedLength)
+	}
+	if code == objectid.NamedMediaCode {
+		return "(in the name table)"
 	}
 	return objectid.GetMediaType(code)
 }

@@ -19,6 +19,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInspectCommand(),
 		newVerifyCommand(),
+		newCopyDiskCommand(),
 		newPutCommand(),
 		newGetCommand(),
 		newDeleteCommand(),

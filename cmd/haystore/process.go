@@ -15,7 +15,7 @@ import (
 
 const settingsHelp = `
 Settings come from the TOML file, then from HAYSTORE_* variables, then from flags; a later source wins.
-docs/configuration.md explains each one.`
+docs/reference/configuration.md explains each one.`
 
 // clientVariables are set in an operator's shell, which also runs bootstrap, backup and restore.
 var clientVariables = []string{"HAYSTORE_URL", "HAYSTORE_TOKEN", "HAYSTORE_CLUSTER", "HAYSTORE_CA_FILE"}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -22,6 +23,7 @@ type putOptions struct {
 	transferFlags
 	manifestPath, contentType string
 	idempotencyKey, uploadURL string
+	headers                   []string
 	isResumable               bool
 	ttl                       time.Duration
 }
@@ -42,6 +44,7 @@ func newPutCommand() *cobra.Command {
 	options.register(command, defaultWriteParallelism)
 	command.Flags().StringVarP(&options.manifestPath, "manifest", "m", "", "append to this manifest `file`, and resume from it")
 	command.Flags().StringVarP(&options.contentType, "content-type", "t", "", "media `type` (default: from each file's extension)")
+	command.Flags().StringArrayVarP(&options.headers, "header", "H", nil, "store this `header`: 'Content-Disposition: ...', 'Content-Encoding: ...' or 'Haystore-Meta-NAME: ...'")
 	command.Flags().DurationVar(&options.ttl, "ttl", 0, "let the objects expire after this `duration`, such as 24h")
 	command.Flags().StringVar(&options.idempotencyKey, "idempotency-key", "", "for one file: a repeat with this `key` within an hour prints the same ID")
 	command.Flags().StringVar(&options.uploadURL, "upload-url", "", "for one file: a signed upload `path`, instead of a token")
@@ -78,6 +81,13 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 		return err
 	}
 	batch.IsResumable, batch.TTL, batch.IdempotencyKey, batch.UploadURL = o.isResumable, o.ttl, o.idempotencyKey, o.uploadURL
+	for _, header := range o.headers {
+		name, value, hasColon := strings.Cut(header, ":")
+		if !hasColon {
+			return fmt.Errorf("--header is %q, expected 'NAME: VALUE'", header)
+		}
+		batch.Headers = append(batch.Headers, client.WithHeader(name, strings.TrimSpace(value)))
+	}
 	printID := func(id client.ID, err error) error {
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), id)

@@ -46,6 +46,7 @@ func newSignCommand() *cobra.Command {
 	flags.TextVar(&options.maxSize, "max-size", units.Bytes(0), "for an upload: the largest `size`; required")
 	flags.StringVar(&options.limits.ContentType, "content-type", "", "for an upload: the only permitted media `type`")
 	flags.DurationVar(&options.limits.ObjectTTL, "object-ttl", 0, "for an upload: let the object expire after this `duration`")
+	flags.StringVar(&options.limits.Tenant, "tenant", "", "for an upload with --secret-file: the `name` of the tenant whose URL secret that is")
 	return command
 }
 

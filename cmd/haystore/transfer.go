@@ -25,8 +25,10 @@ const (
 
 // transferFlags are shared by put, get and delete.
 type transferFlags struct {
-	connection  cli.ConnectionFlags
-	parallelism int
+	// usesAdminToken gives access to the objects of every tenant.
+	usesAdminToken bool
+	connection     cli.ConnectionFlags
+	parallelism    int
 }
 
 func (f *transferFlags) register(command *cobra.Command, defaultParallelism int) {
@@ -44,6 +46,9 @@ func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, err
 	}
 	maxTaskCount := max(1, machine.GetDescriptorLimit()/descriptorsPerTask-1)
 	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token, Transport: newTransferTransport(maxTaskCount)}
+	if f.usesAdminToken {
+		options.Token = cluster.AdminToken
+	}
 	for _, site := range cluster.Sites[1:] {
 		options.FallbackURLs = append(options.FallbackURLs, site.GetNodeURLs()...)
 	}

@@ -119,7 +119,7 @@ type (
 	JobID uint64
 )
 
-func (c ShardID) String() string   { return formatID(c) }
+func (s ShardID) String() string   { return formatID(s) }
 func (d DiskID) String() string    { return formatID(d) }
 func (p ProcessID) String() string { return formatID(p) }
 func (j JobID) String() string     { return formatID(j) }

@@ -1,13 +1,14 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"runtime/debug"
 	"sync"
 )
 
 // Version is a cluster version: a set of formats and behaviours. The directories commit one once every process of
-// both sites supports it, and nothing that belongs to it is used before. docs/formats.md has the rules.
+// both sites supports it, and nothing that belongs to it is used before. docs/reference/formats.md has the rules.
 type Version uint8
 
 // The cluster versions.
@@ -15,24 +16,28 @@ const (
 	Version1 Version = 1
 	Version2 Version = 2
 	Version3 Version = 3
+	Version4 Version = 4
 )
 
 // The versions that this build supports.
 const (
+	// OldestVersion is the first whose stored data opens.
 	OldestVersion = Version1
-	// OldestWritableVersion is the first under which this build creates, seals, rewrites and removes volumes.
-	// A new directory starts at it.
-	OldestWritableVersion = Version2
-	NewestVersion         = Version3
+	// OldestWritableVersion is the first whose builds may run beside this one. A new directory starts at it.
+	OldestWritableVersion = Version3
+	NewestVersion         = Version4
 )
 
 // Build describes the program that a process runs.
 type Build struct {
-	// Name is the module version, which names the commit if the program was built from a checkout.
+	// Name is the release, or else the module version, which names the commit if the program was built from a checkout.
 	Name          string  `json:"build"`
 	OldestVersion Version `json:"oldest_cluster_version"`
 	NewestVersion Version `json:"newest_cluster_version"`
 }
+
+// releaseName is set by scripts/release.sh.
+var releaseName string
 
 // GetBuild describes this program.
 var GetBuild = sync.OnceValue(func() Build {
@@ -40,6 +45,7 @@ var GetBuild = sync.OnceValue(func() Build {
 	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
 		build.Name = info.Main.Version
 	}
+	build.Name = cmp.Or(releaseName, build.Name)
 	return build
 })
 

@@ -24,7 +24,12 @@ type Volume struct {
 	ExpiresUnix uint32 `json:"ExpiresUnix,omitempty" since:"2"`
 	// CommitsManifests is set if the writer acknowledges a manifest only once the volume's minimum length covers it in both directories.
 	CommitsManifests bool `json:"CommitsManifests,omitempty" since:"3"`
+	// StoredWriter is WriterProcess in a volume of cluster version 4. The superblocks have it, so an adopted volume keeps it.
+	StoredWriter ProcessID `json:"StoredWriter,omitempty" since:"4"`
 }
+
+// GetWriter returns the process that wrote the volume, or zero if that is unknown.
+func (v Volume) GetWriter() ProcessID { return max(v.WriterProcess, v.StoredWriter) }
 
 // WriteReplica is a replica that receives the writer's appends.
 type WriteReplica struct {
@@ -80,6 +85,8 @@ type ShardInfo struct {
 	MissingCount uint32 `cbor:"MissingCount,omitempty" since:"2"`
 	// ExpiresUnix is that of Volume, for the restore of an older backup. Only the stores keep it per shard.
 	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty" since:"2"`
+	// StoredWriter is kept in the same way.
+	StoredWriter ProcessID `cbor:"StoredWriter,omitempty" since:"4"`
 }
 
 // Route tells a gateway which disks of one site hold a volume. It is a hint and may be stale.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ type Setting struct {
 	Key    string
 	field  reflect.Value
 	isPath bool
+	// variableSuffix, from the field's variable tag, replaces Key in the name of the environment variable.
+	variableSuffix string
 }
 
 // ListSettings returns the fields of the struct that target points to, in declaration order.
@@ -34,7 +37,7 @@ func appendSettings(settings []Setting, prefix string, table reflect.Value) []Se
 		case field.Kind() == reflect.Struct && !isText(field):
 			settings = appendSettings(settings, prefix+name+".", field)
 		default:
-			settings = append(settings, Setting{prefix + name, field, declaration.Tag.Get("config") == "path"})
+			settings = append(settings, Setting{prefix + name, field, declaration.Tag.Get("config") == "path", declaration.Tag.Get("variable")})
 		}
 	}
 	return settings
@@ -47,7 +50,7 @@ func isText(field reflect.Value) bool {
 
 // GetVariable returns the name of the setting's environment variable.
 func (s Setting) GetVariable() string {
-	return variablePrefix + strings.ToUpper(strings.ReplaceAll(s.Key, ".", "_"))
+	return variablePrefix + cmp.Or(s.variableSuffix, strings.ToUpper(strings.ReplaceAll(s.Key, ".", "_")))
 }
 
 // GetFlag returns the name of the setting's flag, without the leading dashes.

@@ -14,7 +14,7 @@ import (
 )
 
 func TestBlockedLoopBlocksNoOtherCallOnTheConnection(t *testing.T) {
-	blocked := &Group{lifetime: t.Context(), tasks: make(chan func() error, maxQueuedTasks)}
+	blocked := &Group{transport: transport{methods: defaultMethods}, lifetime: t.Context(), tasks: make(chan func() error, maxQueuedTasks)}
 	otherMethod := protocol.NewDirectoryMethod[protocol.Empty, protocol.Empty]("Other", protocol.AllowLocalDirectory)
 	servers := rpctest.NewCluster(t)
 	endpoint, _ := servers.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
@@ -25,7 +25,7 @@ func TestBlockedLoopBlocksNoOtherCallOnTheConnection(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // a silent connection is replaced after 30 s
 	defer cancel()
 	for range 2 * maxQueuedTasks {
-		_, err := rpc.Call(ctx, client, endpoint, deliverMethod, nil)
+		_, err := rpc.Call(ctx, client, endpoint, defaultMethods.deliver, nil)
 		require.NoError(t, err)
 	}
 	_, err := rpc.Call(ctx, client, endpoint, otherMethod, protocol.Empty{})

@@ -13,8 +13,8 @@ type Config struct {
 	// ElectionTimeout is how long a leader may be silent before a follower campaigns. All other protocol
 	// intervals are multiples of one tenth of it.
 	ElectionTimeout units.Duration `toml:"election_timeout"`
-	// LogSize bounds the applied log that is kept, in memory and on disk, for members that lag. Up to 16 times
-	// as much is kept while a live member still needs it.
+	// LogSize bounds the applied log that is kept, in memory and on disk, for members that lag. A leader
+	// keeps more on disk while a live member still needs it.
 	LogSize units.Bytes `toml:"log_size"`
 	// SnapshotRate is how many bytes per second a member sends in snapshots.
 	SnapshotRate units.Bytes `toml:"snapshot_rate"`
@@ -27,7 +27,7 @@ func DefaultConfig() Config {
 	return Config{
 		ElectionTimeout: units.Duration(time.Second),
 		LogSize:         64 * units.MiB,
-		SnapshotRate:    64 * units.MiB,
+		SnapshotRate:    256 * units.MiB,
 		CacheSize:       512 * units.MiB,
 	}
 }

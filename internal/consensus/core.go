@@ -63,6 +63,12 @@ type storage interface {
 	// saveLog replaces the log from the first of entries on.
 	saveLog(hard hardState, entries []*raftpb.Entry, sync bool) error
 	truncateLog(through entryID) error
+	// getArchiveLimit returns the size in bytes that the archive may have now.
+	getArchiveLimit() int
+	appendArchive(entries []*raftpb.Entry) error
+	// readArchive returns the entry at first, and as many of those before end as fit in maxBytes.
+	readArchive(first, end, maxBytes uint64) ([]*raftpb.Entry, error)
+	deleteArchive() error
 	// applyCommands returns one result per command, or a *commandError.
 	applyCommands(commands []*raftpb.Entry, applied appliedState, sync bool) ([]any, error)
 	// installSnapshot replaces the log and the application's state with the staged snapshot. It is synced.
@@ -102,7 +108,7 @@ type core struct {
 	durableIndex, announcedIndex uint64
 	// stuckIndex is that of a command that cannot be applied, or zero.
 	stuckIndex uint64
-	log        *memoryLog
+	log        *raftLog
 	epochs     epochVector
 	peers      []*peer
 
@@ -130,8 +136,11 @@ type core struct {
 func newCore(options coreOptions, state durableState) (*core, error) {
 	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, epochs: state.epochs, catchUpDeadlines: map[uint64]int{}}
 	c.isRecoveryForced, c.durableIndex = state.isRecoveryForced, state.applied.Entry.Index
-	var err error
-	if c.log, err = newMemoryLog(c, state.truncated, state.entries); err != nil {
+	err := c.storage.deleteArchive()
+	if err != nil {
+		return nil, err
+	}
+	if c.log, err = newRaftLog(c, state.truncated, state.entries); err != nil {
 		return nil, err
 	}
 	c.adoptName()

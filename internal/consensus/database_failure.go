@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -17,9 +18,13 @@ const (
 	maxBackgroundFailureCount = 10
 )
 
+// ErrCorrupt is returned by Open for a data directory with the corruption marker.
+var ErrCorrupt = errors.New("an earlier process found the database corrupt")
+
 // newFailureListener ends the process once its database is corrupt, or can no longer be written.
 func newFailureListener(fs vfs.FS, options Options) *pebble.EventListener {
 	var failureCount atomic.Int32
+	var isCorrupt atomic.Bool
 	resetAfterSuccess := func(err error) {
 		if err == nil {
 			failureCount.Store(0)
@@ -30,7 +35,7 @@ func newFailureListener(fs vfs.FS, options Options) *pebble.EventListener {
 		CompactionEnd: func(info pebble.CompactionInfo) { resetAfterSuccess(info.Err) },
 		BackgroundError: func(err error) {
 			options.Logger.Error("background work of the database failed", "error", err.Error())
-			if failureCount.Add(1) > maxBackgroundFailureCount {
+			if failureCount.Add(1) > maxBackgroundFailureCount && !isCorrupt.Load() {
 				options.Logger.Error("cannot write the database; repair the disk of data_dir, and start the member again", "data_dir", options.DataDirectory)
 				logqueue.ExitProcess(1)
 			}
@@ -41,7 +46,11 @@ func newFailureListener(fs vfs.FS, options Options) *pebble.EventListener {
 			if marker, err := fs.Create(fs.PathJoin(options.DataDirectory, corruptionMarkerName), vfs.WriteCategoryUnspecified); err == nil {
 				_ = marker.Close()
 			}
-			logqueue.ExitProcess(1)
+			if options.HandleCorruption == nil {
+				logqueue.ExitProcess(1)
+			}
+			isCorrupt.Store(true)
+			options.HandleCorruption()
 		},
 	}
 }
@@ -49,7 +58,7 @@ func newFailureListener(fs vfs.FS, options Options) *pebble.EventListener {
 func checkCorruptionMarker(fs vfs.FS, dataDirectory string) error {
 	path := fs.PathJoin(dataDirectory, corruptionMarkerName)
 	if _, err := fs.Stat(path); err == nil {
-		return fmt.Errorf("%s exists, because an earlier process found the database corrupt: empty data_dir, and start the member again", path)
+		return fmt.Errorf("%s exists, because %w: empty data_dir, and start the member again", path, ErrCorrupt)
 	}
 	return nil
 }

@@ -77,6 +77,10 @@ type Options struct {
 	Logger     *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
+	// Methods is nil for the first group of a process.
+	Methods *Methods
+	// HandleCorruption, if set, is called in place of ending the process. It has to stop the member, and must not block.
+	HandleCorruption func()
 }
 
 // Group is this process's member of a Raft group. Its methods are safe for concurrent use.
@@ -153,7 +157,7 @@ func Open(options Options) (*Group, error) {
 		logger:  options.Logger,
 		storage: storage,
 		transport: transport{
-			client: options.Client, logger: options.Logger, queues: map[string]*sendQueue{},
+			client: options.Client, methods: cmp.Or(options.Methods, defaultMethods), logger: options.Logger, queues: map[string]*sendQueue{},
 			callTimeout: max(2*options.Config.ElectionTimeout.Get(), time.Second),
 		},
 		snapshotLimiter: rate.NewLimiter(rate.Limit(options.Config.SnapshotRate), 4*streamBufferBytes),

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -12,24 +13,22 @@ import (
 const (
 	// entryOverheadBytes approximates the memory of an entry besides its data.
 	entryOverheadBytes = 128
-	// maxLogOvershoot is the multiple of its size limit to which the log grows for a live member that lags.
-	// It covers a snapshot of 10 million volumes, during which both sites delete at their limit.
-	maxLogOvershoot = 16
 	// catchUpTicks is how long a member counts as live after a snapshot, although the installation and the backlog of
 	// entries silence it for seconds at a time.
 	catchUpTicks = 300 * electionTicks
 )
 
-// memoryLog mirrors the stored log, so that Raft never reads from disk. It implements raft.Storage.
-type memoryLog struct {
+// raftLog mirrors the stored log, so that Raft reads only archived entries from disk. It implements raft.Storage.
+type raftLog struct {
 	*raft.MemoryStorage
 	core *core
 	// appliedBytes is the size of the entries that are applied and not truncated.
 	appliedBytes int
+	archive      logArchive
 }
 
-func newMemoryLog(c *core, truncated entryID, entries []*raftpb.Entry) (*memoryLog, error) {
-	log := &memoryLog{core: c}
+func newRaftLog(c *core, truncated entryID, entries []*raftpb.Entry) (*raftLog, error) {
+	log := &raftLog{core: c}
 	if err := log.resetTo(truncated); err != nil {
 		return nil, err
 	}
@@ -42,31 +41,39 @@ func newMemoryLog(c *core, truncated entryID, entries []*raftpb.Entry) (*memoryL
 }
 
 // resetTo empties the log and positions it after last.
-func (l *memoryLog) resetTo(last entryID) error {
+func (l *raftLog) resetTo(last entryID) error {
+	if err := l.deleteArchive(); err != nil {
+		return err
+	}
 	l.MemoryStorage, l.appliedBytes = raft.NewMemoryStorage(), 0
 	return l.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &last.Index, Term: &last.Term}})
 }
 
-func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hard := l.core.hard
 	return &raftpb.HardState{Term: &hard.Term, Vote: &hard.Vote, Commit: &hard.Commit},
 		l.core.applied.Membership.getConfState(), nil
 }
 
-func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) { return l.core.describeSnapshot(), nil }
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return l.core.describeSnapshot(), nil }
 
 // The lookups below stay within the log's bounds, so MemoryStorage returns no error.
 
-func (l *memoryLog) getLastEntry() entryID {
+func (l *raftLog) getLastEntry() entryID {
 	index, _ := l.LastIndex()
 	term, _ := l.Term(index)
 	return entryID{Term: term, Index: index}
 }
 
-// listEntries returns the retained entries with indexes from first through last.
-func (l *memoryLog) listEntries(first, last uint64) []*raftpb.Entry {
-	retained, _ := l.FirstIndex()
-	if first = max(first, retained); first > last {
+// getTruncatedIndex returns the index before that of the first entry in memory.
+func (l *raftLog) getTruncatedIndex() uint64 {
+	first, _ := l.MemoryStorage.FirstIndex()
+	return first - 1
+}
+
+// listEntries returns the entries in memory with indexes from first through last.
+func (l *raftLog) listEntries(first, last uint64) []*raftpb.Entry {
+	if first = max(first, l.getTruncatedIndex()+1); first > last {
 		return nil
 	}
 	entries, _ := l.Entries(first, last+1, math.MaxUint64)
@@ -90,32 +97,44 @@ func (c *core) describeSnapshot() *raftpb.Snapshot {
 	}
 }
 
-// truncateLog halves a log that has reached its size limit.
-func (c *core) truncateLog() error {
-	if c.log.appliedBytes <= c.maxLogBytes {
-		return nil
-	}
-	limit := c.applied.Entry.Index
-	if c.isRaftLeader() && c.log.appliedBytes <= maxLogOvershoot*c.maxLogBytes {
-		// Otherwise a member that receives a long snapshot would need another one straight after it.
+// findReplicatedIndex returns the last applied index that no live member still needs from this one.
+func (c *core) findReplicatedIndex() uint64 {
+	index := c.applied.Entry.Index
+	if c.isRaftLeader() {
 		c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if c.findPeer(id) != nil || progress.State == tracker.StateSnapshot || c.now < c.catchUpDeadlines[id] {
-				limit = min(limit, max(progress.Match, progress.PendingSnapshot))
+				index = min(index, max(progress.Match, progress.PendingSnapshot))
 			}
 		})
 	}
+	return index
+}
+
+// truncateLog halves a log that has reached its size limit. It archives needed entries, but only the excess, which keeps each write small.
+func (c *core) truncateLog() error {
+	replicatedIndex := c.findReplicatedIndex()
+	if replicatedIndex >= c.log.getTruncatedIndex() {
+		if err := c.log.deleteArchive(); err != nil {
+			return err
+		}
+	}
+	if c.log.appliedBytes <= c.maxLogBytes {
+		return nil
+	}
 	var through entryID
-	for _, entry := range c.log.listEntries(0, limit) {
-		if c.log.appliedBytes <= c.maxLogBytes/2 {
+	var needed []*raftpb.Entry
+	for _, entry := range c.log.listEntries(0, c.applied.Entry.Index) {
+		isNeeded := entry.GetIndex() > replicatedIndex
+		if c.log.appliedBytes <= c.maxLogBytes/2 || isNeeded && c.log.appliedBytes <= c.maxLogBytes {
 			break
+		}
+		if isNeeded {
+			needed = append(needed, entry)
 		}
 		c.log.appliedBytes -= getEntryBytes(entry)
 		through = getEntryID(entry)
 	}
-	if through.Index == 0 {
-		return nil
-	}
-	if err := c.storage.truncateLog(through); err != nil {
+	if err := errors.Join(c.log.archiveEntries(needed), c.storage.truncateLog(through)); err != nil {
 		return fmt.Errorf("truncate log through %d: %w", through.Index, err)
 	}
 	return c.log.Compact(through.Index)

@@ -48,13 +48,18 @@ func (g *Group) registerDiskGauges(registerer prometheus.Registerer, dataDirecto
 		usage, _ := g.storage.options.FS.GetDiskUsage(dataDirectory)
 		return float64(usage.AvailBytes)
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "haystore_consensus_stored_bytes", Help: "Size of the log and the state on disk."}, func() (size float64) {
-		_ = g.View(func(pebble.Reader) error { // keeps the database open
-			size = float64(g.storage.db.Metrics().DiskSpaceUsage())
-			return nil
-		})
-		return size
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "haystore_consensus_stored_bytes", Help: "Size of the log and the state on disk."}, func() float64 {
+		return float64(g.GetStoredBytes())
 	})
+}
+
+// GetStoredBytes returns the size of the log and the state on disk, or zero after Close.
+func (g *Group) GetStoredBytes() (byteCount int64) {
+	_ = g.View(func(pebble.Reader) error { // keeps the database open
+		byteCount = int64(g.storage.db.Metrics().DiskSpaceUsage())
+		return nil
+	})
+	return byteCount
 }
 
 func countIf(condition bool) uint64 {

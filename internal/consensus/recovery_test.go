@@ -183,9 +183,11 @@ func TestLogIsKeptForLiveMemberThatLags(t *testing.T) {
 		}
 		s.runTicks(2 * reportTicks)
 	}
-	proposeCommands(7 * maxLogOvershoot)
-	require.LessOrEqual(t, leader.disk.truncated.Index, lagging.disk.applied.Entry.Index)
-	proposeCommands(15 * maxLogOvershoot)
+	proposeCommands(simulatedArchiveEntries / 2)
+	require.True(t, leader.core.log.isArchived(lagging.disk.applied.Entry.Index+1))
+	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
+	proposeCommands(simulatedArchiveEntries)
+	require.Less(t, len(leader.archive), simulatedArchiveEntries)
 	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
 }
 
@@ -195,12 +197,13 @@ func TestLogIsKeptForSilentMemberOnlyAfterItsSnapshot(t *testing.T) {
 	leader.core.finishSnapshot(silent.disk.id, true)
 	silent.crash()
 	s.runTicks(2 * liveTicks)
-	for range 7 * maxLogOvershoot {
+	for range simulatedArchiveEntries / 2 {
 		leader.proposeCommand()
 	}
 	s.runTicks(2 * reportTicks)
-	require.LessOrEqual(t, leader.disk.truncated.Index, silent.disk.applied.Entry.Index)
+	require.True(t, leader.core.log.isArchived(silent.disk.applied.Entry.Index+1))
 	s.runTicks(catchUpTicks)
+	require.Empty(t, leader.archive)
 	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
 }
 

@@ -37,6 +37,7 @@ type simulatedProcess struct {
 	// writesUntilCrash, if positive, counts down to a crash in the middle of a flush.
 	writesUntilCrash int
 	stagedHash       uint32
+	archive          []*raftpb.Entry
 	// failsCommand, if set, selects the commands that cannot be applied.
 	failsCommand func(index uint64) bool
 	exitErr      error
@@ -368,6 +369,25 @@ func (p *simulatedProcess) saveLog(hard hardState, entries []*raftpb.Entry, sync
 func (p *simulatedProcess) truncateLog(through entryID) error {
 	p.disk.entries, p.disk.truncated = p.disk.entries[through.Index-p.disk.truncated.Index:], through
 	return p.finishWrite(false)
+}
+
+const simulatedArchiveEntries = 1024
+
+func (p *simulatedProcess) getArchiveLimit() int { return simulatedArchiveEntries * entryOverheadBytes }
+
+func (p *simulatedProcess) appendArchive(entries []*raftpb.Entry) error {
+	p.archive = append(p.archive, entries...)
+	return nil
+}
+
+func (p *simulatedProcess) readArchive(first, end, _ uint64) ([]*raftpb.Entry, error) {
+	entries := p.archive[first-p.archive[0].GetIndex():]
+	return slices.Clone(entries[:min(uint64(len(entries)), end-first)]), nil
+}
+
+func (p *simulatedProcess) deleteArchive() error {
+	p.archive = nil
+	return nil
 }
 
 func (p *simulatedProcess) applyCommands(commands []*raftpb.Entry, applied appliedState, sync bool) ([]any, error) {

@@ -66,7 +66,10 @@ func (s *pebbleStorage) writeTable(name string, fill func(*sstable.Writer) error
 	if err != nil {
 		return "", err
 	}
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	options := s.options.MakeWriterOptions(0, s.db.TableFormat())
+	// The tables may land in level 0, where each lookup would load a filter that is far larger than the block that it seeks.
+	options.FilterPolicy = pebble.NoFilterPolicy
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return path, errors.Join(fill(table), table.Close()) // Close syncs the file
 }
 

@@ -54,7 +54,7 @@ func (g *Group) sendSnapshot(address string, outgoing *envelope) {
 func (g *Group) streamSnapshot(ctx context.Context, address string, outgoing *envelope, iterator *pebble.Iterator) error {
 	openContext, cancel := context.WithTimeout(ctx, snapshotStallTimeout)
 	defer cancel()
-	stream, err := rpc.OpenStream(openContext, g.transport.client, g.transport.getEndpoint(address), snapshotMethod, outgoing)
+	stream, err := rpc.OpenStream(openContext, g.transport.client, g.transport.getEndpoint(address), g.transport.methods.snapshot, outgoing)
 	if err != nil {
 		return err
 	}

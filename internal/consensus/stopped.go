@@ -14,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// ErrNoState is returned by ReadStoppedMember for a member that has not joined its group.
+var ErrNoState = errors.New("has never received any state")
+
 // StoppedMember is the content of a data directory that no process uses.
 type StoppedMember struct {
 	// Owner is the identity in the member's certificate, or empty if the member has never run.
@@ -25,6 +28,8 @@ type StoppedMember struct {
 	// Committed has the commands of the log that State lacks although the member knew them to be committed.
 	// Tail has the later ones, which may have committed too.
 	Committed, Tail [][]byte
+	// UnreadTail is set if the member may have written more than the other fields have.
+	UnreadTail *UnreadTail
 }
 
 // ReadStoppedMember calls read with the content of a data directory, which it does not modify.
@@ -46,10 +51,13 @@ func ReadStoppedMember(dataDirectory string, read func(StoppedMember) error) (er
 		return fmt.Errorf("%s: %w", dataDirectory, err)
 	}
 	if storage.lastIndex <= bootstrapIndex {
-		return fmt.Errorf("the member in %s has never received any state; use another member", dataDirectory)
+		return fmt.Errorf("the member in %s %w; use another member", dataDirectory, ErrNoState)
 	}
 	member := StoppedMember{Owner: storage.identity.Owner, ModifiedAt: getModificationTime(path), State: db.NewIndexedBatch()}
 	defer member.State.Close()
+	if member.UnreadTail, err = findUnreadTail(path); err != nil {
+		return err
+	}
 	for _, entry := range state.entries {
 		switch {
 		case !isCommand(entry) || entry.GetIndex() <= state.applied.Entry.Index:

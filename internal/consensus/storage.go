@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,6 +77,8 @@ func newDatabaseOptions(fs vfs.FS, config Config, logger *slog.Logger, collector
 		CacheSize:               int64(config.CacheSize),
 		BlockPropertyCollectors: collectors,
 		MemTableSize:            16 << 20,
+		// A snapshot of 400 GB has 6,000 tables, and a lookup in a closed one takes three times as long.
+		MaxOpenFiles: 10_000,
 		// A write stall would delay heartbeats, so bursts may queue more than Pebble's defaults allow.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
@@ -164,22 +167,10 @@ func (s *pebbleStorage) loadState() (durableState, error) {
 	if err != nil {
 		return state, err
 	}
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyLogStart), UpperBound: []byte(keyLogEnd)})
-	if err != nil {
-		return state, err
-	}
-	s.lastIndex = state.truncated.Index
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		entry := &raftpb.Entry{}
-		s.lastIndex++
-		if err = proto.Unmarshal(iterator.Value(), entry); err == nil && entry.GetIndex() != s.lastIndex {
-			err = fmt.Errorf("entry has index %d, expected %d", entry.GetIndex(), s.lastIndex)
-		}
-		state.entries = append(state.entries, entry)
-	}
-	if err = errors.Join(err, iterator.Close()); err != nil {
+	if state.entries, err = s.readEntries(encodeLogKey, state.truncated.Index+1, math.MaxUint64, math.MaxUint64); err != nil {
 		return state, fmt.Errorf("read log: %w", err)
 	}
+	s.lastIndex = state.truncated.Index + uint64(len(state.entries))
 	if applied := state.applied.Entry.Index; state.truncated.Index > applied || applied > state.hard.Commit || state.hard.Commit > s.lastIndex {
 		return state, fmt.Errorf("truncated, applied, committed and last indexes are %d, %d, %d and %d, expected ascending order",
 			state.truncated.Index, applied, state.hard.Commit, s.lastIndex)
@@ -218,14 +209,41 @@ func (s *pebbleStorage) saveLog(hard hardState, entries []*raftpb.Entry, sync bo
 		}
 		s.lastIndex = entries[len(entries)-1].GetIndex()
 	}
+	if err := setEntries(batch, encodeLogKey, entries); err != nil {
+		return errors.Join(err, batch.Close())
+	}
+	return commitBatch(batch, sync)
+}
+
+func setEntries(batch *pebble.Batch, encodeKey func(index uint64) []byte, entries []*raftpb.Entry) error {
 	for _, entry := range entries {
 		encoded, err := proto.Marshal(entry)
 		if err != nil {
-			return errors.Join(err, batch.Close())
+			return err
 		}
-		_ = batch.Set(encodeLogKey(entry.GetIndex()), encoded, nil)
+		_ = batch.Set(encodeKey(entry.GetIndex()), encoded, nil)
 	}
-	return commitBatch(batch, sync)
+	return nil
+}
+
+// readEntries returns the entry at first, and as many of those before end as fit in maxBytes. A gap is an error.
+func (s *pebbleStorage) readEntries(encodeKey func(index uint64) []byte, first, end, maxBytes uint64) (entries []*raftpb.Entry, err error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: encodeKey(first), UpperBound: encodeKey(end)})
+	if err != nil {
+		return nil, err
+	}
+	var totalBytes uint64
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		if totalBytes += uint64(len(iterator.Value())); totalBytes > maxBytes && len(entries) > 0 {
+			break
+		}
+		entry, expectedIndex := &raftpb.Entry{}, first+uint64(len(entries))
+		if err = proto.Unmarshal(iterator.Value(), entry); err == nil && entry.GetIndex() != expectedIndex {
+			err = fmt.Errorf("entry has index %d, expected %d", entry.GetIndex(), expectedIndex)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, errors.Join(err, iterator.Close())
 }
 
 func (s *pebbleStorage) truncateLog(through entryID) error {

@@ -13,12 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// The names of the methods carry the protocol's version.
-var (
-	deliverMethod  = protocol.NewDirectoryMethod[[]*envelope, protocol.Empty]("Consensus1.Deliver", protocol.AllowLocalDirectory|protocol.OneWay)
-	snapshotMethod = protocol.NewDirectoryMethod[*envelope, protocol.Empty]("Consensus1.Snapshot", protocol.AllowLocalDirectory)
-)
-
 // Bounds on the envelopes that wait for one address. Raft repeats whatever is dropped.
 const (
 	maxQueuedEnvelopes = 1024
@@ -34,6 +28,7 @@ var errLoopBlocked = errors.New("the Raft loop is blocked; its messages are drop
 // forms the next one.
 type transport struct {
 	client      *rpc.Client
+	methods     *Methods
 	callTimeout time.Duration
 	logger      *slog.Logger
 
@@ -79,7 +74,7 @@ func countEntryBytes(outgoing *envelope) (byteCount int) {
 func (t *transport) drainQueue(ctx context.Context, address string) {
 	for batch := t.takeBatch(address); len(batch) > 0; batch = t.takeBatch(address) {
 		callContext, cancel := context.WithTimeout(ctx, t.callTimeout)
-		if _, err := rpc.Call(callContext, t.client, t.getEndpoint(address), deliverMethod, batch); err != nil {
+		if _, err := rpc.Call(callContext, t.client, t.getEndpoint(address), t.methods.deliver, batch); err != nil {
 			t.logger.Debug("delivery failed", "error", err)
 		}
 		cancel()
@@ -108,12 +103,6 @@ func (g *Group) transmitEnvelope(address string, outgoing *envelope) {
 	if g.transport.enqueueEnvelope(address, outgoing) {
 		g.workers.Go(func() { g.transport.drainQueue(g.lifetime, address) })
 	}
-}
-
-// RegisterHandlers adds the methods that members call on each other.
-func (g *Group) RegisterHandlers(server *rpc.Server) {
-	rpc.Handle(server, deliverMethod, g.acceptEnvelopes)
-	rpc.HandleStream(server, snapshotMethod, g.acceptSnapshot)
 }
 
 func (g *Group) acceptEnvelopes(ctx context.Context, batch []*envelope) (protocol.Empty, error) {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -40,7 +41,8 @@ func (l *leader) auditVolumes(ctx context.Context, request protocol.PageRequest)
 		return !response.More
 	})
 	if err == nil && request.Start == 0 && len(response.Volumes) == 0 { // otherwise the audit fails with its rows
-		err = l.checkNoUnknownVolumeHolder()
+		response.UnverifiedTails, response.UnverifiedTailCount, err = audit.ListUnverifiedTails(ctx, maxPageVolumes)
+		err = cmp.Or(err, l.checkNoUnknownVolumeHolder())
 	}
 	return response, err
 }
@@ -81,8 +83,8 @@ func (l *leader) confirmVolumes(ctx context.Context, request protocol.VolumeList
 	return response, err
 }
 
-// checkDispensable fails unless, for each volume on the disks, one of the sites confirms every needle without them.
-func (l *leader) checkDispensable(ctx context.Context, subject string, disks []cluster.DiskID) error {
+// checkRedundancyWithout fails unless, for each volume on the disks, one of the sites confirms every needle without them.
+func (l *leader) checkRedundancyWithout(ctx context.Context, subject string, disks []cluster.DiskID) error {
 	audit, err := l.auditor.RunAudit(ctx)
 	if err != nil {
 		return err

@@ -20,10 +20,10 @@ func (l *leader) drainDisk(ctx context.Context, request protocol.DrainDiskReques
 	defer l.UpdateDrains()
 	id, err := l.FindNodeDisk(request.Node, request.Disk)
 	if err == nil && request.Draining && !request.Force {
-		err = l.checkDrain([]cluster.DiskID{id})
+		err = l.CheckDrain([]cluster.DiskID{id})
 	}
 	if err == nil {
-		_, err = l.state.Propose(ctx, state.SetDiskDraining{Disk: id, Draining: request.Draining})
+		_, err = l.state.Propose(ctx, state.SetDiskDraining{Disk: id, Draining: request.Draining, IsForced: request.Force})
 	}
 	return protocol.Empty{}, err
 }
@@ -45,7 +45,7 @@ func (l *leader) removeDisk(ctx context.Context, request protocol.DiskRequest) (
 		if l.IsDiskInUse(id) {
 			return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "%s works and holds copies: drain it first", subject)
 		}
-		if err := l.checkDispensable(ctx, subject, []cluster.DiskID{id}); err != nil {
+		if err := l.checkRedundancyWithout(ctx, subject, []cluster.DiskID{id}); err != nil {
 			return protocol.Empty{}, err
 		}
 	}

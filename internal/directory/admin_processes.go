@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
@@ -22,30 +21,22 @@ func (l *leader) drainNode(ctx context.Context, request protocol.DrainNodeReques
 	defer l.UpdateDrains()
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
 	if err == nil && request.Draining && !request.Force {
-		err = l.checkDrain(l.ListNodeDisks(nodes...))
+		err = l.CheckDrain(l.ListNodeDisks(nodes...))
 	}
 	for ; err == nil && len(nodes) > 0; nodes = nodes[1:] {
-		_, err = l.state.Propose(ctx, state.SetDraining{Node: nodes[0], Draining: request.Draining})
+		_, err = l.state.Propose(ctx, state.SetDraining{Node: nodes[0], Draining: request.Draining, IsForced: request.Force})
 	}
 	return protocol.Empty{}, err
 }
 
-func (l *leader) checkDrain(disks []cluster.DiskID) error {
-	if count := l.CountMachinesWithout(disks); len(disks) > 0 && count < cluster.ReplicasPerSite {
-		return errcode.Errorf(errcode.Conflict, "the drain would leave site %s with %d of the %d machines that uploads and repairs need; --force starts it anyway",
-			l.options.Endpoint.Site, count, cluster.ReplicasPerSite)
-	}
-	return nil
-}
-
 func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) (protocol.Empty, error) {
 	if !request.Force {
-		if err := l.checkSkippedStoreDispensable(ctx, request.Name); err != nil {
+		if err := l.checkRedundancyWithoutSkippedStore(ctx, request.Name); err != nil {
 			return protocol.Empty{}, err
 		}
 	}
 	if disks := l.ListNodeDisks(request.Name); !request.Force && len(disks) > 0 {
-		if err := l.checkDispensable(ctx, fmt.Sprintf("node %q", request.Name), disks); err != nil {
+		if err := l.checkRedundancyWithout(ctx, fmt.Sprintf("node %q", request.Name), disks); err != nil {
 			return protocol.Empty{}, err
 		}
 	}

@@ -111,7 +111,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	if !l.hasGatewayWithout(ctx, nodes) {
 		reasons = append(reasons, fmt.Sprintf("site %s would have no healthy gateway that is not reserved", l.options.Endpoint.Site))
 	}
-	if err := cmp.Or(l.registers.CheckRestart(ctx, nodes), l.registers.CheckVersion2Restart(ctx, l.options.Client, nodes)); err != nil {
+	if err := l.registers.CheckRestart(ctx, nodes); err != nil {
 		reasons = append(reasons, err.Error())
 	}
 	if len(disks) == 0 {
@@ -219,7 +219,7 @@ func (l *leader) listMemberObstacles(ctx context.Context, names []string) []stri
 		}
 	}
 	if liveCount > voterCount/2 {
-		return nil
+		return listTableObstacles(statuses, stopped)
 	}
 	return []string{fmt.Sprintf("%d other voting members are live and not reserved, and a quorum is %d", liveCount, voterCount/2+1)}
 }

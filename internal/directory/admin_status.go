@@ -23,6 +23,7 @@ func (d *Directory) describeMember() protocol.MemberStatus {
 	status := protocol.MemberStatus{
 		Site: d.options.Endpoint.Site, Name: group.Name, Leader: group.Leader, Term: group.Term, IsStalled: group.IsStalled,
 		Recovering: group.Recovering, StuckIndex: group.StuckIndex, Imported: meta.IsImported(), Incarnation: meta.Incarnation,
+		AwaitsDiskConfirmation: d.state.AwaitsConfirmation(), Table: d.table.GetStatus(),
 	}
 	for _, member := range group.Members {
 		status.Members = append(status.Members, protocol.DirectoryMember{
@@ -44,7 +45,9 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 		memberWarnings := make(chan []protocol.Warning, 1)
 		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()
 		l.fillAuditStatus(ctx, &status)
-		status.Warnings = append(status.Warnings, <-memberWarnings...)
+		status.Warnings = append(status.Warnings, l.substitution.ListWarnings()...)
+		status.Warnings = append(status.Warnings, listTableWarnings(status.Directory)...)
+		status.Warnings = append(append(status.Warnings, l.time.ListWarnings()...), <-memberWarnings...)
 		err := l.fillInheritedOperations(&status)
 		if err == nil {
 			status.UnregisteredNodes, err = l.listUnregisteredNodes()

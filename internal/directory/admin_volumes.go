@@ -26,6 +26,7 @@ func (l *leader) listVolumes(ctx context.Context, request protocol.ListVolumesRe
 	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
 		return response, err
 	}
+	response.HasTenants = l.state.GetMeta().TenancyVersion != 0
 	if listsObjects := request.WrittenDuring != nil || request.OmitDropped; listsObjects {
 		if err := l.checkVolumesListable(ctx); err != nil {
 			return response, err

@@ -20,7 +20,6 @@ func (s *testSite) awaitNewestVersion() {
 }
 
 func startUpgradedCluster(t *testing.T, memberCount int) (siteA, siteB *testSite) {
-	t.Parallel()
 	siteA, siteB = startCluster(t, newTestConfig(), memberCount, 2)
 	siteA.awaitNewestVersion()
 	siteB.awaitNewestVersion()
@@ -64,62 +63,70 @@ func (s *testSite) awaitAdoption(id cluster.VolumeID, expectedLength cluster.Seq
 }
 
 func TestOpenVolumeThatBothDirectoriesLostIsFencedAndAdopted(t *testing.T) {
-	siteA, siteB := startUpgradedCluster(t, 1)
-	rollBackA, rollBackB := siteA.copyDisks(siteA.members), siteB.copyDisks(siteB.members)
-	lost := siteA.nodes[0].openVolume(5, 5, 5, 5).ID
-	rollBackA()
-	rollBackB()
-	siteA.startMembers(siteA.members)
-	siteB.startMembers(siteB.members)
-	siteA.awaitAdoption(lost, 5)
-	siteB.listUnderReplicated()
-	siteB.awaitAdoption(lost, 5)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		rollBackA, rollBackB := siteA.copyDisks(siteA.members), siteB.copyDisks(siteB.members)
+		lost := siteA.nodes[0].openVolume(5, 5, 5, 5).ID
+		rollBackA()
+		rollBackB()
+		siteA.startMembers(siteA.members)
+		siteB.startMembers(siteB.members)
+		siteA.awaitAdoption(lost, 5)
+		siteB.listUnderReplicated()
+		siteB.awaitAdoption(lost, 5)
+	})
 }
 
 func TestVolumeThatCannotBeAdoptedFailsTheAudit(t *testing.T) {
-	siteA, siteB := startUpgradedCluster(t, 1)
-	node := siteA.nodes[0]
-	node.editLocked(func() {
-		node.disks[node.disk][7] = metadata.ShardReport{Info: cluster.ShardInfo{Volume: 0xabc, Shard: 7}}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		node := siteA.nodes[0]
+		node.editLocked(func() {
+			node.disks[node.disk][7] = metadata.ShardReport{Info: cluster.ShardInfo{Volume: 0xabc, Shard: 7}}
+		})
+		failed := siteA.listUnderReplicated()
+		require.Len(t, failed, 1)
+		require.Contains(t, failed[0].Reason, "no record of it")
+		_, peer := siteB.newMemberClients()
+		_, err := rpc.CallDirectory(t.Context(), peer, protocol.CheckVolumesKnown, protocol.Empty{})
+		require.ErrorContains(t, err, "0000000000000abc")
 	})
-	failed := siteA.listUnderReplicated()
-	require.Len(t, failed, 1)
-	require.Contains(t, failed[0].Reason, "no record of it")
-	_, peer := siteB.newMemberClients()
-	_, err := rpc.CallDirectory(t.Context(), peer, protocol.CheckVolumesKnown, protocol.Empty{})
-	require.ErrorContains(t, err, "0000000000000abc")
 }
 
 func TestSkippedStoreIsAwaitedUntilItReportsOrIsRemoved(t *testing.T) {
-	siteA, siteB := startUpgradedCluster(t, 1)
-	siteA.nodes[0].openVolume() // its seal needs an answer from each holder
-	restoreBackup := siteB.saveBackup()
-	newer := siteA.nodes[0].writeVolume().ID
-	for _, node := range slices.Concat(siteA.nodes, siteB.nodes) {
-		node.stop()
-	}
-	restoreBackup()
-	_, peer := siteA.newMemberClients()
-	checkSiteB := func() error {
-		_, err := rpc.CallDirectory(t.Context(), peer, protocol.CheckVolumesKnown, protocol.Empty{})
-		return err
-	}
-	siteB.awaitStatus("the status names the skipped stores", func(status protocol.SiteStatus) bool { return len(status.Warnings) == 1 })
-	require.ErrorContains(t, checkSiteB(), `["b-0" "b-1"]`)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		siteA.nodes[0].openVolume() // its seal needs an answer from each holder
+		restoreBackup := siteB.saveBackup()
+		newer := siteA.nodes[0].writeVolume().ID
+		for _, node := range slices.Concat(siteA.nodes, siteB.nodes) {
+			node.stop()
+		}
+		restoreBackup()
+		_, peer := siteA.newMemberClients()
+		checkSiteB := func() error {
+			_, err := rpc.CallDirectory(t.Context(), peer, protocol.CheckVolumesKnown, protocol.Empty{})
+			return err
+		}
+		siteB.awaitStatus("the status names the skipped stores", func(status protocol.SiteStatus) bool { return len(status.Warnings) == 1 })
+		require.ErrorContains(t, checkSiteB(), `["b-0" "b-1"]`)
 
-	for _, node := range slices.Concat(siteA.nodes, siteB.nodes[:1]) {
-		node.startProcess()
-	}
-	siteB.addNode()
-	siteA.awaitAdoption(newer, 100)
-	require.ErrorContains(t, checkSiteB(), `"b-1"`)
-	mustCall(siteB, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "b-1", Force: true})
-	waittest.WaitUntil(t, "all volumes are known and safe", func() bool { return checkSiteB() == nil && len(siteB.listUnderReplicated()) == 0 })
+		for _, node := range slices.Concat(siteA.nodes, siteB.nodes[:1]) {
+			node.startProcess()
+		}
+		siteB.addNode()
+		siteA.awaitAdoption(newer, 100)
+		require.ErrorContains(t, checkSiteB(), `"b-1"`)
+		mustCall(siteB, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "b-1", Force: true})
+		waittest.WaitUntil(t, "all volumes are known and safe", func() bool { return checkSiteB() == nil && len(siteB.listUnderReplicated()) == 0 })
+	})
 }
 
 func TestBackupHasTombstonesOfAVolumeWithoutARecord(t *testing.T) {
-	siteA, _ := startUpgradedCluster(t, 1)
-	siteA.deleteRange(0xabc, 1, 3)
-	siteA.saveBackup()()
-	siteA.requireFirstLease(0xabc, 1, 2)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, _ := startUpgradedCluster(t, 1)
+		siteA.deleteRange(0xabc, 1, 3)
+		siteA.saveBackup()()
+		siteA.requireFirstLease(0xabc, 1, 2)
+	})
 }

@@ -1,10 +1,12 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/consensus"
@@ -19,11 +21,17 @@ type Config struct {
 	MemberNames []string `toml:"member_names"`
 	// MaxClusterVersion, unless zero, is the newest cluster version that is committed. It keeps a rollback possible.
 	MaxClusterVersion int `toml:"max_cluster_version"`
+	// UnattendedRestart lets a site serve without "admin confirm-disks" after all its processes have restarted while the
+	// other site is unreachable. It is off because a site on old disks then serves deleted objects. Turn it on only where
+	// no data_dir is ever restored and no replaced site can start. See journal/decisions/directory/isolated-restart.md.
+	UnattendedRestart bool `toml:"unattended_restart"`
 
 	// VolumeSize is the size at which a writer closes a volume.
 	VolumeSize units.Bytes `toml:"volume_size"`
 	// DeletesPerSecond throttles the needles that this site's gateways delete.
 	DeletesPerSecond int `toml:"deletes_per_second"`
+	// DeleteHistorySize bounds the delete history, whose oldest records are dropped beyond it.
+	DeleteHistorySize units.Bytes `toml:"delete_history_size"`
 
 	// SealDelay is how long the directory waits for the writer's final length after a write replica was closed.
 	SealDelay units.Duration `toml:"seal_delay"`
@@ -61,7 +69,8 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		VolumeSize:          32 * units.GiB,
-		DeletesPerSecond:    25_000,
+		DeletesPerSecond:    60_000,
+		DeleteHistorySize:   4 * units.GiB,
 		SealDelay:           units.Duration(5 * time.Second),
 		MaxOpenDuration:     units.Duration(7 * 24 * time.Hour),
 		RemovalDelay:        units.Duration(3 * time.Second),
@@ -82,9 +91,10 @@ func DefaultConfig() Config {
 // Validate reports every setting that is out of range.
 func (c Config) Validate() error {
 	return errors.Join(
-		validation.CheckRange("max_cluster_version", c.MaxClusterVersion, 0, math.MaxUint8),
+		validation.CheckRange("max_cluster_version", cmp.Or(c.MaxClusterVersion, math.MaxUint8), int(cluster.OldestWritableVersion), math.MaxUint8),
 		validation.CheckRange("volume_size", c.VolumeSize, 64*units.KiB, 1024*units.GiB),
 		validation.CheckMinimum("deletes_per_second", c.DeletesPerSecond, 1),
+		validation.CheckMinimum("delete_history_size", c.DeleteHistorySize, units.KiB),
 		validation.CheckPositive("max_open_duration", c.MaxOpenDuration),
 		validation.CheckRange("flash_free_share", c.FlashFreeShare, 0, 1),
 		validation.CheckMinimum("convert_max_read_rate", c.ConvertMaxReadRate, 0),

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -20,7 +23,7 @@ const (
 	maxMergedNeedles = 2048
 	// maxQueuedRecords bounds the records that wait for their commit.
 	maxQueuedRecords = 64
-	// commitInterval bounds the rate of records that are not full. See journal/delete-spacing.md.
+	// commitInterval bounds the rate of records that are not full. See journal/decisions/gateway/delete-spacing.md.
 	commitInterval = 5 * time.Millisecond
 	// A call costs the leader far more than a needle in it. For a second after the calls have exceeded busyCallRate, it
 	// asks each gateway to keep to its share of maxCallRate.
@@ -39,11 +42,33 @@ type deleteQueue struct {
 	busyUntil time.Time
 }
 
+// deleteBatch merges requests.
+type deleteBatch struct {
+	needles       []cluster.NeedleKey
+	requests      []metadata.DeleteRequest
+	lacksRequests bool
+}
+
+func (b *deleteBatch) addRequest(request protocol.DeleteNeedlesRequest) {
+	b.needles, b.requests = append(b.needles, request.Needles...), metadata.MergeDeleteRequests(b.requests, request.Requests...)
+	b.lacksRequests = b.lacksRequests || request.IsFromStore || request.Gateway != "" && len(request.Requests) == 0 // a gateway of version 3 sends none
+}
+
+// validateRequests keeps a malformed record out of the delete history, where it would fail every search.
+func validateRequests(request protocol.DeleteNeedlesRequest) error {
+	for _, requested := range request.Requests {
+		if _, err := objectid.ParseUnsignedList(requested.IDs); err != nil {
+			return errcode.Errorf(errcode.Invalid, "IDs of token %q: %v", requested.TokenName, err)
+		}
+	}
+	return nil
+}
+
 // deleteRecord is one DeleteNeedles command. err is valid once done is closed.
 type deleteRecord struct {
-	needles []cluster.NeedleKey
-	done    chan struct{}
-	err     error
+	deleteBatch
+	done chan struct{}
+	err  error
 }
 
 func newDeleteQueue(needlesPerSecond int) *deleteQueue {
@@ -66,7 +91,8 @@ func (q *deleteQueue) recordCall(now time.Time, nodeCount int) time.Duration {
 	return time.Duration(nodeCount) * time.Second / maxCallRate
 }
 
-func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, error) {
+func (q *deleteQueue) addRequest(request protocol.DeleteNeedlesRequest) (*deleteRecord, error) {
+	needles := request.Needles
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.records) == maxQueuedRecords {
@@ -79,7 +105,7 @@ func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, er
 		q.records = append(q.records, &deleteRecord{done: make(chan struct{})})
 	}
 	record := q.records[len(q.records)-1]
-	record.needles = append(record.needles, needles...)
+	record.addRequest(request)
 	q.signal.Notify()
 	return record, nil
 }
@@ -103,7 +129,7 @@ func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedl
 	if count := len(request.Needles); count == 0 || count > protocol.MaxDeleteBatch {
 		return response, errcode.Errorf(errcode.Invalid, "request has %d needles, expected 1 to %d", count, protocol.MaxDeleteBatch)
 	}
-	if err := l.checkWritable(); err != nil {
+	if err := cmp.Or(validateRequests(request), l.checkWritable(), l.checkDeleteFence(request)); err != nil {
 		return response, err
 	}
 	var gateway state.Node
@@ -111,20 +137,27 @@ func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedl
 		response.CallInterval = l.deletes.recordCall(time.Now(), len(topology.Nodes))
 		gateway = topology.Nodes[request.Gateway]
 	})
-	if gateway.Removed && gateway.Node.Process == request.Process { // neither "admin recover" nor a restore reads its log
+	if gateway.Removed && gateway.Node.Process == request.Process { // no restore reads its log
 		return response, errcode.Errorf(errcode.Conflict, "gateway %q was removed from the site, and takes no deletes until its restart", request.Gateway)
 	}
 	if greater, err := l.listGreaterCounts(request.WriterCounts); err != nil || len(greater) > 0 {
 		response.GreaterCounts = greater
 		return response, err
 	}
-	record, err := l.deletes.addRequest(request.Needles)
+	if request.IsFromStore { // a tombstone that this directory has is no evidence of a lost record
+		missing, err := l.state.SelectNewSyncRecords(metadata.SyncRecords{Tombstones: state.NewDeleteNeedles(request.Needles).Tombstones})
+		if err != nil {
+			return response, err
+		}
+		request.IsFromStore = !missing.IsEmpty()
+	}
+	record, err := l.deletes.addRequest(request)
 	if err != nil {
 		return response, err
 	}
 	select {
 	case <-record.done:
-		return response, record.err
+		return response, cmp.Or(record.err, l.checkDeleteFence(request))
 	case <-ctx.Done():
 		return response, context.Cause(ctx)
 	}
@@ -141,7 +174,7 @@ func (l *leader) commitDeletes() {
 			continue
 		}
 		takenAt := time.Now()
-		outboxEnd, err := l.commitTombstones(record.needles)
+		outboxEnd, err := l.commitTombstones(record.deleteBatch)
 		confirmations.Go(func() {
 			if record.err = err; err == nil {
 				record.err = l.sender.AwaitConfirmation(l.term, outboxEnd)
@@ -154,14 +187,15 @@ func (l *leader) commitDeletes() {
 	}
 }
 
-func (l *leader) commitTombstones(needles []cluster.NeedleKey) (outboxEnd uint64, err error) {
-	command := state.NewDeleteNeedles(needles)
+func (l *leader) commitTombstones(batch deleteBatch) (outboxEnd uint64, err error) {
+	command := state.NewDeleteNeedles(batch.needles)
+	command.Requests, command.LacksRequests, command.WallUnixMilli = batch.requests, batch.lacksRequests, l.state.GetSiteTime().UnixMilli()
 	if volumeCount := len(command.Tombstones); volumeCount > protocol.MaxDeleteVolumes {
 		return 0, errcode.Errorf(errcode.Overloaded, "request has needles of %d volumes, limit is %d", volumeCount, protocol.MaxDeleteVolumes)
 	}
 	result, err := l.state.Propose(l.term, command)
 	if err == nil {
-		l.metrics.deletedNeedles.Add(float64(len(needles)))
+		l.metrics.deletedNeedles.Add(float64(len(batch.needles)))
 	}
 	return result.OutboxEnd, err
 }

@@ -8,12 +8,13 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
 	queue := newDeleteQueue(1)
 	for _, needleCount := range []int{1, 2, 2 * maxMergedNeedles, 3, maxMergedNeedles - 3, 1} {
-		_, err := queue.addRequest(make([]cluster.NeedleKey, needleCount))
+		_, err := queue.addRequest(protocol.DeleteNeedlesRequest{Needles: make([]cluster.NeedleKey, needleCount)})
 		require.NoError(t, err)
 	}
 	for _, expectedCount := range []int{3, 2 * maxMergedNeedles, maxMergedNeedles, 1} {
@@ -25,7 +26,7 @@ func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
 
 	var err error
 	for count := 0; count <= maxQueuedRecords && err == nil; count++ {
-		_, err = queue.addRequest(make([]cluster.NeedleKey, maxMergedNeedles/2+1))
+		_, err = queue.addRequest(protocol.DeleteNeedlesRequest{Needles: make([]cluster.NeedleKey, maxMergedNeedles/2+1)})
 	}
 	require.Equal(t, errcode.Overloaded, errcode.GetCode(err))
 }

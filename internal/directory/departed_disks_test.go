@@ -15,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -43,122 +42,142 @@ func startWithStoppedHolder(t *testing.T) (site *testSite, volume cluster.Volume
 }
 
 func TestErasureWaitsForTheDiskOfARemovedNode(t *testing.T) {
-	site, volume, holder := startWithStoppedHolder(t)
-	_, err := callSite(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: holder})
-	require.ErrorContains(t, err, "remove the node or its disk first")
-	site.awaitVolume(volume, "replicated")
-	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
-	site.requirePendingUntilDestroyed(volume, holder)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, volume, holder := startWithStoppedHolder(t)
+		_, err := callSite(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: holder})
+		require.ErrorContains(t, err, "remove the node or its disk first")
+		site.awaitVolume(volume, "replicated")
+		mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
+		site.requirePendingUntilDestroyed(volume, holder)
+	})
 }
 
 func TestErasureWaitsForADiskThatReturnedAfterItsConfirmedDestruction(t *testing.T) {
-	site, _ := startUpgradedCluster(t, 1)
-	node, removal := site.nodes[1], protocol.RemoveNodeRequest{Name: "a-1", Force: true}
-	removeNode := func() {
-		node.stop()
-		waittest.WaitUntil(t, "the node is removed", func() bool {
-			_, err := callSite(site, protocol.RemoveNode, removal)
-			return err == nil
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		node, removal := site.nodes[1], protocol.RemoveNodeRequest{Name: "a-1", Force: true}
+		removeNode := func() {
+			node.stop()
+			waittest.WaitUntil(t, "the node is removed", func() bool {
+				_, err := callSite(site, protocol.RemoveNode, removal)
+				return err == nil
+			})
+		}
+		removeNode()
+		mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: removal.Name})
+		node.startProcess()
+		volume := site.nodes[0].writeVolume().ID
+		site.awaitVolume(volume, "replicated")
+		site.addNode()
+		removeNode()
+		var obstacle string
+		waittest.WaitUntil(t, "the removed disk's shard is replaced", func() bool {
+			obstacle = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).Obstacle
+			return obstacle == "" || strings.Contains(obstacle, "confirm-destroyed")
 		})
-	}
-	removeNode()
-	mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: removal.Name})
-	node.startProcess()
-	volume := site.nodes[0].writeVolume().ID
-	site.awaitVolume(volume, "replicated")
-	site.addNode()
-	removeNode()
-	var obstacle string
-	waittest.WaitUntil(t, "the removed disk's shard is replaced", func() bool {
-		obstacle = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).Obstacle
-		return obstacle == "" || strings.Contains(obstacle, "confirm-destroyed")
+		require.NotEmpty(t, obstacle)
+
+		// The other site has the new generation too, and a second confirmation holds.
+		site.stopDirectory()
+		site.bootstrapDirectory()
+		site.requirePendingUntilDestroyed(volume, removal.Name)
 	})
-	knownbug.ExpectFailure(t, "erased-despite-returned-disk", func(t require.TestingT) { require.NotEmpty(t, obstacle) })
 }
 
 func TestErasureWaitsForANodeThatIsAbsentSinceARebuild(t *testing.T) {
-	site, volume, holder := startWithStoppedHolder(t)
-	site.stopDirectory()
-	site.bootstrapDirectory()
-	site.requirePendingUntilDestroyed(volume, holder)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, volume, holder := startWithStoppedHolder(t)
+		site.stopDirectory()
+		site.bootstrapDirectory()
+		site.requirePendingUntilDestroyed(volume, holder)
+	})
 }
 
 func TestErasureWaitsForANodeThatIsRemovedAfterARollback(t *testing.T) {
-	site, _ := startUpgradedCluster(t, 1)
-	rollBack := site.copyDisks(site.members)
-	volume, holder := site.nodes[0].writeVolume().ID, "a-1"
-	site.awaitVolume(volume, "replicated")
-	site.awaitMarks()
-	site.nodes[1].stop()
-	rollBack()
-	site.startMembers(site.members)
-	site.addNode()
-	site.awaitVolume(volume, "replicated")
-	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
-	site.requirePendingUntilDestroyed(volume, holder)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		rollBack := site.copyDisks(site.members)
+		volume, holder := site.nodes[0].writeVolume().ID, "a-1"
+		site.awaitVolume(volume, "replicated")
+		site.awaitMarks()
+		site.nodes[1].stop()
+		rollBack()
+		site.startMembers(site.members)
+		site.addNode()
+		site.awaitVolume(volume, "replicated")
+		mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
+		site.requirePendingUntilDestroyed(volume, holder)
+	})
 }
 
 func TestStatusNamesANodeThatIsAbsentSinceARebuild(t *testing.T) {
-	site, volume, holder := startWithStoppedHolder(t)
-	const diskless = "diskless"
-	site.registerWithoutDisks(diskless)
-	site.deleteRange(volume, 0, 1)
-	site.stopDirectory()
-	site.bootstrapDirectory()
-	site.awaitVolume(volume, "replicated")
-	site.awaitStatus("only the stopped store is unregistered", func(status protocol.SiteStatus) bool {
-		stores := slices.DeleteFunc(status.UnregisteredNodes, func(name string) bool { return name == diskless })
-		return slices.Equal(stores, []string{holder})
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, volume, holder := startWithStoppedHolder(t)
+		const diskless = "diskless"
+		site.registerWithoutDisks(diskless)
+		site.deleteRange(volume, 0, 1)
+		site.stopDirectory()
+		site.bootstrapDirectory()
+		site.awaitVolume(volume, "replicated")
+		site.awaitStatus("only the stopped store is unregistered", func(status protocol.SiteStatus) bool {
+			stores := slices.DeleteFunc(status.UnregisteredNodes, func(name string) bool { return name == diskless })
+			return slices.Equal(stores, []string{holder})
+		})
+		mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: holder})
+		names := mustCall(site, protocol.GetSiteStatus, protocol.SiteStatusRequest{}).UnregisteredNodes
+		require.NotContains(t, names, holder)
+		require.Contains(t, names, diskless)
+		mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: diskless})
+		require.Empty(t, site.getStatus().UnregisteredNodes)
 	})
-	mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: holder})
-	names := mustCall(site, protocol.GetSiteStatus, protocol.SiteStatusRequest{}).UnregisteredNodes
-	require.NotContains(t, names, holder)
-	require.Contains(t, names, diskless)
-	mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: diskless})
-	require.Empty(t, site.getStatus().UnregisteredNodes)
 }
 
 func TestErasureSearchesTheVolumesOfAnUnknownWriter(t *testing.T) {
-	site, _ := startUpgradedCluster(t, 1)
-	listed := site.nodes[0].writeVolume().ID
-	restoreBackup := site.saveBackup()
-	adopted := site.nodes[0].writeVolume().ID
-	restoreBackup()
-	site.awaitAdoption(adopted, 100)
-	for volume, other := range map[cluster.VolumeID]cluster.VolumeID{listed: adopted, adopted: listed, adopted + 1: listed} {
-		require.Contains(t, mustCall(site, protocol.ListWriterVolumes, protocol.VolumeIDList{Volumes: []cluster.VolumeID{volume}}).Volumes, other)
-		require.Contains(t, mustCall(site, protocol.ListConcurrentVolumes, volume).Volumes, other)
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		listed := site.nodes[0].writeVolume().ID
+		restoreBackup := site.saveBackup()
+		adopted := site.nodes[0].writeVolume().ID
+		restoreBackup()
+		site.awaitAdoption(adopted, 100)
+		for volume, other := range map[cluster.VolumeID]cluster.VolumeID{listed: adopted, adopted: listed, adopted + 1: listed} {
+			require.Contains(t, mustCall(site, protocol.ListWriterVolumes, protocol.VolumeIDList{Volumes: []cluster.VolumeID{volume}}).Volumes, other)
+			require.Contains(t, mustCall(site, protocol.ListConcurrentVolumes, volume).Volumes, other)
+		}
+	})
 }
 
 func TestBackupKeepsCopyLinksAndKnownDisks(t *testing.T) {
-	site, _ := startUpgradedCluster(t, 1)
-	volume, holder := site.nodes[0].writeVolume().ID, "a-1"
-	site.nodes[1].stop()
-	duplicate := objectid.ID{Needle: cluster.NeedleKey{Volume: volume, Sequence: 1}, MediaCode: 1}
-	links := []metadata.CopyLink{{Object: cluster.NeedleKey{Volume: volume}, CopyID: duplicate.FormatUnsigned()}}
-	mustCall(site, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{CopyLinks: links})
-	site.saveBackup()()
-	site.addNode()
-	request := protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(roaring.BitmapOf(0))}
-	require.Equal(t, links, mustCall(site, protocol.LocateDeleted, request).CopyLinks)
-	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
-	site.requirePendingUntilDestroyed(volume, holder)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		volume, holder := site.nodes[0].writeVolume().ID, "a-1"
+		site.nodes[1].stop()
+		duplicate := objectid.ID{Needle: cluster.NeedleKey{Volume: volume, Sequence: 1}, MediaCode: 1}
+		links := []metadata.CopyLink{{Object: cluster.NeedleKey{Volume: volume}, CopyID: duplicate.FormatUnsigned()}}
+		mustCall(site, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{CopyLinks: links})
+		site.saveBackup()()
+		site.addNode()
+		request := protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(roaring.BitmapOf(0))}
+		require.Equal(t, links, mustCall(site, protocol.LocateDeleted, request).CopyLinks)
+		mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
+		site.requirePendingUntilDestroyed(volume, holder)
+	})
 }
 
 func TestSiteWithOneMachineErasesByTheDeadline(t *testing.T) {
-	t.Parallel()
-	config := newTestConfig()
-	config.EraseDeadline = units.Duration(2 * time.Second)
-	siteA, siteB := startCluster(t, config, 1, 2)
-	volume := siteA.nodes[0].writeVolume().ID
-	siteA.awaitVolume(volume, "replicated")
-	siteA.nodes[1].stop()
-	siteB.deleteRange(volume, 0, 1)
-	deadline := time.Now().Add(3 * config.EraseDeadline.Get())
-	isErased := func(site *testSite) bool {
-		return !slices.ContainsFunc(slices.Collect(maps.Values(site.listFiles(volume))), func(file metadata.ShardReport) bool { return file.DroppedCount == 0 })
-	}
-	waittest.WaitUntil(t, "the other site has erased the needle, and the deadline has passed", func() bool { return isErased(siteB) && time.Now().After(deadline) })
-	knownbug.ExpectFailure(t, "single-machine-site-keeps-deleted", func(t require.TestingT) { require.True(t, isErased(siteA)) })
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.EraseDeadline = units.Duration(2 * time.Second)
+		siteA, siteB := startCluster(t, config, 1, 2)
+		volume := siteA.nodes[0].writeVolume().ID
+		siteA.awaitVolume(volume, "replicated")
+		siteA.nodes[1].stop()
+		siteB.deleteRange(volume, 0, 1)
+		isErased := func(site *testSite) bool {
+			return !slices.ContainsFunc(slices.Collect(maps.Values(site.listFiles(volume))), func(file metadata.ShardReport) bool { return file.DroppedCount+file.Purged.Count == 0 })
+		}
+		waittest.WaitUntil(t, "the other site has erased the needle", func() bool { return isErased(siteB) })
+		waittest.WaitUntil(t, "the only machine has erased the needle", func() bool { return isErased(siteA) })
+		require.Len(t, siteA.listFiles(volume), 1)
+	})
 }

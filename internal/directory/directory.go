@@ -1,10 +1,11 @@
 // Package directory is one member of a site's directory, which records where each volume's shards are and which
-// needles are deleted. This package wires the parts together and serves the calls; docs/directory.md explains them.
+// needles are deleted. This package wires the parts together and serves the calls; docs/design/directory.md explains them.
 //
 //	state                         the Pebble state machine
 //	placement, sealing, planner   pure decisions
 //	replicated                    the state machine on a Raft group
 //	leases, rollback              tombstone sessions and the checks for a rollback, on every member
+//	timekeeping                   the elapsed time, on every member
 //	sitesync, fleet, scheduler    the leader's work during one term
 package directory
 
@@ -23,13 +24,14 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/leases"
 	"github.com/mipic/haystore/internal/directory/registerlayout"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/rollback"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/statecheck"
+	"github.com/mipic/haystore/internal/directory/substitution"
+	"github.com/mipic/haystore/internal/directory/timekeeping"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
 	sysvfs "github.com/mipic/haystore/internal/sys/vfs"
@@ -67,17 +69,17 @@ func (o Options) getMemberName() string {
 
 // Directory is a running member.
 type Directory struct {
-	options Options
-	state   *replicated.State
-	leases  *leases.Table
-	feed    *routeFeed
-	metrics *metrics
+	options     Options
+	state       *replicated.State
+	leases      *leases.Table
+	guard       *rollback.Guard
+	generations *substitution.Member
+	table       Table
+	feed        *routeFeed
+	metrics     *metrics
 	// checker compares the members' states.
 	checker *statecheck.Checker
-	// siteTime and peerTime follow the clocks of this site's machines, and of the other site's.
-	siteTime    fleet.SteadyClock
-	peerTime    fleet.PolledClock
-	elapsedTime *fleet.ElapsedClock
+	time    *timekeeping.Service
 	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
 	nodeHandoverAt       time.Time
 	registerLogPositions registerlayout.LogPositions
@@ -120,10 +122,15 @@ func Open(options Options) (*Directory, error) {
 	if local.GetMeta().IsReplaced {
 		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
 	}
-	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
-	d.siteTime.Local, d.siteTime.Peer = options.Clock, &d.peerTime
-	d.elapsedTime = fleet.OpenElapsedClock(&d.siteTime, options.FileSystem, options.DataDirectory, options.Logger)
-	local.Clock, local.GetClockCorrection, local.GetSiteTime = options.Clock, d.elapsedTime.GetCorrection, d.siteTime.GetTime
+	d := &Directory{options: options, state: local, table: absentTable{}, leases: leases.NewTable(local), feed: newRouteFeed(local)}
+	local.Clock = options.Clock
+	d.generations = &substitution.Member{State: local, Directory: options.Directory, PeerDirectory: options.PeerDirectory, Logger: options.Logger}
+	d.generations.FollowState()
+	d.time = d.openTimekeeping()
+	d.guard = rollback.NewGuard(rollback.Options{
+		State: local, Directory: options.Directory, PeerDirectory: options.PeerDirectory, SetPeerCursor: d.leases.SetPeerCursor,
+		IsUnattended: options.Config.UnattendedRestart, Clock: options.Clock, Logger: options.Logger,
+	})
 	d.metrics = newMetrics(d)
 	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)
 	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
@@ -141,6 +148,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.DescribeDirectory, d.describeDirectory)
 	rpc.Handle(server, protocol.ReadOutbox, d.readOutbox)
 	rpc.Handle(server, protocol.CheckMark, d.state.CheckMark)
+	rpc.Handle(server, protocol.GetVerifiedBranch, d.guard.GetVerifiedBranch)
+	rpc.Handle(server, protocol.ConfirmDisks, d.confirmDisks)
 	rpc.Handle(server, protocol.FollowRoutes, d.feed.followRoutes)
 	rpc.Handle(server, protocol.LookupNeedle, d.lookupNeedle)
 	rpc.Handle(server, protocol.GetKeys, d.getKeys)
@@ -165,13 +174,26 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.CollectParts, (*leader).pollCollection)
 	handleAsLeader(d, server, protocol.CommitManifest, (*leader).commitManifest)
 	handleAsLeader(d, server, protocol.ReportDurableCounts, (*leader).reportDurableCounts)
+	d.registerOutcomeHandlers(server)
 	handleAsLeader(d, server, protocol.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, protocol.DeleteNeedles, (*leader).deleteNeedles)
+	handleAsLeader(d, server, protocol.SearchDeleteHistory, func(l *leader, ctx context.Context, search protocol.HistorySearch) (protocol.HistoryPage, error) {
+		return l.deleteHistory.SearchHistory(ctx, search)
+	})
+	handleAsLeader(d, server, protocol.ReadDeleteFeed, func(l *leader, ctx context.Context, request protocol.DeleteFeedRequest) (protocol.DeleteFeedPage, error) {
+		return l.deleteHistory.ReadFeed(ctx, request)
+	})
+	handleAsLeader(d, server, protocol.RecordBackup, recordBackup)
 	handleAsLeader(d, server, protocol.TakeDownNeedles, (*leader).takeDownNeedles)
-	handleAsLeader(d, server, protocol.GetSiteTime, (*leader).getSiteTime)
-	rpc.Handle(server, protocol.GetSteadyTime, d.getSteadyTime)
-	rpc.Handle(server, protocol.GetTimeConfirmation, d.getTimeConfirmation)
-	handleAsLeader(d, server, protocol.GetElapsedTime, (*leader).getElapsedTime)
+	d.registerTimeHandlers(server)
+	registerTenancyHandlers(d, server)
+	d.registerSubstitutionHandlers(server)
+	handleAsLeader(d, server, protocol.DiscardAttempts, func(l *leader, ctx context.Context, request []protocol.LosingAttempt) ([]protocol.AttemptOutcome, error) {
+		return l.discarder.DiscardAttempts(ctx, request)
+	})
+	handleAsLeader(d, server, protocol.CheckTornTail, func(l *leader, ctx context.Context, first cluster.NeedleKey) (bool, error) {
+		return l.discarder.CheckTornTail(ctx, first)
+	})
 	handleAsLeader(d, server, protocol.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, protocol.LocateDeleted, (*leader).locateDeleted)
 	handleAsLeader(d, server, protocol.FindEarlierDeletes, (*leader).findEarlierDeletes)
@@ -184,6 +206,9 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.ScanSyncRecords, (*leader).scanSyncRecords)
 	handleAsLeader(d, server, protocol.AddPeerTombstones, (*leader).addPeerTombstones)
 	handleAsLeader(d, server, protocol.MergeBranch, (*leader).mergeBranch)
+	handleAsLeader(d, server, protocol.SurveyVolumes, (*leader).SurveyVolumes)
+	handleAsLeader(d, server, protocol.AcquireLinkBytes, (*leader).AcquireLinkBytes)
+	handleAsLeader(d, server, protocol.SetResyncLimits, (*leader).SetResyncLimits)
 
 	handleAsLeader(d, server, protocol.GetSiteStatus, (*leader).getSiteStatus)
 	handleAsLeader(d, server, protocol.GetSiteVersions, (*leader).getSiteVersions)
@@ -210,18 +235,9 @@ func (d *Directory) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer cancel(nil)
-	guard := rollback.Guard{
-		State: d.state, SetPeerCursor: d.leases.SetPeerCursor, Logger: d.options.Logger,
-		Directory: d.options.Directory, PeerDirectory: d.options.PeerDirectory,
-	}
 	loops.Go(func() { d.leases.Run(ctx) })
-	loops.Go(func() { cancel(guard.Run(ctx)) })
-	loops.Go(func() { d.siteTime.Run(ctx, d.options.Directory) })
-	loops.Go(func() { d.peerTime.Run(ctx, d.options.PeerDirectory) })
-	loops.Go(func() { d.elapsedTime.FollowLeaders(ctx, d.options.Directory, d.options.PeerDirectory) })
-	loops.Go(func() {
-		d.elapsedTime.SavePeriodically(ctx, func() cluster.Version { return d.state.GetMeta().ClusterVersion })
-	})
+	loops.Go(func() { cancel(d.guard.Run(ctx)) })
+	loops.Go(func() { d.time.Run(ctx) })
 	loops.Go(func() { d.feed.publishBatches(ctx) })
 	loops.Go(func() {
 		for ctx.Err() == nil {

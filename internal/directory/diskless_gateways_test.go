@@ -26,40 +26,44 @@ func (s *testSite) registerWithoutDisks(name string) {
 }
 
 func TestRestoreAwaitsADisklessGatewayUntilItRegisters(t *testing.T) {
-	const name = "diskless"
-	site, _ := startUpgradedCluster(t, 1)
-	volume := site.nodes[0].writeVolume().ID
-	site.registerWithoutDisks(name)
-	site.saveBackup(name)()
-	site.awaitVolume(volume, "replicated")
-	require.Contains(t, site.getStatus().UnregisteredNodes, name)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		const name = "diskless"
+		site, _ := startUpgradedCluster(t, 1)
+		volume := site.nodes[0].writeVolume().ID
+		site.registerWithoutDisks(name)
+		site.saveBackup(name)()
+		site.awaitVolume(volume, "replicated")
+		require.Contains(t, site.getStatus().UnregisteredNodes, name)
 
-	site.registerWithoutDisks(name)
-	site.awaitStatus("the gateway is registered", func(status protocol.SiteStatus) bool { return !slices.Contains(status.UnregisteredNodes, name) })
-	waittest.WaitUntil(t, "no erasure obstacle remains", func() bool {
-		return !mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).HasOtherFiles
+		site.registerWithoutDisks(name)
+		site.awaitStatus("the gateway is registered", func(status protocol.SiteStatus) bool { return !slices.Contains(status.UnregisteredNodes, name) })
+		waittest.WaitUntil(t, "no erasure obstacle remains", func() bool {
+			return !mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).HasOtherFiles
+		})
 	})
 }
 
 func TestStatusNamesAnAbsentGatewayWithTheNameOfADestroyedOne(t *testing.T) {
-	const name = "diskless"
-	site, _ := startUpgradedCluster(t, 1)
-	volume := site.nodes[0].writeVolume().ID
-	rebuildDirectory := func() {
-		site.stopDirectory()
-		site.bootstrapDirectory()
-	}
-	for index, replaceDirectory := range []func(){rebuildDirectory, rebuildDirectory, func() { site.saveBackup(name)() }} {
-		site.awaitStatus("cluster version 3 is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed >= cluster.Version3 })
-		site.registerWithoutDisks(name)
-		site.deleteRange(volume, 0, 1)
-		replaceDirectory()
-		site.awaitVolume(volume, "replicated")
-		require.Contains(t, site.getStatus().UnregisteredNodes, name, "index %d", index)
-		waittest.WaitUntil(t, "the destruction is confirmed", func() bool {
-			_, err := callSite(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: name})
-			return err == nil
-		})
-		require.NotContains(t, site.getStatus().UnregisteredNodes, name, "index %d", index)
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		const name = "diskless"
+		site, _ := startUpgradedCluster(t, 1)
+		volume := site.nodes[0].writeVolume().ID
+		rebuildDirectory := func() {
+			site.stopDirectory()
+			site.bootstrapDirectory()
+		}
+		for index, replaceDirectory := range []func(){rebuildDirectory, rebuildDirectory, func() { site.saveBackup(name)() }} {
+			site.awaitStatus("cluster version 3 is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed >= cluster.Version3 })
+			site.registerWithoutDisks(name)
+			site.deleteRange(volume, 0, 1)
+			replaceDirectory()
+			site.awaitVolume(volume, "replicated")
+			require.Contains(t, site.getStatus().UnregisteredNodes, name, "index %d", index)
+			waittest.WaitUntil(t, "the destruction is confirmed", func() bool {
+				_, err := callSite(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: name})
+				return err == nil
+			})
+			require.NotContains(t, site.getStatus().UnregisteredNodes, name, "index %d", index)
+		}
+	})
 }

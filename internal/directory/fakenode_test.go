@@ -40,8 +40,6 @@ type fakeNode struct {
 	// The remaining fields are guarded by testCluster.mutex.
 	node      cluster.Node
 	isRunning bool
-	// reportsTime adds the wall clock to the heartbeats.
-	reportsTime bool
 	// isPaused stops the heartbeats, and isUnreachable fails the leader's probes and audits.
 	isPaused, isUnreachable bool
 	isIsolated              bool
@@ -50,6 +48,9 @@ type fakeNode struct {
 	// label, if set, replaces disk as the ID that the node reports.
 	label       cluster.DiskID
 	diskProblem string
+	// foreignBytes is other data on the disk's file system.
+	foreignBytes                            int64
+	readLatencySum, readLatencyPerHeartbeat time.Duration
 	// digestCount counts the audits for which the leader scanned the disk's records.
 	digestCount int
 	// unreported holds closed and damaged shards.
@@ -117,7 +118,7 @@ func (n *fakeNode) replaceDisk() {
 }
 
 func (n *fakeNode) startProcess() {
-	listener := listenOnLoopback(n.t, n.node.Endpoint.Address)
+	listener := n.openListener(n.node.Endpoint.Address)
 	n.editLocked(func() {
 		n.node.Process, n.node.Disks = cluster.NewRandomID[cluster.ProcessID](), []cluster.DiskID{n.getLabel()}
 		n.node.Endpoint.Address, n.isRunning, n.unreported = listener.Addr().String(), true, nil
@@ -128,11 +129,14 @@ func (n *fakeNode) startProcess() {
 	})
 	stopServer := n.network.ServeListener(listener, n.site, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
+		rpc.Handle(server, protocol.CheckAttempts, n.checkAttempts)
 		rpc.Handle(server, protocol.FenceShard, n.fenceShard)
 		rpc.Handle(server, protocol.ConfirmShards, n.confirmShards)
 		rpc.Handle(server, protocol.ListOrphanVolumes, n.listOrphanVolumes)
 		n.registerShardHandlers(server)
+		rpc.Handle(server, protocol.PurgeShard, n.purgeShard)
 		rpc.Handle(server, protocol.RunJob, n.runJob)
+		rpc.Handle(server, protocol.RunResyncJob, n.runJob)
 		rpc.Handle(server, protocol.ScrubDisks, func(context.Context, protocol.Empty) (protocol.ScrubResult, error) {
 			return protocol.ScrubResult{VerifiedBytes: 1}, nil
 		})
@@ -158,14 +162,14 @@ func (n *fakeNode) startProcess() {
 
 func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 	n.editLocked(func() {
-		report := protocol.DiskReport{Disk: n.getLabel(), Problem: n.diskProblem, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
+		report := protocol.DiskReport{Disk: n.getLabel(), Problem: n.diskProblem, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes - n.foreignBytes, IsIdle: true}
+		n.readLatencySum += n.readLatencyPerHeartbeat
+		report.ReadLatencySum = n.readLatencySum
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}
 		request = protocol.HeartbeatRequest{Node: n.node, Build: cmp.Or(n.build, cluster.GetBuild()), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes, IsIsolated: n.isIsolated}
-		if n.reportsTime {
-			request.UnixMilli = time.Now().UnixMilli()
-		}
+		request.UnixMilli = time.Now().UnixMilli()
 	})
 	return request
 }
@@ -305,12 +309,12 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 // openVolume allocates a volume for the node as its writer, and gives the write replicas the needle counts in order.
 func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 	node := n.newHeartbeat().Node
-	volume := mustCall(n.testSite, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process, CommitsManifests: n.commitsManifests, ExpiresUnix: n.expiresUnix}).Volume
+	volume := n.allocateOneVolume(protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process, CommitsManifests: n.commitsManifests, ExpiresUnix: n.expiresUnix})
 	n.editLocked(func() {
 		for index, count := range needleCounts {
 			writeReplica := volume.WriteReplicas[index/2][index%2]
 			n.disks[writeReplica.Disk][writeReplica.Shard] = metadata.ShardReport{
-				Info: cluster.ShardInfo{Volume: volume.ID, Shard: writeReplica.Shard, Salt: volume.Salt, WriteReplica: true},
+				Info: cluster.ShardInfo{Volume: volume.ID, Shard: writeReplica.Shard, Salt: volume.Salt, WriteReplica: true, StoredWriter: volume.StoredWriter},
 				Disk: writeReplica.Disk, End: count, SizeBytes: int64(count) * needleBytes, Open: true,
 			}
 		}

@@ -23,15 +23,24 @@ import (
 	"github.com/mipic/haystore/internal/consensus/consensustest"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-const waitTimeout = 60 * time.Second
+const (
+	waitTimeout = 60 * time.Second
+	// minLinkDelay keeps round trips above 0, which means that none was measured.
+	minLinkDelay = 100 * time.Microsecond
+)
 
-// testCluster is two real directories and their fake nodes. Calls between the directories pass through relays.
+// virtualClock replaces the kernel's boot clock, which testing/synctest does not control.
+var virtualClock = clock.Clock{ReadInstant: func() clock.Instant { return clock.Instant(time.Now().UnixNano()) }}
+
+// testCluster is two real directories and their fake nodes, on a network in memory that suits testing/synctest.
+// Calls between the directories pass through relays.
 type testCluster struct {
 	t       testing.TB
 	network *rpctest.Cluster
@@ -75,22 +84,17 @@ func newTestConfig() directory.Config {
 	return config
 }
 
-func listenOnLoopback(t testing.TB, address string) (listener net.Listener) {
-	waittest.WaitUntil(t, "address "+address+" is free", func() bool {
-		var err error
-		listener, err = net.Listen("tcp", address)
-		return err == nil
-	})
-	return listener
+func (c *testCluster) openListener(address string) net.Listener {
+	return c.network.Network.Listen(address)
 }
 
 // startCluster returns once both sites accept uploads, if they have nodes.
 func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount int) (siteA, siteB *testSite) {
-	c := &testCluster{t: t, network: rpctest.NewCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.ShardID]metadata.ShardReport{}}
+	c := &testCluster{t: t, network: rpctest.NewMemoryCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.ShardID]metadata.ShardReport{}}
 	for site := range cluster.Site(2) {
 		s := &testSite{testCluster: c, site: site}
 		for range memberCount {
-			member := &testMember{listener: listenOnLoopback(t, "127.0.0.1:0")}
+			member := &testMember{listener: c.openListener("127.0.0.1:0")}
 			address := member.listener.Addr().String()
 			s.members, s.addresses, s.relayAddresses = append(s.members, member), append(s.addresses, address), append(s.relayAddresses, c.startRelay(address))
 		}
@@ -113,13 +117,16 @@ func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount 
 			}
 			return status.Link.Up && status.Directory.Imported && inventoriedCount == nodeCount
 		})
+		if config.MaxClusterVersion == 0 { // until then, commands lose their newest fields
+			s.awaitNewestVersion()
+		}
 	}
 	return c.sites[0], c.sites[1]
 }
 
 // startRelay forwards connections to target. One that carries bytes while the link is cut stays silent for good.
 func (c *testCluster) startRelay(target string) string {
-	listener := listenOnLoopback(c.t, "127.0.0.1:0")
+	listener := c.openListener("127.0.0.1:0")
 	c.t.Cleanup(func() { _ = listener.Close() })
 	forwardBytes := func(to, from net.Conn) {
 		defer to.Close()
@@ -130,7 +137,7 @@ func (c *testCluster) startRelay(target string) string {
 				_, _ = io.Copy(io.Discard, from)
 				return
 			}
-			time.Sleep(time.Duration(c.linkDelay.Load()))
+			time.Sleep(max(time.Duration(c.linkDelay.Load()), minLinkDelay))
 			if _, writeErr := to.Write(chunk[:count]); err != nil || writeErr != nil {
 				return
 			}
@@ -143,7 +150,7 @@ func (c *testCluster) startRelay(target string) string {
 				return
 			}
 			c.relayedCount.Add(1)
-			if callee, err := net.Dial("tcp", target); err != nil {
+			if callee, err := c.network.Network.Dial(context.Background(), rpc.DialTarget{Address: target}); err != nil {
 				_ = caller.Close()
 			} else {
 				go forwardBytes(callee, caller)
@@ -162,7 +169,7 @@ func (s *testSite) bootstrapDirectory() {
 	}
 	for index, member := range s.members {
 		member.options = directory.Options{
-			Config: config, FileSystem: vfs.OS{}, DataDirectory: s.t.TempDir(), Name: config.MemberNames[index],
+			Config: config, FileSystem: vfs.OS{}, DataDirectory: s.t.TempDir(), Name: config.MemberNames[index], Clock: virtualClock,
 			Endpoint: cluster.Endpoint{Site: s.site, Address: s.addresses[index]}, Members: s.addresses, Logger: slog.New(slog.DiscardHandler),
 		}
 		require.NoError(s.t, directory.Bootstrap(member.options))
@@ -179,7 +186,7 @@ func (s *testSite) startMember(member *testMember) {
 	running, err := directory.Open(options)
 	require.NoError(s.t, err)
 	if member.listener == nil {
-		member.listener = listenOnLoopback(s.t, options.Endpoint.Address)
+		member.listener = s.openListener(options.Endpoint.Address)
 	}
 	stopServer := s.network.ServeListener(member.listener, s.site, cluster.DirectoryRole, running.RegisterHandlers)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -229,6 +236,21 @@ func mustCall[Request, Response any](s *testSite, method protocol.Method[Request
 	})
 	require.NoError(s.t, err)
 	return response
+}
+
+// allocateOneVolume calls one member at a time. A hedge of rpc.CallDirectory would allocate a second volume after a slow sync.
+func (s *testSite) allocateOneVolume(request protocol.AllocateVolumeRequest) (volume cluster.Volume) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	waittest.WaitUntil(s.t, "a member allocates a volume", func() bool {
+		return slices.ContainsFunc(s.addresses, func(address string) bool {
+			response, err := rpc.Call(ctx, s.client.Client, cluster.Endpoint{Site: s.site, Address: address}, protocol.AllocateVolume, request)
+			volume = response.Volume
+			return err == nil
+		})
+	})
+	return volume
 }
 
 func (s *testSite) getStatus() protocol.SiteStatus {

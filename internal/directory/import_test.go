@@ -23,23 +23,24 @@ func (s *testSite) getOldestDeleteAgeSeconds() float64 {
 }
 
 func TestRebuildAndRestoreKeepTheAgeOfUnerasedDeletes(t *testing.T) {
-	const minAgeSeconds = 8
-	t.Parallel()
-	config := newTestConfig()
-	// The resolution of the metric is a second at this deadline.
-	config.EraseDeadline, config.TrashRetention = units.Duration(100_000*time.Second), units.Duration(time.Hour)
-	site, _ := startCluster(t, config, 1, 2)
-	site.awaitNewestVersion()
-	site.deleteRange(site.nodes[0].writeVolume().ID, 1, 2)
-	waittest.WaitUntil(t, "the delete has aged", func() bool { return site.getOldestDeleteAgeSeconds() > minAgeSeconds })
-	rebuildDirectory := func() {
-		site.stopDirectory()
-		site.bootstrapDirectory()
-	}
-	for _, replaceDirectory := range []func(){rebuildDirectory, site.saveBackup()} {
-		replaceDirectory()
-		site.awaitStatus("the import is complete", func(status protocol.SiteStatus) bool { return status.Directory.Imported })
-		waittest.WaitUntil(t, "the garbage is found", func() bool { return site.getOldestDeleteAgeSeconds() > 0 })
-		require.GreaterOrEqual(t, site.getOldestDeleteAgeSeconds(), float64(minAgeSeconds))
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		const minAgeSeconds = 8
+		config := newTestConfig()
+		// The resolution of the metric is a second at this deadline.
+		config.EraseDeadline, config.TrashRetention = units.Duration(100_000*time.Second), units.Duration(time.Hour)
+		site, _ := startCluster(t, config, 1, 2)
+		site.awaitNewestVersion()
+		site.deleteRange(site.nodes[0].writeVolume().ID, 1, 2)
+		waittest.WaitUntil(t, "the delete has aged", func() bool { return site.getOldestDeleteAgeSeconds() > minAgeSeconds })
+		rebuildDirectory := func() {
+			site.stopDirectory()
+			site.bootstrapDirectory()
+		}
+		for _, replaceDirectory := range []func(){rebuildDirectory, site.saveBackup()} {
+			replaceDirectory()
+			site.awaitStatus("the import is complete", func(status protocol.SiteStatus) bool { return status.Directory.Imported })
+			waittest.WaitUntil(t, "the garbage is found", func() bool { return site.getOldestDeleteAgeSeconds() > 0 })
+			require.GreaterOrEqual(t, site.getOldestDeleteAgeSeconds(), float64(minAgeSeconds))
+		}
+	})
 }

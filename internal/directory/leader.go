@@ -11,13 +11,17 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/directory/attempts"
 	"github.com/mipic/haystore/internal/directory/collector"
+	"github.com/mipic/haystore/internal/directory/deletehistory"
 	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/outcomes"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/registerlayout"
 	"github.com/mipic/haystore/internal/directory/scheduler"
 	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/substitution"
 	"github.com/mipic/haystore/internal/directory/upgrade"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -39,14 +43,14 @@ type leader struct {
 	// pushedAt is when the other site's leader last called.
 	pushedAt atomic.Pointer[time.Time]
 	// endTerm makes the member start over with a new leader value, if it still leads.
-	endTerm     context.CancelFunc
-	sender      *sitesync.Sender
-	deletes     *deleteQueue
-	writerIndex writerIndex
+	endTerm       context.CancelFunc
+	sender        *sitesync.Sender
+	deletes       *deleteQueue
+	writerIndex   writerIndex
+	discarder     *attempts.Discarder
+	deleteHistory deletehistory.Service
 	// heartbeatAt is the time of the last heartbeat from any node, or the start of the term.
 	heartbeatAt atomic.Pointer[time.Time]
-	// importingAt is when recordImportProgress last found the import incomplete, or nil.
-	importingAt atomic.Pointer[time.Time]
 	// upgrades tracks the builds of the processes.
 	upgrades *upgrade.Coordinator
 	auditor  *fleet.Auditor
@@ -58,13 +62,16 @@ type leader struct {
 	placementSemaphore chan struct{}
 	siteCondition      siteConditionCache
 	collector          *collector.Collector
+	outcomes           *outcomes.Recorder
 	countReportLimiter *rate.Limiter
 	registers          *registerlayout.Coordinator
+	substitution       *substitution.Coordinator
 }
 
 func (d *Directory) leadTerm(term context.Context) {
 	term, endTerm := context.WithCancel(term)
 	defer endTerm()
+	defer context.AfterFunc(d.options.Client.GetCredentials().WatchPeerGeneration(), endTerm)() // the soft state describes the replaced site
 	if d.state.GetMeta().Incarnation == 0 {
 		d.commitCommand(term, state.Initialize{Key: cluster.GenerateKey(d.options.Endpoint.Site)})
 	}
@@ -78,11 +85,11 @@ func (d *Directory) leadTerm(term context.Context) {
 	l := d.newLeader(term)
 	l.endTerm = endTerm
 	l.heartbeatAt.Store(new(time.Now()))
-	l.recordImportProgress()
 	d.leader.Store(l)
 	defer d.leader.Store(nil)
 	var loops sync.WaitGroup
 	loops.Go(func() { l.sender.Run(term) })
+	loops.Go(func() { l.substitution.Run(term) })
 	loops.Go(func() { l.Fleet.Run(term, l.GetListener()) })
 	loops.Go(func() { l.upgrades.Run(term) })
 	loops.Go(l.runWhenUpgraded(beginEpoch))
@@ -92,14 +99,14 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(l.adoptUnknownVolumes))
 	loops.Go(l.runWhenUpgraded(l.recordOperations))
 	loops.Go(l.commitDeletes)
+	loops.Go(func() { l.deleteHistory.RunTrimming(term) })
+	loops.Go(func() { d.time.Lead(term) })
 	loops.Go(l.watchReach)
 	loops.Go(l.watchConnectivity)
 	loops.Go(l.runWhenUpgraded(l.runCollector))
-	loops.Go(l.runWhenUpgraded(func() {
-		if l.upgrades.AwaitVersion(term, cluster.Version3) {
-			l.registers.Run(term)
-		}
-	}))
+	loops.Go(l.runWhenUpgraded(func() { l.outcomes.Run(term) }))
+	loops.Go(l.runWhenUpgraded(func() { l.registers.Run(term) }))
+	loops.Go(l.runWhenUpgraded(func() { runUsageMeter(l) }))
 	loops.Wait()
 }
 
@@ -123,9 +130,10 @@ func (d *Directory) newLeader(term context.Context) *leader {
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
+	l.deleteHistory = deletehistory.Service{State: d.state, MaxBytes: int64(config.DeleteHistorySize), Logger: options.Logger}
 	l.countReportLimiter = rate.NewLimiter(maxCountReportRate, maxCountReportRate)
 	l.upgrades = d.newUpgradeCoordinator()
-	l.registers = registerlayout.NewCoordinator(d.state, options.Clock, options.Logger, l.listUnregisteredNodes)
+	l.registers = registerlayout.NewCoordinator(d.state, options.Clock, options.Logger, l.listEarlierRegisterHolders)
 	l.Scheduler = scheduler.New(term, scheduler.Options{
 		Clock: d.options.Clock, Site: options.Endpoint.Site,
 		Policy: planner.Policy{
@@ -134,13 +142,16 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		},
 		SealDelay: config.SealDelay.Get(), RemovalDelay: config.RemovalDelay.Get(), MaxOpenDuration: config.MaxOpenDuration.Get(),
 		RebalanceTolerance: config.RebalanceTolerance, FlashFreeShare: config.FlashFreeShare, JobsPerNode: config.JobsPerNode,
-		AdoptionDelay: config.getAdoptionDelay(), FindErasureObstacle: l.findErasureObstacle,
+		AdoptionDelay: config.getAdoptionDelay(), RepairGrace: config.Detector.RepairGrace.Get(), FindPurgeBlocker: l.findPurgeBlocker,
 		State: d.state, Fleet: l.Fleet, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		IsLinkUp:     func() bool { return l.sender.GetStatus().IsUp() },
 		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,
-		CollectParts: l.collectParts, GetExpiryUnixMilli: l.getExpiryUnixMilli,
+		CollectParts: l.collectParts, GetExpiryUnixMilli: d.time.GetExpiryUnixMilli,
 	})
 	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.UnderReplicatedVolume { return l.ListUnderReplicated(0, math.MaxInt).Volumes })
+	l.substitution = newSubstitutionCoordinator(l)
+	l.outcomes = newOutcomeRecorder(l)
+	l.discarder = &attempts.Discarder{Term: term, State: d.state, Client: options.Client, Logger: options.Logger, GetDisk: l.GetDisk, FindPurgeBlocker: l.findPurgeBlocker}
 	l.collector = collector.New(&guardedSite{collectedSite: collectedSite{l}}, options.Logger)
 	return l
 }

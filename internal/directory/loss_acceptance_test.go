@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,25 +9,27 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func TestLossIsNotAcceptedWhileTheOtherSiteIsSilent(t *testing.T) {
-	t.Parallel()
-	siteA, _ := startCluster(t, newTestConfig(), 1, 3)
-	volume := siteA.nodes[0].openVolume()
-	siteA.restartWithoutLastHolder(volume)
-	siteA.awaitVolume(volume.ID, "empty")
-	siteA.isCut.Store(true)
-	operation := siteA.runOperation(protocol.OperationAcceptLoss)
-	require.Equal(t, 1, operation.FailedCount)
-	require.Contains(t, operation.Problems[0], "site b does not answer")
-	require.False(t, siteA.getVolume(volume.ID).IsLengthConfirmed())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, _ := startCluster(t, newTestConfig(), 1, 3)
+		volume := siteA.nodes[0].openVolume()
+		siteA.restartWithoutLastHolder(volume)
+		siteA.awaitVolume(volume.ID, "empty")
+		siteA.isCut.Store(true)
+		operation := siteA.runOperation(protocol.OperationAcceptLoss)
+		require.Equal(t, 1, operation.FailedCount)
+		require.Contains(t, operation.Problems[0], "site b does not answer")
+		require.False(t, siteA.getVolume(volume.ID).IsLengthConfirmed())
+	})
 }
 
-// sealAfterRollback returns the length of a volume of 9 needles whose four write replicas restart with 5.
-func sealAfterRollback(t *testing.T, reportedCount cluster.Sequence) cluster.Sequence {
+// sealAfterRollback returns a volume of 9 needles whose four write replicas restart with 5.
+func sealAfterRollback(t *testing.T, reportedCount cluster.Sequence) (*testSite, cluster.VolumeID) {
 	siteA, _ := startCluster(t, newTestConfig(), 1, 2)
+	siteA.awaitNewestVersion()
 	volume := siteA.nodes[0].openVolume(9, 9, 9, 9)
 	mustCall(siteA, protocol.ReportDurableCounts, []metadata.DurableCount{{Volume: volume.ID, Salt: volume.Salt, NeedleCount: reportedCount}})
 	for index, holder := range siteA.listHolders(volume) {
@@ -36,18 +39,50 @@ func sealAfterRollback(t *testing.T, reportedCount cluster.Sequence) cluster.Seq
 	}
 	siteA.restartWithoutLastHolder(volume).startProcess()
 	siteA.awaitConfirmedLength(volume.ID)
-	return siteA.getVolume(volume.ID).FinalLength
+	return siteA, volume.ID
 }
 
 func TestLengthCoversTheReportedNeedlesThatAllWriteReplicasLost(t *testing.T) {
-	t.Parallel()
-	require.EqualValues(t, 9, sealAfterRollback(t, 9))
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, volume := sealAfterRollback(t, 9)
+		require.EqualValues(t, 9, site.getVolume(volume).FinalLength)
+	})
 }
 
-func TestAuditFailsAfterAllWriteReplicasLoseTheLastSeconds(t *testing.T) {
-	t.Parallel()
-	length := sealAfterRollback(t, 5)
-	knownbug.ExpectFailure(t, "audit-passes-after-given-up-replica", func(t require.TestingT) {
-		require.EqualValues(t, 9, length, "the audit checks only the needles below the length")
+func (s *testSite) awaitUnverifiedTails(expected ...cluster.VolumeID) {
+	s.t.Helper()
+	waittest.WaitUntil(s.t, "the audit passes with the expected unverified tails", func() bool {
+		response := mustCall(s, protocol.AuditVolumes, protocol.PageRequest{})
+		return len(response.Volumes) == 0 && slices.Equal(expected, response.UnverifiedTails)
+	})
+}
+
+func TestAuditReportsATailThatAllWriteReplicasMayHaveLost(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, volume := sealAfterRollback(t, 5)
+		for _, audited := range site.sites {
+			audited.awaitUnverifiedTails(volume)
+		}
+		require.Zero(t, site.runOperation(protocol.OperationAcceptLoss).FailedCount)
+		for _, audited := range site.sites {
+			audited.awaitUnverifiedTails()
+		}
+	})
+}
+
+func TestOneRunningHolderVerifiesATail(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		volume := site.nodes[0].openVolume(9, 9, 9, 9)
+		restarted := site.listHolders(volume)[:3]
+		for _, holder := range restarted {
+			holder.stop()
+		}
+		for _, holder := range restarted {
+			holder.startProcess()
+		}
+		site.awaitConfirmedLength(volume.ID)
+		require.False(t, site.getVolume(volume.ID).IsExact)
+		site.awaitUnverifiedTails()
 	})
 }

@@ -16,6 +16,7 @@ func (d *Directory) getMembers(context.Context, protocol.Empty) (response protoc
 	for _, member := range status.Members {
 		response.Sites[site] = append(response.Sites[site], member.Address)
 	}
+	response.PeerGeneration = d.options.Client.GetCredentials().ExportPeerGeneration()
 	response.Sites[site.GetPeer()] = d.options.PeerDirectory.ListAddresses()
 	return response, d.state.CheckHistory()
 }

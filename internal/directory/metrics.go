@@ -74,7 +74,9 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 	meta := d.state.GetMeta()
 	sessionCount, volumeCount := d.leases.CountSessions()
 	sink.sendFlag("imported", "Whether the directory has imported the other site's state.", meta.IsImported())
+	sink.sendFlag("disks_unconfirmed", "Whether the member needs the other site or \"admin confirm-disks\" to grant leases.", d.state.AwaitsConfirmation())
 	sink.sendGauge("cluster_version", "The committed cluster version.", float64(meta.ClusterVersion))
+	sink.sendGauge("backup_timestamp_seconds", "When the last complete backup of this site's directory was saved, or 0.", float64(meta.BackupUnix))
 	sink.sendGauge("lease_sessions", "Lease sessions on this member.", float64(sessionCount))
 	sink.sendGauge("leased_volumes", "Volumes with a subscriber on this member.", float64(volumeCount))
 	if l := d.leader.Load(); l != nil {
@@ -83,8 +85,9 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 		}
 		sink.sendGauge("oldest_unerased_delete_age_seconds", "Age of the oldest delete whose bytes are still in this site.", l.GetOldestGarbageAge(time.Now()).Seconds())
 		sink.sendGauge("part_collection_blocked_seconds", "Longest time for which the search for one writer's abandoned parts has failed.", l.collector.GetBlockedDuration().Seconds())
-		sink.sendGauge("clock_step_seconds", "How far most wall clocks have stepped ahead of the site's time.", l.getClockStep().Seconds())
-		sink.sendGauge("clock_gap_seconds", "How much of the site's time no member has counted. Erasure is late by that.", l.elapsedTime.GetGap().Seconds())
+		step, outage := d.getClockGauges()
+		sink.sendGauge("clock_step_seconds", "How far most wall clocks have stepped ahead of the elapsed time.", step.Seconds())
+		sink.sendGauge("clock_gap_seconds", "How far they are ahead of it after an outage. Expiry and erasure are late by that.", outage.Seconds())
 		sink.sendGauge("erase_deadline_seconds", "The setting erase_deadline.", d.options.Config.EraseDeadline.Get().Seconds())
 		status := l.describeSite(protocol.SiteStatusRequest{OmitHealthyDisks: true})
 		if status.MassFailure { // the scheduler then counts the shards of silent nodes as available
@@ -110,6 +113,12 @@ func (s gaugeSink) sendSiteGauges(status protocol.SiteStatus) {
 	for purpose, count := range status.Jobs.RunningCounts {
 		s.sendGauge("running_jobs", "Running jobs by purpose.", float64(count), "purpose", purpose)
 		s.sendGauge("waiting_jobs", "Jobs that wait for capacity or a retry.", float64(status.Jobs.BacklogCounts[purpose]), "purpose", purpose)
+		s.sendGauge("jobs_waiting_for_space", "Waiting jobs for which no disk has space.", float64(status.Jobs.NoSpaceCounts[purpose]), "purpose", purpose)
+	}
+	s.sendFlag("jobs_yielding", "1 while the jobs without a near deadline wait for the end of a peak.", status.Jobs.IsYielding)
+	s.sendResyncGauges(status.Resync)
+	if status.UsedShare != nil {
+		s.sendGauge("used_share", "Stored bytes over stored and free bytes, on the hard disks in service.", *status.UsedShare)
 	}
 	nodeCounts := map[cluster.Health]int{cluster.Healthy: 0, cluster.Suspect: 0, cluster.Down: 0, cluster.Probation: 0}
 	diskCounts := maps.Clone(nodeCounts)

@@ -11,23 +11,25 @@ import (
 )
 
 func TestErasureWaitsForADiskThatIsMissingSinceARollback(t *testing.T) {
-	site, _ := startUpgradedCluster(t, 1)
-	rollBack := site.copyDisks(site.members)
-	volume, holder := site.nodes[0].writeVolume().ID, site.nodes[1]
-	site.awaitVolume(volume, "replicated")
-	site.awaitMarks()
-	holder.stop()
-	rollBack()
-	site.startMembers(site.members)
-	site.addNode()
-	site.registerWithoutDisks(holder.node.Name)
-	site.awaitVolume(volume, "replicated")
-	var located protocol.LocateDeletedResponse
-	waittest.WaitUntil(t, "the directory has settled", func() bool {
-		located = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume})
-		return !located.HasOtherFiles || strings.Contains(located.Obstacle, holder.disk.String())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		rollBack := site.copyDisks(site.members)
+		volume, holder := site.nodes[0].writeVolume().ID, site.nodes[1]
+		site.awaitVolume(volume, "replicated")
+		site.awaitMarks()
+		holder.stop()
+		rollBack()
+		site.startMembers(site.members)
+		site.addNode()
+		site.registerWithoutDisks(holder.node.Name)
+		site.awaitVolume(volume, "replicated")
+		var located protocol.LocateDeletedResponse
+		waittest.WaitUntil(t, "the directory has settled", func() bool {
+			located = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume})
+			return !located.HasOtherFiles || strings.Contains(located.Obstacle, holder.disk.String())
+		})
+		require.Contains(t, located.Obstacle, "is missing")
+		mustCall(site, protocol.RemoveDisk, protocol.DiskRequest{Node: holder.node.Name, Disk: holder.disk.String()})
+		site.requirePendingUntilDestroyed(volume, holder.node.Name)
 	})
-	require.Contains(t, located.Obstacle, "is missing")
-	mustCall(site, protocol.RemoveDisk, protocol.DiskRequest{Node: holder.node.Name, Disk: holder.disk.String()})
-	site.requirePendingUntilDestroyed(volume, holder.node.Name)
 }

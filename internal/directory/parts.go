@@ -67,14 +67,17 @@ func (l *leader) collectParts(ctx context.Context, isForced bool) error {
 type collectedSite struct{ leader *leader }
 
 func (s collectedSite) ListVolumes(ctx context.Context, start cluster.VolumeID) (map[cluster.ProcessID][]cluster.VolumeID, cluster.VolumeID, error) {
-	return s.leader.groupVolumesByWriter(ctx, state.View.ListVolumeIDs, start)
+	return s.leader.groupVolumesByWriter(ctx, volumeGrouping{state.View.ListVolumeIDs, func(volume cluster.Volume) cluster.ProcessID { return volume.WriterProcess }}, start)
 }
 
-// volumeLister is state.View.ListVolumeIDs or a method like it.
-type volumeLister func(view state.View, start cluster.VolumeID, limit int) ([]cluster.VolumeID, error)
+// volumeGrouping selects volumes, and the writer under which each is listed.
+type volumeGrouping struct {
+	listIDs   func(view state.View, start cluster.VolumeID, limit int) ([]cluster.VolumeID, error)
+	getWriter func(cluster.Volume) cluster.ProcessID
+}
 
-// groupVolumesByWriter is collector.Site.ListVolumes for the volumes that listIDs returns.
-func (l *leader) groupVolumesByWriter(ctx context.Context, listIDs volumeLister, start cluster.VolumeID) (map[cluster.ProcessID][]cluster.VolumeID, cluster.VolumeID, error) {
+// groupVolumesByWriter is collector.Site.ListVolumes for any grouping.
+func (l *leader) groupVolumesByWriter(ctx context.Context, grouping volumeGrouping, start cluster.VolumeID) (map[cluster.ProcessID][]cluster.VolumeID, cluster.VolumeID, error) {
 	meta, err := l.state.AwaitImportedBarrier(ctx)
 	if err == nil && start != 0 && start.GetIncarnation() != meta.Incarnation {
 		err = errors.New("the directory's incarnation has changed")
@@ -82,17 +85,17 @@ func (l *leader) groupVolumesByWriter(ctx context.Context, listIDs volumeLister,
 	if err != nil {
 		return nil, 0, err
 	}
-	volumesByWriter, err := scanWriters(ctx, l.state.View, listIDs, meta.Incarnation.GetSite(), start)
+	volumesByWriter, err := scanWriters(ctx, l.state.View, grouping, meta.Incarnation.GetSite(), start)
 	return volumesByWriter, cluster.NewVolumeID(meta.Incarnation, meta.VolumeCounter), err
 }
 
 // scanWriters groups the volumes that site has allocated. A nonzero start limits the scan to the rest of its incarnation,
 // because all volumes of the other site may follow it.
-func scanWriters(ctx context.Context, readState func(func(state.View) error) error, listIDs volumeLister, site cluster.Site, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, err error) {
+func scanWriters(ctx context.Context, readState func(func(state.View) error) error, grouping volumeGrouping, site cluster.Site, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, err error) {
 	volumesByWriter, first := map[cluster.ProcessID][]cluster.VolumeID{}, start
 	for hasMore := true; hasMore && err == nil; {
 		err = readState(func(view state.View) error {
-			ids, err := listIDs(view, start, collectorBatchSize)
+			ids, err := grouping.listIDs(view, start, collectorBatchSize)
 			ids = slices.DeleteFunc(ids, func(id cluster.VolumeID) bool { return first != 0 && id.GetIncarnation() != first.GetIncarnation() })
 			hasMore = len(ids) == collectorBatchSize
 			for _, id := range ids {
@@ -103,7 +106,8 @@ func scanWriters(ctx context.Context, readState func(func(state.View) error) err
 				if err != nil {
 					return err
 				}
-				volumesByWriter[volume.Volume.WriterProcess] = append(volumesByWriter[volume.Volume.WriterProcess], id)
+				writer := grouping.getWriter(volume.Volume)
+				volumesByWriter[writer] = append(volumesByWriter[writer], id)
 			}
 			return errors.Join(err, ctx.Err())
 		})
@@ -129,7 +133,7 @@ func (s collectedSite) GetVolume(_ context.Context, id cluster.VolumeID) (found 
 	if volume.Volume.CommitsManifests && id.GetIncarnation() == s.leader.state.GetMeta().Incarnation {
 		found.ManifestEnd = &volume.MinLength
 	}
-	found.Lost = planner.ListForfeitedNeedles(volume)
+	found.Lost = planner.ListAcceptedLostNeedles(volume)
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, shard := range volume.Shards {
 			if owner, exists := topology.FindOwner(shard.Disk); exists && owner.Health != cluster.Down {

@@ -22,7 +22,7 @@ func TestScanForNewVolumesDoesNotReadThoseOfTheOtherSite(t *testing.T) {
 		batchCount++
 		return read(siteA.View)
 	}
-	volumesByWriter, err := scanWriters(t.Context(), readState, state.View.ListKnownVolumeIDs, cluster.SiteA, id)
+	volumesByWriter, err := scanWriters(t.Context(), readState, volumeGrouping{state.View.ListKnownVolumeIDs, cluster.Volume.GetWriter}, cluster.SiteA, id)
 	require.NoError(t, err)
 	require.Equal(t, map[cluster.ProcessID][]cluster.VolumeID{1: {id}}, volumesByWriter)
 	require.Equal(t, 1, batchCount)

@@ -10,31 +10,33 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func TestRebuiltDirectoryCommitsNoVersionBeforeItsNodesRegister(t *testing.T) {
-	t.Parallel()
-	config := newTestConfig()
-	config.MaxClusterVersion, config.Detector.RepairGrace = 2, units.Duration(20*time.Second)
-	siteA, siteB := startCluster(t, config, 1, 2)
-	siteA.nodes[0].writeVolume()
-	oldNode := siteA.nodes[1]
-	oldNode.editLocked(func() {
-		oldNode.isPaused, oldNode.build = true, cluster.Build{Name: "previous", OldestVersion: cluster.Version1, NewestVersion: cluster.Version2}
-	})
-	siteA.stopDirectory()
-	siteB.stopDirectory()
-	siteA.config.MaxClusterVersion, siteB.members[0].options.Config.MaxClusterVersion = 0, 0
-	siteB.startMember(siteB.members[0])
-	siteA.bootstrapDirectory()
-	siteA.awaitStatus("the import is complete", func(status protocol.SiteStatus) bool { return status.Directory.Imported })
-	time.Sleep(2 * time.Second) // the leaders negotiate twice a second
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.MaxClusterVersion, config.Detector.RepairGrace = 3, units.Duration(20*time.Second)
+		siteA, siteB := startCluster(t, config, 1, 2)
+		siteA.nodes[0].writeVolume()
+		oldNode := siteA.nodes[1]
+		oldNode.editLocked(func() {
+			oldNode.isPaused, oldNode.build = true, cluster.Build{Name: "previous", OldestVersion: cluster.Version1, NewestVersion: cluster.Version3}
+		})
+		siteA.stopDirectory()
+		siteB.stopDirectory()
+		siteA.config.MaxClusterVersion, siteB.members[0].options.Config.MaxClusterVersion = 0, 0
+		siteB.startMember(siteB.members[0])
+		siteA.bootstrapDirectory()
+		siteA.awaitStatus("the import is complete", func(status protocol.SiteStatus) bool { return status.Directory.Imported })
+		time.Sleep(2 * time.Second) // the leaders negotiate twice a second
 
-	oldNode.editLocked(func() { oldNode.isPaused = false })
-	siteA.awaitStatus("the old build is the obstacle", func(status protocol.SiteStatus) bool {
-		return status.Versions.Committed > cluster.Version2 || strings.Contains(status.Versions.Obstacle, "previous")
+		oldNode.editLocked(func() { oldNode.isPaused = false })
+		siteA.awaitStatus("the old build is the obstacle", func(status protocol.SiteStatus) bool {
+			return status.Versions.Committed > cluster.Version3 || strings.Contains(status.Versions.Obstacle, "previous")
+		})
+		require.Equal(t, cluster.Version3, siteA.getStatus().Versions.Committed)
+		oldNode.editLocked(func() { oldNode.build = cluster.Build{} })
+		siteA.awaitNewestVersion()
 	})
-	require.Equal(t, cluster.Version2, siteA.getStatus().Versions.Committed)
-	oldNode.editLocked(func() { oldNode.build = cluster.Build{} })
-	siteA.awaitNewestVersion()
 }

@@ -11,49 +11,28 @@ import (
 )
 
 func TestRebuiltDirectoryAdoptsTheNodesRegisterLayout(t *testing.T) {
-	t.Parallel()
-	site, _ := startCluster(t, newTestConfig(), 1, 3)
-	// sendReport returns the directory's layout if it is newer than known.
-	sendReport := func(index int, known *metadata.RegisterLayout) *metadata.RegisterLayout {
-		node := site.nodes[index].newHeartbeat().Node
-		report := protocol.RegisterReport{Node: node.Name, Process: node.Process, LogID: uint64(index + 1), Revision: known.GetRevision(), Layout: known}
-		update, _ := callSite(site, protocol.SyncRegisterLayout, report) // fails until the node has registered
-		return update.Layout
-	}
-	awaitLayout := func(known *metadata.RegisterLayout) (layout *metadata.RegisterLayout) {
-		waittest.WaitUntil(t, "the directory has a layout", func() bool {
-			sendReport(1, known)
-			sendReport(2, known)
-			layout = sendReport(0, nil)
-			return layout != nil
-		})
-		return layout
-	}
-	first := awaitLayout(nil)
-	site.stopDirectory()
-	site.bootstrapDirectory()
-	site.awaitStatus("every node has registered", func(status protocol.SiteStatus) bool { return len(status.Nodes) == len(site.nodes) })
-	require.Contains(t, awaitLayout(first).Epochs, first.GetEpoch())
-}
-
-func TestLeaderConfirmsVersion2OnlyAfterContactWithTheOtherSite(t *testing.T) {
-	t.Parallel()
-	config := newTestConfig()
-	config.MaxClusterVersion = 2
-	site, _ := startCluster(t, config, 1, 2)
-	expectsVersion3 := func() bool {
-		var response protocol.HeartbeatResponse
-		waittest.WaitUntil(t, "the leader answers", func() bool {
-			var err error
-			response, err = callSite(site, protocol.Heartbeat, site.nodes[0].newHeartbeat())
-			return err == nil
-		})
-		return response.ExpectsVersion3
-	}
-	site.isCut.Store(true)
-	site.stopDirectory()
-	site.startMember(site.members[0])
-	require.True(t, expectsVersion3())
-	site.isCut.Store(false)
-	waittest.WaitUntil(t, "the leader confirms version 2", func() bool { return !expectsVersion3() })
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startCluster(t, newTestConfig(), 1, 3)
+		// sendReport returns the directory's layout if it is newer than known.
+		sendReport := func(index int, known *metadata.RegisterLayout) *metadata.RegisterLayout {
+			node := site.nodes[index].newHeartbeat().Node
+			report := protocol.RegisterReport{Node: node.Name, Process: node.Process, LogID: uint64(index + 1), Revision: known.GetRevision(), Layout: known}
+			update, _ := callSite(site, protocol.SyncRegisterLayout, report) // fails until the node has registered
+			return update.Layout
+		}
+		awaitLayout := func(known *metadata.RegisterLayout) (layout *metadata.RegisterLayout) {
+			waittest.WaitUntil(t, "the directory has a layout", func() bool {
+				sendReport(1, known)
+				sendReport(2, known)
+				layout = sendReport(0, nil)
+				return layout != nil
+			})
+			return layout
+		}
+		first := awaitLayout(nil)
+		site.stopDirectory()
+		site.bootstrapDirectory()
+		site.awaitStatus("every node has registered", func(status protocol.SiteStatus) bool { return len(status.Nodes) == len(site.nodes) })
+		require.Contains(t, awaitLayout(first).Epochs, first.GetEpoch())
+	})
 }

@@ -12,50 +12,52 @@ import (
 )
 
 func TestRestartIsRefusedUntilTheNodeHasRefilledARestartedOne(t *testing.T) {
-	t.Parallel()
-	site, _ := startCluster(t, newTestConfig(), 1, 3)
-	var reports [3]protocol.RegisterReport
-	var layout *metadata.RegisterLayout
-	transferringCount := len(reports)
-	reportUntil := func(description string, isDone func() bool) {
-		waittest.WaitUntil(t, description, func() bool {
-			for index := range reports {
-				node, report := site.nodes[index].newHeartbeat().Node, &reports[index]
-				report.Node, report.Process, report.LogID = node.Name, node.Process, uint64(index+1)
-				if update, _ := callSite(site, protocol.SyncRegisterLayout, *report); update.Layout != nil { // fails until the node has registered
-					if layout = update.Layout; index < transferringCount {
-						report.TransferredEpoch = layout.GetEpoch()
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startCluster(t, newTestConfig(), 1, 3)
+		var reports [3]protocol.RegisterReport
+		var layout *metadata.RegisterLayout
+		transferringCount := len(reports)
+		reportUntil := func(description string, isDone func() bool) {
+			waittest.WaitUntil(t, description, func() bool {
+				for index := range reports {
+					node, report := site.nodes[index].newHeartbeat().Node, &reports[index]
+					report.Node, report.Process, report.LogID = node.Name, node.Process, uint64(index+1)
+					if update, _ := callSite(site, protocol.SyncRegisterLayout, *report); update.Layout != nil { // fails until the node has registered
+						if layout = update.Layout; index < transferringCount {
+							report.TransferredEpoch = layout.GetEpoch()
+						}
 					}
 				}
-			}
-			return layout != nil && isDone()
-		})
-	}
-	checkLastNode := func() protocol.CheckRestartResponse {
-		responses := make(chan protocol.CheckRestartResponse, 1)
-		go func() {
-			response, _ := callSite(site, protocol.CheckRestart, protocol.CheckRestartRequest{Name: site.nodes[2].node.Name})
-			responses <- response
-		}()
-		reportUntil("the directory has answered", func() bool { return len(responses) > 0 })
-		return <-responses
-	}
-	reportUntil("all nodes are members", func() bool { return len(layout.Epochs) == 1 && len(layout.Members) == len(reports) })
-	reports[0].StartRevision, transferringCount = layout.Revision, 2
-	reportUntil("the first node has rejoined", func() bool { return layout.GetEpoch() > reports[0].StartRevision })
-	require.Contains(t, strings.Join(checkLastNode().Reasons, "\n"), "has not yet transferred")
-	transferringCount = len(reports)
-	require.True(t, checkLastNode().Safe)
+				return layout != nil && isDone()
+			})
+		}
+		checkLastNode := func() protocol.CheckRestartResponse {
+			responses := make(chan protocol.CheckRestartResponse, 1)
+			go func() {
+				response, _ := callSite(site, protocol.CheckRestart, protocol.CheckRestartRequest{Name: site.nodes[2].node.Name})
+				responses <- response
+			}()
+			reportUntil("the directory has answered", func() bool { return len(responses) > 0 })
+			return <-responses
+		}
+		reportUntil("all nodes are members", func() bool { return len(layout.Epochs) == 1 && len(layout.Members) == len(reports) })
+		reports[0].StartRevision, transferringCount = layout.Revision, 2
+		reportUntil("the first node has rejoined", func() bool { return layout.GetEpoch() > reports[0].StartRevision })
+		require.Contains(t, strings.Join(checkLastNode().Reasons, "\n"), "has not yet transferred")
+		transferringCount = len(reports)
+		require.True(t, checkLastNode().Safe)
+	})
 }
 
 // The revision of the first reply decides whether a restarted node is refilled.
 func TestLeaderWithoutALoadedLayoutRepliesWithNoRevision(t *testing.T) {
-	t.Parallel()
-	config := newTestConfig()
-	config.MaxClusterVersion = 2 // the layout is loaded under version 3
-	site, _ := startCluster(t, config, 1, 3)
-	site.awaitStatus("every node has registered", func(status protocol.SiteStatus) bool { return len(status.Nodes) == len(site.nodes) })
-	node := site.nodes[0].newHeartbeat().Node
-	_, err := callSite(site, protocol.SyncRegisterLayout, protocol.RegisterReport{Node: node.Name, Process: node.Process, LogID: 1, Revision: 1})
-	require.ErrorContains(t, err, "has not loaded")
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		site.isCut.Store(true) // the layout is loaded once the history is verified
+		site.stopDirectory()
+		site.startMembers(site.members)
+		node := site.nodes[0].newHeartbeat().Node
+		_, err := callSite(site, protocol.SyncRegisterLayout, protocol.RegisterReport{Node: node.Name, Process: node.Process, LogID: 1, Revision: 1})
+		require.ErrorContains(t, err, "has not loaded")
+	})
 }

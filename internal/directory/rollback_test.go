@@ -101,211 +101,225 @@ func (s *testSite) branchHistory(volume cluster.VolumeID, beforeStart func()) {
 }
 
 func TestRolledBackMinorityGrantsNothingBeforeItsImport(t *testing.T) {
-	t.Parallel()
-	siteA, _ := startCluster(t, newTestConfig(), 5, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	siteA.branchHistory(volume, func() {})
-	siteA.requireFirstLease(volume, 1)
-	require.NotEqual(t, volume.GetIncarnation(), siteA.nodes[0].openVolume().ID.GetIncarnation())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, _ := startCluster(t, newTestConfig(), 5, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		siteA.branchHistory(volume, func() {})
+		siteA.requireFirstLease(volume, 1)
+		require.NotEqual(t, volume.GetIncarnation(), siteA.nodes[0].openVolume().ID.GetIncarnation())
 
-	siteA.startMember(siteA.members[0])
-	siteA.awaitStatus("the member of the abandoned branch votes again", func(status protocol.SiteStatus) bool {
-		members := status.Directory.Members
-		return len(members) == 5 && !slices.ContainsFunc(members, func(member protocol.DirectoryMember) bool { return !member.Live || !member.Voter })
+		siteA.startMember(siteA.members[0])
+		siteA.awaitStatus("the member of the abandoned branch votes again", func(status protocol.SiteStatus) bool {
+			members := status.Directory.Members
+			return len(members) == 5 && !slices.ContainsFunc(members, func(member protocol.DirectoryMember) bool { return !member.Live || !member.Voter })
+		})
 	})
 }
 
 // The failure model: tombstones survive if only a minority of one site's directory has lost or rolled back its disk.
 func TestLastMemberWithATombstoneRestoresItInBothSites(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 5, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	siteA.branchHistory(volume, func() {
-		siteB.stopDirectory()
-		siteB.bootstrapDirectory()
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 5, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		siteA.branchHistory(volume, func() {
+			siteB.stopDirectory()
+			siteB.bootstrapDirectory()
+		})
+		siteA.deleteRange(volume, 2, 3)
+		siteB.requireFirstLease(volume, 2)
+		siteA.startMember(siteA.members[0])
+		siteA.awaitTombstones(volume, 1, 2)
+		siteB.awaitTombstones(volume, 1, 2)
 	})
-	siteA.deleteRange(volume, 2, 3)
-	siteB.requireFirstLease(volume, 2)
-	siteA.startMember(siteA.members[0])
-	siteA.awaitTombstones(volume, 1, 2)
-	siteB.awaitTombstones(volume, 1, 2)
 }
 
 func TestRolledBackDirectoryImportsTheUnionAndReissuesNoID(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	siteA.isCut.Store(true)
-	_, err := callSite(siteA, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{{Volume: volume, Sequence: 1}}})
-	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
-	rollBack, rollBackAgain := siteA.copyDisks(siteA.members), siteA.copyDisks(siteA.members)
-	siteA.isCut.Store(false)
-	siteA.deleteRange(volume, 2, 3)
-	lost := siteA.nodes[0].writeVolume()
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		siteA.isCut.Store(true)
+		_, err := callSite(siteA, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{{Volume: volume, Sequence: 1}}})
+		require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
+		rollBack, rollBackAgain := siteA.copyDisks(siteA.members), siteA.copyDisks(siteA.members)
+		siteA.isCut.Store(false)
+		siteA.deleteRange(volume, 2, 3)
+		lost := siteA.nodes[0].writeVolume()
 
-	// The second rollback returns to an incarnation that has ended, which is no replacement.
-	for index, rollBackDisks := range []func(){rollBack, rollBackAgain} {
-		rollBackDisks()
-		siteA.startMembers(siteA.members)
-		siteA.requireFirstLease(volume, []uint32{1, 2, 3}[:2+index]...)
-		require.Equal(t, lost, siteA.awaitVolume(lost.ID, "replicated").Volume)
-		require.NotEqual(t, lost.ID.GetIncarnation(), siteA.nodes[0].openVolume().ID.GetIncarnation())
-		siteB.deleteRange(volume, 3, 4)
-	}
+		// The second rollback returns to an incarnation that has ended, which is no replacement.
+		for index, rollBackDisks := range []func(){rollBack, rollBackAgain} {
+			rollBackDisks()
+			siteA.startMembers(siteA.members)
+			siteA.requireFirstLease(volume, []uint32{1, 2, 3}[:2+index]...)
+			require.Equal(t, lost, siteA.awaitVolume(lost.ID, "replicated").Volume)
+			require.NotEqual(t, lost.ID.GetIncarnation(), siteA.nodes[0].openVolume().ID.GetIncarnation())
+			siteB.deleteRange(volume, 3, 4)
+		}
+	})
 }
 
 func TestDirectoriesThatAreBothRolledBackExchangeTheirStates(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	rollBackA := siteA.copyDisks(siteA.members)
-	siteA.deleteRange(volume, 1, 2)
-	rollBackB := siteB.copyDisks(siteB.members)
-	_, storeCursor := siteB.requestLease(protocol.Subscription{}, waitTimeout)
-	siteB.deleteRange(volume, 1, 2)
-	_, storeCursor = siteB.requestLease(protocol.Subscription{Cursor: storeCursor}, waitTimeout)
-	rollBackA()
-	rollBackB()
-	siteB.startMembers(siteB.members)
-	isGranted, _ := siteB.requestLease(protocol.Subscription{Volume: volume, Cursor: storeCursor}, waitTimeout)
-	require.False(t, isGranted)
-	siteB.awaitStatus("site b has a new incarnation", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
-	siteA.startMembers(siteA.members)
-	siteA.requireFirstLease(volume, 1)
-	siteB.requireFirstLease(volume, 1)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		rollBackA := siteA.copyDisks(siteA.members)
+		siteA.deleteRange(volume, 1, 2)
+		rollBackB := siteB.copyDisks(siteB.members)
+		_, storeCursor := siteB.requestLease(protocol.Subscription{}, waitTimeout)
+		siteB.deleteRange(volume, 1, 2)
+		_, storeCursor = siteB.requestLease(protocol.Subscription{Cursor: storeCursor}, waitTimeout)
+		rollBackA()
+		rollBackB()
+		siteB.startMembers(siteB.members)
+		isGranted, _ := siteB.requestLease(protocol.Subscription{Volume: volume, Cursor: storeCursor}, waitTimeout)
+		require.False(t, isGranted)
+		siteB.awaitStatus("site b has a new incarnation", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
+		siteA.startMembers(siteA.members)
+		siteA.requireFirstLease(volume, 1)
+		siteB.requireFirstLease(volume, 1)
+	})
 }
 
 func TestHeartbeatRevealsARollbackWhileTheLinkIsCut(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	rollBack := siteA.copyDisks(siteA.members)
-	siteB.deleteRange(volume, 1, 2)
-	_, storeCursor := siteA.requestLease(protocol.Subscription{}, waitTimeout)
-	rollBack()
-	siteA.isCut.Store(true)
-	siteA.startMembers(siteA.members)
-	siteA.requireFirstLease(volume) // the wait for marks is bounded
-	// After two more epochs the directory's version exceeds the store's.
-	for range 2 {
-		siteA.copyDisks(siteA.members)
-		siteA.getStatus()
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		rollBack := siteA.copyDisks(siteA.members)
+		siteB.deleteRange(volume, 1, 2)
+		_, storeCursor := siteA.requestLease(protocol.Subscription{}, waitTimeout)
+		rollBack()
+		siteA.isCut.Store(true)
+		siteA.startMembers(siteA.members)
+		mustCall(siteA, protocol.ConfirmDisks, protocol.Empty{}) // by mistake
+		siteA.requireFirstLease(volume)
+		// After two more epochs the directory's version exceeds the store's.
+		for range 2 {
+			siteA.copyDisks(siteA.members)
+			siteA.getStatus()
+		}
 
-	_, err := rpc.Call(t.Context(), siteA.client.Client, siteA.members[0].options.Endpoint, protocol.Heartbeat, protocol.HeartbeatRequest{Cursor: storeCursor})
-	require.ErrorContains(t, err, "not in this history")
-	siteA.awaitStatus("the finding is committed", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
-	isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, waitTimeout)
-	require.False(t, isGranted)
-	siteA.isCut.Store(false)
-	siteA.requireFirstLease(volume, 1)
+		_, err := rpc.Call(t.Context(), siteA.client.Client, siteA.members[0].options.Endpoint, protocol.Heartbeat, protocol.HeartbeatRequest{Cursor: storeCursor})
+		require.ErrorContains(t, err, "not in this history")
+		siteA.awaitStatus("the finding is committed", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
+		_, err = callSite(siteA, protocol.ConfirmDisks, protocol.Empty{})
+		require.ErrorContains(t, err, "needs the other site")
+		isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, waitTimeout)
+		require.False(t, isGranted)
+		siteA.isCut.Store(false)
+		siteA.requireFirstLease(volume, 1)
+	})
 }
 
 func TestReplacedDirectoryStopsForGood(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
-	volume, member := siteA.nodes[0].openVolume().ID, siteA.members[0]
-	restoreOldDisks, restoreOlderDisks := siteA.copyDisks(siteA.members), siteA.copyDisks(siteA.members)
-	siteA.getStatus()
-	_, storeCursor := siteA.requestLease(protocol.Subscription{}, waitTimeout)
-	siteA.stopDirectory()
-	siteA.bootstrapDirectory()
-	siteB.deleteRange(volume, 1, 2)
-	successor, successorDisk := siteA.getStatus().Directory.Incarnation, member.options.DataDirectory
-	member.allowedErr = state.ErrReplaced
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+		volume, member := siteA.nodes[0].openVolume().ID, siteA.members[0]
+		restoreOldDisks, restoreOlderDisks := siteA.copyDisks(siteA.members), siteA.copyDisks(siteA.members)
+		siteA.getStatus()
+		_, storeCursor := siteA.requestLease(protocol.Subscription{}, waitTimeout)
+		siteA.stopDirectory()
+		siteA.bootstrapDirectory()
+		siteB.deleteRange(volume, 1, 2)
+		successor, successorDisk := siteA.getStatus().Directory.Incarnation, member.options.DataDirectory
+		member.allowedErr = state.ErrReplaced
 
-	for index, restoreDisks := range []func(){restoreOldDisks, restoreOlderDisks} {
-		restoreDisks()
-		siteA.isCut.Store(index == 1)
-		siteA.startMember(member)
-		if index == 1 { // a new incarnation of the replaced directory must not displace the successor
-			siteA.requestLease(protocol.Subscription{Cursor: storeCursor}, waitTimeout)
-			siteA.awaitStatus("the old directory has a new incarnation", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
-			siteA.isCut.Store(false)
+		for index, restoreDisks := range []func(){restoreOldDisks, restoreOlderDisks} {
+			restoreDisks()
+			siteA.isCut.Store(index == 1)
+			siteA.startMember(member)
+			if index == 1 { // a new incarnation of the replaced directory must not displace the successor
+				siteA.requestLease(protocol.Subscription{Cursor: storeCursor}, waitTimeout)
+				siteA.awaitStatus("the old directory has a new incarnation", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
+				siteA.isCut.Store(false)
+			}
+			waittest.WaitUntil(t, "the member has stopped", func() bool {
+				isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, time.Second)
+				require.False(t, isGranted)
+				_, err := rpc.Call(t.Context(), siteB.network.NewClient(siteB.site, cluster.DirectoryRole), member.options.Endpoint, protocol.DescribeDirectory, 0)
+				return err != nil && strings.Contains(err.Error(), state.ErrReplaced.Error())
+			})
+			member.stop()
+			options := member.options
+			options.Client = siteA.network.NewClient(siteA.site, cluster.DirectoryRole)
+			_, err := directory.Open(options)
+			require.ErrorContains(t, err, "has been replaced")
 		}
-		waittest.WaitUntil(t, "the member has stopped", func() bool {
-			isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, time.Second)
-			require.False(t, isGranted)
-			_, err := rpc.Call(t.Context(), siteB.network.NewClient(siteB.site, cluster.DirectoryRole), member.options.Endpoint, protocol.DescribeDirectory, 0)
-			return err != nil && strings.Contains(err.Error(), state.ErrReplaced.Error())
-		})
-		member.stop()
-		options := member.options
-		options.Client = siteA.network.NewClient(siteA.site, cluster.DirectoryRole)
-		_, err := directory.Open(options)
-		require.ErrorContains(t, err, "has been replaced")
-	}
-	member.options.DataDirectory = successorDisk
-	siteA.startMember(member)
-	siteA.deleteRange(volume, 2, 3)
-	require.Equal(t, successor, siteA.getStatus().Directory.Incarnation)
+		member.options.DataDirectory = successorDisk
+		siteA.startMember(member)
+		siteA.deleteRange(volume, 2, 3)
+		require.Equal(t, successor, siteA.getStatus().Directory.Incarnation)
+	})
 }
 
 func TestDigestsRestoreATombstoneThatNoMarkCovers(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	siteA.deleteRange(volume, 1, 2)
-	// Site b imports a tombstone that site a does not have, and an import never enters the outbox.
-	clients := [2]*rpc.Client{siteA.network.NewClient(siteA.site, cluster.DirectoryRole), siteA.network.NewClient(siteB.site, cluster.DirectoryRole)}
-	sender, err := rpc.Call(t.Context(), clients[siteB.site], siteA.members[0].options.Endpoint, protocol.DescribeDirectory, 0)
-	require.NoError(t, err)
-	syncRecords := metadata.SyncRecords{Tombstones: state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume, Sequence: 9}}).Tombstones}
-	_, err = rpc.Call(t.Context(), clients[siteA.site], siteB.members[0].options.Endpoint, protocol.PushSyncRecords, metadata.SyncBatch{Sender: sender.Identity, SyncRecords: syncRecords})
-	require.NoError(t, err)
-	siteA.awaitTombstones(volume, 1, 9)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		siteA.deleteRange(volume, 1, 2)
+		// Site b imports a tombstone that site a does not have, and an import never enters the outbox.
+		clients := [2]*rpc.Client{siteA.network.NewClient(siteA.site, cluster.DirectoryRole), siteA.network.NewClient(siteB.site, cluster.DirectoryRole)}
+		sender, err := rpc.Call(t.Context(), clients[siteB.site], siteA.members[0].options.Endpoint, protocol.DescribeDirectory, 0)
+		require.NoError(t, err)
+		syncRecords := metadata.SyncRecords{Tombstones: state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume, Sequence: 9}}).Tombstones}
+		_, err = rpc.Call(t.Context(), clients[siteA.site], siteB.members[0].options.Endpoint, protocol.PushSyncRecords, metadata.SyncBatch{Sender: sender.Identity, SyncRecords: syncRecords})
+		require.NoError(t, err)
+		siteA.awaitTombstones(volume, 1, 9)
+	})
 }
 
 func TestThreeMembersRestartByThemselvesWhileTheOtherSiteAnswers(t *testing.T) {
-	t.Parallel()
-	siteA, _ := startCluster(t, newTestConfig(), 5, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	siteA.stopDirectory()
-	siteA.startMembers(siteA.members[2:])
-	siteA.deleteRange(volume, 1, 2)
-	require.Equal(t, volume.GetIncarnation(), siteA.getStatus().Directory.Incarnation, "nothing was lost, so nothing is imported")
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, _ := startCluster(t, newTestConfig(), 5, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		siteA.stopDirectory()
+		siteA.startMembers(siteA.members[2:])
+		siteA.deleteRange(volume, 1, 2)
+		require.Equal(t, volume.GetIncarnation(), siteA.getStatus().Directory.Incarnation, "nothing was lost, so nothing is imported")
+	})
 }
 
 func TestForcedRecoveryWithoutTheOtherSiteKeepsTheNewestLog(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 5, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	siteA.members[4].stop()
-	siteA.deleteRange(volume, 1, 2)
-	siteA.awaitMarks()
-	siteB.stopDirectory()
-	require.Error(t, consensus.ForceRecovery(siteA.members[3].options.DataDirectory), "the member is running")
-	siteA.stopDirectory()
-	require.Error(t, consensus.ForceRecovery(t.TempDir()), "the disk is empty")
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 5, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		siteA.members[4].stop()
+		siteA.deleteRange(volume, 1, 2)
+		siteA.awaitMarks()
+		siteB.stopDirectory()
+		require.Error(t, consensus.ForceRecovery(siteA.members[3].options.DataDirectory), "the member is running")
+		siteA.stopDirectory()
+		require.Error(t, consensus.ForceRecovery(t.TempDir()), "the disk is empty")
 
-	require.NoError(t, consensus.ForceRecovery(siteA.members[4].options.DataDirectory))
-	siteA.members[2].options.DataDirectory = t.TempDir()
-	siteA.startMembers(siteA.members[2:])
-	siteA.requireFirstLease(volume, 1)
+		require.NoError(t, consensus.ForceRecovery(siteA.members[4].options.DataDirectory))
+		siteA.members[2].options.DataDirectory = t.TempDir()
+		siteA.startMembers(siteA.members[2:])
+		mustCall(siteA, protocol.ConfirmDisks, protocol.Empty{})
+		siteA.requireFirstLease(volume, 1)
+	})
 }
 
 func TestBackupNeedsNeitherTheOtherSiteNorARunningMember(t *testing.T) {
-	t.Parallel()
-	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
-	volume := siteA.nodes[0].openVolume().ID
-	siteA.deleteRange(volume, 1, 3)
-	siteB.stopDirectory()
-	client := siteA.network.NewClient(siteA.site, cluster.DirectoryRole)
-	own, peer := rpc.NewDirectoryClient(client, siteA.site, siteA.addresses), rpc.NewDirectoryClient(client, siteB.site, siteB.addresses)
-	var files [2]bytes.Buffer
-	running, err := backup.Save(t.Context(), own, peer, &files[0])
-	require.NoError(t, err)
-	siteA.stopDirectory()
-	stopped, err := backup.SaveFromDisk(siteA.members[0].options.DataDirectory, client.GetIdentity(), &files[1])
-	require.NoError(t, err)
-	require.Equal(t, backup.Totals{KeyCount: 2, VolumeCount: 1, UnlistedSite: new(siteB.site)}, running)
-	require.Equal(t, running, stopped)
-
-	for _, file := range files {
-		siteB.bootstrapDirectory()
-		_, err := backup.Restore(t.Context(), backup.RestoreOptions{Lost: own, Target: peer, File: bytes.NewReader(file.Bytes()), SkippedStores: []string{"a-0", "a-1", "b-0", "b-1"}})
-		require.NoError(t, err)
-		siteB.requireFirstLease(volume, 1, 2)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+		volume := siteA.nodes[0].openVolume().ID
+		siteA.deleteRange(volume, 1, 3)
 		siteB.stopDirectory()
-	}
+		client := siteA.network.NewClient(siteA.site, cluster.DirectoryRole)
+		own, peer := rpc.NewDirectoryClient(client, siteA.site, siteA.addresses), rpc.NewDirectoryClient(client, siteB.site, siteB.addresses)
+		var files [2]bytes.Buffer
+		running, err := backup.Save(t.Context(), own, peer, &files[0])
+		require.NoError(t, err)
+		siteA.stopDirectory()
+		stopped, err := backup.SaveFromDisk(siteA.members[0].options.DataDirectory, client.GetIdentity(), &files[1])
+		require.NoError(t, err)
+		require.Equal(t, backup.Totals{KeyCount: 2, VolumeCount: 1, UnlistedSite: new(siteB.site)}, running)
+		require.Equal(t, running, stopped)
+
+		for _, file := range files {
+			siteB.bootstrapDirectory()
+			_, err := backup.Restore(t.Context(), backup.RestoreOptions{Lost: own, Target: peer, File: bytes.NewReader(file.Bytes()), SkippedStores: []string{"a-0", "a-1", "b-0", "b-1"}})
+			require.NoError(t, err)
+			siteB.requireFirstLease(volume, 1, 2)
+			siteB.stopDirectory()
+		}
+	})
 }

@@ -42,6 +42,7 @@ func (l *leader) getSiteCondition() protocol.SiteCondition {
 	}()
 	placementErr = l.CheckUploads()
 	condition.UploadProblem = cmp.Or(l.getUploadProblem(), l.sender.GetPeerPlacementProblem())
+	condition.IsIncomplete = l.generations.IsIncomplete()
 	if unreadableCount, isKnown := l.EstimateUnreadableCount(); isKnown {
 		counts := l.state.GetMeta().VolumeCounts
 		condition.UnreadableShare = float32(unreadableCount) / float32(max(counts[state.Unsealed]+counts[state.Replicated]+counts[state.Striped], 1))
@@ -50,7 +51,7 @@ func (l *leader) getSiteCondition() protocol.SiteCondition {
 }
 
 func (l *leader) getUploadProblem() string {
-	if err := cmp.Or(l.checkVersionGate(protocol.AllocateVolume.Name), l.checkWritable(), l.CheckUploads()); err != nil {
+	if err := cmp.Or(l.checkVersionGate(protocol.AllocateVolume.Name), l.checkWritable(), l.generations.CheckNewVolumes(), l.CheckUploads()); err != nil {
 		return err.Error()
 	}
 	return ""

@@ -1,51 +1,43 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/timekeeping"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// getSiteUnixMilli continues the site's time while its machines disagree or are too few. It is zero until they have agreed.
-func (l *leader) getSiteUnixMilli() int64 {
-	return cmp.Or(l.siteTime.FilterMedian(l.Clock.GetMedian(time.Now())), l.siteTime.GetUnixMilli())
+func (d *Directory) openTimekeeping() *timekeeping.Service {
+	options := d.options
+	policy := planner.Policy{EraseDeadline: options.Config.EraseDeadline.Get(), TrashRetention: options.Config.TrashRetention.Get()}
+	return timekeeping.Open(timekeeping.Options{
+		State: d.state, Directory: options.Directory, PeerDirectory: options.PeerDirectory, TrashRetention: policy.GetRetention(),
+		FileSystem: options.FileSystem, DataDirectory: options.DataDirectory, Logger: options.Logger,
+	})
 }
 
-// getExpiryUnixMilli returns the earliest of the wall clocks' median, both sites' times and the elapsed time, or zero
-// if one is unknown.
-func (l *leader) getExpiryUnixMilli() int64 {
-	return min(l.Clock.GetUnixMilli(time.Now()), l.getSiteUnixMilli(), l.peerTime.GetUnixMilli(time.Now()), l.elapsedTime.GetUnixMilli())
+func (d *Directory) registerTimeHandlers(server *rpc.Server) {
+	handleAsLeader(d, server, protocol.ExchangeTime, func(_ *leader, _ context.Context, count sitetime.Count) (sitetime.Reading, error) {
+		return d.time.ExchangeCount(count), nil
+	})
+	handleAsLeader(d, server, protocol.DescribeTimeGap, func(_ *leader, ctx context.Context, _ protocol.Empty) (protocol.TimeGap, error) {
+		return d.time.DescribeGap(ctx)
+	})
+	handleAsLeader(d, server, protocol.ConfirmTime, func(_ *leader, ctx context.Context, expectedGap time.Duration) (protocol.Empty, error) {
+		return protocol.Empty{}, d.time.ConfirmTime(ctx, expectedGap)
+	})
+	d.registerVersion3TimeHandlers(server)
 }
 
-func (l *leader) getElapsedTime(context.Context, protocol.Empty) (int64, error) {
-	l.elapsedTime.InitializeTime()
-	return l.elapsedTime.GetUnixMilli(), nil
-}
-
-// getClockStep returns how far the median of the wall clocks is ahead of the site's time.
-func (l *leader) getClockStep() time.Duration {
-	medianUnixMilli, machineCount := l.Clock.GetMedian(time.Now())
-	if siteUnixMilli := l.siteTime.FilterMedian(medianUnixMilli, machineCount); siteUnixMilli != 0 {
-		return time.Duration(medianUnixMilli-siteUnixMilli) * time.Millisecond
+// getClockGauges attributes the gap to a step of the wall clocks, or to an outage.
+func (d *Directory) getClockGauges() (step, outage time.Duration) {
+	reading := d.time.GetReading()
+	if gap := reading.GetGap(); gap > 0 && reading.Count.Certainty == sitetime.Interrupted {
+		return 0, gap
 	}
-	return 0
-}
-
-func (d *Directory) getSteadyTime(context.Context, protocol.Empty) (int64, error) {
-	unixMilli := d.siteTime.GetUnixMilli()
-	if unixMilli == 0 {
-		return 0, errcode.Errorf(errcode.Unavailable, "this member has no time of its site")
-	}
-	return unixMilli, nil
-}
-
-func (d *Directory) getTimeConfirmation(context.Context, protocol.Empty) (bool, error) {
-	isConfirmed, isKnown := d.siteTime.GetConfirmation()
-	if !isKnown {
-		return false, errcode.Errorf(errcode.Unavailable, "this member has not inherited the confirmation of its site's time")
-	}
-	return isConfirmed, nil
+	return reading.GetGap(), 0
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -28,26 +27,18 @@ func restoreWithSkippedGateway(t *testing.T) (site *testSite, olderVolume cluste
 }
 
 func TestRemoveNodeSettlesAnUnregisteredSkippedGateway(t *testing.T) {
-	site, volume := restoreWithSkippedGateway(t)
-	_, err := callSite(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "unknown"})
-	require.ErrorContains(t, err, "has no node")
-	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: skippedGatewayName})
-	waittest.WaitUntil(t, "no gateway is awaited", func() bool { return site.getUnreplayedLog(volume) == "" })
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, volume := restoreWithSkippedGateway(t)
+		_, err := callSite(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "unknown"})
+		require.ErrorContains(t, err, "has no node")
+		mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: skippedGatewayName})
+		waittest.WaitUntil(t, "no gateway is awaited", func() bool { return site.getUnreplayedLog(volume) == "" })
+	})
 }
 
 func TestSkippedGatewayDoesNotBlockAVolumeNewerThanTheRestore(t *testing.T) {
-	site, _ := restoreWithSkippedGateway(t)
-	require.Empty(t, site.getUnreplayedLog(site.nodes[0].writeVolume().ID))
-}
-
-func TestRestoreAwaitsAGatewayThatNoBackupOrVolumeMapKnows(t *testing.T) {
-	site, _ := startUpgradedCluster(t, 1)
-	volume := site.nodes[0].writeVolume().ID
-	restoreBackup := site.saveBackup()
-	site.registerWithoutDisks("unlisted")
-	restoreBackup()
-	site.awaitVolume(volume, "replicated")
-	knownbug.ExpectFailure(t, "restore-skipped-gateway-loses-links", func(t require.TestingT) {
-		require.Contains(t, site.getStatus().UnregisteredNodes, "unlisted")
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := restoreWithSkippedGateway(t)
+		require.Empty(t, site.getUnreplayedLog(site.nodes[0].writeVolume().ID))
 	})
 }

@@ -37,9 +37,9 @@ func (l *leader) checkNoUnknownVolumeHolder() error {
 		"or give them up with \"admin remove-node %[1]s --only-site %s --force\"", names[0], l.options.Endpoint.Site)
 }
 
-// checkSkippedStoreDispensable is checkDispensable for a skipped store, which may hold a shard of any volume. It returns nil
+// checkRedundancyWithoutSkippedStore is checkRedundancyWithout for a skipped store, which may hold a shard of any volume. It returns nil
 // for any other node.
-func (l *leader) checkSkippedStoreDispensable(ctx context.Context, name string) error {
+func (l *leader) checkRedundancyWithoutSkippedStore(ctx context.Context, name string) error {
 	names, mayHoldUnknownVolume, err := l.listUnsettledStores()
 	if err != nil || !slices.Contains(names, name) {
 		return err

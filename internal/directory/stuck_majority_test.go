@@ -19,7 +19,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -108,25 +107,29 @@ func (s *failingSite) awaitLeaseDecision(member *testMember, cursor metadata.Cur
 }
 
 func TestStuckMajorityGrantsALeaseForACursorBeyondTheFailedCommand(t *testing.T) {
-	site := startFailingSite(t)
-	cursor := site.failCommand()
-	require.NoError(t, site.awaitLeaseDecision(site.members[0], cursor))
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startFailingSite(t)
+		cursor := site.failCommand()
+		require.NoError(t, site.awaitLeaseDecision(site.members[0], cursor))
 
-	unknown := metadata.Cursor{Incarnation: cursor.Incarnation, Version: cursor.Version + 1000}
-	require.Error(t, site.awaitLeaseDecision(site.members[1], unknown), "no member has this version")
-	require.Error(t, site.awaitLeaseDecision(site.members[1], metadata.Cursor{}), "the finding holds for every store")
+		unknown := metadata.Cursor{Incarnation: cursor.Incarnation, Version: cursor.Version + 1000}
+		require.Error(t, site.awaitLeaseDecision(site.members[1], unknown), "no member has this version")
+		require.Error(t, site.awaitLeaseDecision(site.members[1], metadata.Cursor{}), "the finding holds for every store")
 
-	site.members[2].stop()
-	require.NoError(t, site.awaitLeaseDecision(site.members[0], cursor))
+		site.members[2].stop()
+		require.NoError(t, site.awaitLeaseDecision(site.members[0], cursor))
+	})
 }
 
 // A member that is stuck from its start may have an old disk, and may have applied the command before.
-func TestRestartedStuckMajorityGrantsALease(t *testing.T) {
-	site := startFailingSite(t)
-	cursor := site.failCommand()
-	site.members[1].stop()
-	site.startMember(site.members[1])
-	require.NoError(t, site.awaitLeaseDecision(site.members[0], metadata.Cursor{}))
-	err := site.awaitLeaseDecision(site.members[0], cursor)
-	knownbug.ExpectFailure(t, "stuck-majority-reports-rollback", func(t require.TestingT) { require.NoError(t, err) })
+func TestRestartedStuckMajorityGrantsNoLease(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startFailingSite(t)
+		cursor := site.failCommand()
+		site.members[1].stop()
+		site.startMember(site.members[1])
+		require.NoError(t, site.awaitLeaseDecision(site.members[0], metadata.Cursor{}))
+		err := site.awaitLeaseDecision(site.members[0], cursor)
+		require.Error(t, err)
+	})
 }

@@ -21,8 +21,11 @@ import (
 
 // takeDownNeedles leaves the tombstones in the outbox, from which the other site gets them when it returns.
 func (l *leader) takeDownNeedles(ctx context.Context, request protocol.DeleteNeedlesRequest) (protocol.TakeDownResponse, error) {
-	outboxEnd, err := l.commitTombstones(request.Needles)
-	return protocol.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil}, err
+	if err := validateRequests(request); err != nil {
+		return protocol.TakeDownResponse{}, err
+	}
+	outboxEnd, err := l.commitTombstones(deleteBatch{needles: request.Needles, requests: request.Requests})
+	return protocol.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil && l.CheckFence() == nil}, err
 }
 
 func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedles) (response protocol.LocateDeletedResponse, err error) {
@@ -40,6 +43,7 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		if err = errors.Join(tombstonesErr, linksErr, err); err != nil {
 			return err
 		}
+		l.ResumeErasure(request.Volume, garbage)
 		response.Deleted, response.CopyLinks = metadata.NewNeedleSet(roaring.And(garbage, requested)), links
 		if volume == nil { // a disk may still report it
 			volume = &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: request.Volume}}}
@@ -51,7 +55,7 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		if response.UnreplayedLog, err = l.findUnreplayedLog(view, volume); err != nil {
 			return err
 		}
-		response.Obstacle, err = l.findErasureObstacle(view, volume)
+		response.Obstacle, err = l.findPurgeBlocker(view, volume)
 		response.Obstacle = cmp.Or(response.Obstacle, response.UnreplayedLog)
 		if l.isAllocatedAfterRestore(volume) { // Obstacle stays: the gateway may know the first attempt of a repeated upload
 			response.UnreplayedLog = ""

@@ -13,9 +13,8 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// Below cluster.OldestWritableVersion the previous release must still be able to open everything. The directory then
-// serves routes, leases and deletes, but allocates, seals, removes and runs nothing. state.EncodeCommandAt enforces
-// that for commands, and this file for calls and loops.
+// A directory whose stored state precedes cluster.OldestWritableVersion allocates, seals, removes and runs nothing
+// until no older build runs and it has committed a newer version.
 
 // maxUpgradeAbsence is ample for a process to restart.
 const maxUpgradeAbsence = time.Minute
@@ -41,7 +40,7 @@ func (l *leader) checkVersionGate(method string) error {
 	if l.state.GetMeta().ClusterVersion >= cluster.OldestWritableVersion || slices.Contains(ungatedMethods, method) {
 		return nil
 	}
-	return errcode.Errorf(errcode.UpgradePending, "the upgrade to cluster version %d is not complete", cluster.OldestWritableVersion)
+	return errcode.Errorf(errcode.UpgradePending, "cluster version %d is not committed: stop or upgrade every process of an older build", cluster.OldestWritableVersion)
 }
 
 // runWhenUpgraded returns a function that runs loop once the cluster version allows it and the member has checked for a
@@ -57,21 +56,22 @@ func (l *leader) runWhenUpgraded(loop func()) func() {
 func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatRequest) (protocol.HeartbeatResponse, error) {
 	receivedAt := time.Now()
 	l.heartbeatAt.Store(&receivedAt)
+	l.options.Client.GetCredentials().RaisePeerGeneration(request.PeerGeneration) // the state may be rolled back or restored
+	l.time.RecordWallClock(request.Node.Machine, request.UnixMilli)
 	if err := l.upgrades.AdmitNode(request.Node.Name, request.Build); err != nil {
 		return protocol.HeartbeatResponse{}, err
 	}
-	if err := l.state.CheckCursor(ctx, request.Cursor, "node "+request.Node.Name); err != nil {
+	if err := l.guard.CheckHeartbeat(ctx, request); err != nil {
 		return protocol.HeartbeatResponse{}, err
 	}
 	version := l.state.GetMeta().ClusterVersion
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
+	tableWitness := l.exchangeTableWitness(request)
 	response, err := l.HandleHeartbeat(ctx, request)
-	l.Clock.RecordHeartbeat(request, receivedAt)
-	// Before the first poll, a gateway would consider the other site unreachable.
-	if siteUnixMilli := l.getSiteUnixMilli(); l.peerTime.HasPolled() && !l.elapsedTime.IsSiteBehind() {
-		response.SiteUnixMilli, response.PeerUnixMilli = siteUnixMilli, l.peerTime.GetUnixMilli(time.Now())
-	}
-	response.Site, response.ExpectsVersion3 = l.getSiteCondition(), l.expectsVersion3()
+	response.Table, response.HasGarbage = tableWitness, request.Node.URL != "" && l.table.TakeGarbageAnnouncement()
+	l.guard.FillHeartbeatResponse(&response)
+	l.time.AnswerHeartbeat(request, &response)
+	response.Site = l.getSiteCondition()
 	if meta := l.state.GetMeta(); meta.IsImported() {
 		response.RebuiltUnix = new(meta.RebuiltUnix)
 	}
@@ -79,27 +79,6 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		response.InventoryNeeded = nil
 	}
 	return response, err
-}
-
-// expectsVersion3 returns protocol.HeartbeatResponse.ExpectsVersion3.
-func (l *leader) expectsVersion3() bool {
-	const commitTimeout = 5 * time.Second
-	l.recordImportProgress()
-	if l.sender.GetStatus().ConfirmedBy.Incarnation == 0 { // the site may be rolled back, and the other one at version 3
-		return true
-	}
-	importingAt, limit := l.importingAt.Load(), cluster.Version(l.options.Config.MaxClusterVersion)
-	return (limit == 0 || limit >= cluster.Version3) && importingAt != nil && time.Since(*importingAt) < commitTimeout
-}
-
-func (l *leader) recordImportProgress() {
-	if meta := l.state.GetMeta(); !meta.IsImported() {
-		l.importingAt.Store(new(time.Now()))
-	}
-}
-
-func (l *leader) getSiteTime(context.Context, protocol.Empty) (int64, error) {
-	return l.getSiteUnixMilli(), nil
 }
 
 func (l *leader) getSiteVersions(context.Context, protocol.Empty) (protocol.SiteVersions, error) {

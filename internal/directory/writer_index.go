@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,10 +17,6 @@ import (
 // concurrencyMarginSeconds exceeds the duration of an append, and the usual difference between two leaders' clocks.
 const concurrencyMarginSeconds = 600
 
-// maxAdjacentDistance is how many earlier and later volumes of a writer count as concurrent whatever their times, which
-// come from one leader's clock.
-const maxAdjacentDistance = 16
-
 const orphanListTimeout = 2 * time.Second
 
 // writerIndex lists this site's volumes by writer. Only its first use in a term reads every record. It includes the
@@ -34,12 +29,12 @@ type writerIndex struct {
 	adoptedCount uint64
 }
 
-// getWriterProcess returns zero, which stands for any writer, if the volume is adopted or nil.
+// getWriterProcess returns zero, which stands for any writer, if the volume is nil, or adopted from cluster version 3.
 func getWriterProcess(volume *state.Volume) cluster.ProcessID {
 	if volume == nil {
 		return 0
 	}
-	return volume.Volume.WriterProcess
+	return volume.Volume.GetWriter()
 }
 
 // listVolumesOfWriter returns the volumes that writer may have written.
@@ -51,7 +46,7 @@ func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.Volume
 		index.volumes, index.next, index.adoptedCount = nil, 0, count
 	}
 	// The scan outlives the request, so that a retry finds its result.
-	added, next, err := l.groupVolumesByWriter(l.term, state.View.ListKnownVolumeIDs, index.next)
+	added, next, err := l.groupVolumesByWriter(l.term, volumeGrouping{state.View.ListKnownVolumeIDs, cluster.Volume.GetWriter}, index.next)
 	if err != nil {
 		return nil, err
 	}
@@ -72,33 +67,44 @@ func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.Volume
 	return ids, nil
 }
 
+// listConcurrentVolumes serves protocol.ListConcurrentVolumes.
 func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID) (response protocol.ConcurrentVolumes, _ error) {
+	meta, err := l.state.AwaitImportedBarrier(ctx)
+	if err != nil {
+		return response, err
+	}
 	volume, err := l.state.GetVolume(id)
 	if err != nil {
 		return response, err
 	}
-	volume = cmp.Or(volume, &state.Volume{}) // an unknown volume may have had any writer, at any time
-	endsBefore := func(earlier, later *state.Volume) bool {
-		endUnix := earlier.SealedUnix + concurrencyMarginSeconds // precedes the creation only by a wrong clock
-		return earlier.Sealed && earlier.GetCreatedUnix() <= endUnix && endUnix < later.GetCreatedUnix()
+	if id.GetIncarnation().GetSite() == l.options.Endpoint.Site && (volume == nil || !meta.HasAllVolumeLinks(id)) {
+		return l.listUnlinkedVolumes(ctx, getWriterProcess(volume))
 	}
-	writerNode := volume.Volume.WriterNode // a summary lacks it
-	ids, err := l.listVolumesOfWriter(volume.Volume.WriterProcess)
-	ownIndex := slices.Index(ids, id)
-	for index, otherID := range ids {
-		other, err := l.state.GetVolume(otherID)
+	err = l.state.View(func(view state.View) (err error) {
+		response.Volumes, err = view.ListLinkedVolumes(id)
+		return err
+	})
+	return response, err
+}
+
+// listUnlinkedVolumes replaces the links of a volume that precedes cluster version 4 or this directory.
+func (l *leader) listUnlinkedVolumes(ctx context.Context, writer cluster.ProcessID) (response protocol.ConcurrentVolumes, err error) {
+	if response.Volumes, err = l.listVolumesOfWriter(writer); err != nil {
+		return response, err
+	}
+	for _, id := range response.Volumes {
+		volume, err := l.state.GetVolume(id)
 		if err != nil {
 			return response, err
 		}
-		isAdjacent := getWriterProcess(other) == getWriterProcess(volume) && max(index-ownIndex, ownIndex-index) <= maxAdjacentDistance
-		if otherID != id && (isAdjacent || !endsBefore(other, volume) && !endsBefore(volume, other)) {
-			response.Volumes, writerNode = append(response.Volumes, otherID), cmp.Or(writerNode, other.Volume.WriterNode)
+		if node := volume.Volume.WriterNode; node != "" { // a summary and an adopted volume lack it
+			if l.mayHaveQueuedOrphans(ctx, node, response.Volumes) {
+				response.PendingNode = node
+			}
+			break
 		}
 	}
-	if l.mayHaveQueuedOrphans(ctx, writerNode, append(slices.Clone(response.Volumes), id)) {
-		response.PendingNode = writerNode
-	}
-	return response, err
+	return response, nil
 }
 
 // mayHaveQueuedOrphans is false for a gateway that will never run again, since its queue is lost.

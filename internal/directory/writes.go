@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 const (
 	// maxConcurrentPlacements bounds the connections to the other site's leader. After a site's restart all gateways
-	// allocate at once, and a handshake for each would stall both leaders. See journal/allocation-storm.md.
+	// allocate at once, and a handshake for each would stall both leaders. See journal/decisions/directory/allocation-storm.md.
 	maxConcurrentPlacements = 64
 	// placementQueueTimeout leaves a gateway's call the time to complete, so that no volume is created after the call has timed out.
 	placementQueueTimeout = 2 * time.Second
@@ -37,6 +38,9 @@ func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVo
 		volume.WriteReplicas[site], response.Endpoints[site] = pair.WriteReplicas, pair.Endpoints
 	}
 	volume.CommitsManifests = request.CommitsManifests && l.state.GetMeta().ClusterVersion >= cluster.Version3
+	if l.state.GetMeta().ClusterVersion >= cluster.Version4 {
+		volume.StoredWriter = request.WriterProcess
+	}
 	// The commit outlives the request, so that a volume which its writer never learns of can be sealed.
 	result, err := l.state.Propose(l.term, state.CreateVolume{Volume: volume, Spare: request.Spare})
 	if err != nil {
@@ -74,7 +78,7 @@ func (l *leader) placePairs(ctx context.Context, request protocol.AllocateVolume
 	case <-ctx.Done():
 		return pairs, context.Cause(ctx)
 	}
-	if err := l.checkWritable(); err != nil {
+	if err := cmp.Or(l.checkWritable(), l.generations.CheckNewVolumes()); err != nil {
 		return pairs, err
 	}
 	// A rolled-back directory would issue a volume ID again.
@@ -112,6 +116,9 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request proto
 }
 
 func (l *leader) placeWriteReplicas(_ context.Context, request protocol.PlaceWriteReplicasRequest) (protocol.PlaceWriteReplicasResponse, error) {
+	if err := l.generations.CheckNewVolumes(); err != nil {
+		return protocol.PlaceWriteReplicasResponse{}, err
+	}
 	return l.PlaceWriteReplicas(request, request.PreferredNode)
 }
 
@@ -143,7 +150,7 @@ func (l *leader) importSyncRecords(ctx context.Context, request metadata.SyncBat
 	}
 	response, added, err := sitesync.ImportSyncRecords(ctx, l.state, request)
 	response.PlacementProblem = l.getLastingPlacementProblem()
-	if err == nil && request.IsRepair && !added.IsEmpty() {
+	if err == nil && request.IsRepair && len(added.Tombstones) > 0 {
 		l.options.Logger.Error("restored tombstones that only the other site had", "volume_count", len(added.Tombstones))
 		l.metrics.repairedTombstoneSets.Add(float64(len(added.Tombstones)))
 	}

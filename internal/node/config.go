@@ -11,12 +11,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/services"
+	"github.com/mipic/haystore/internal/table"
 )
 
 const httpTimeout = time.Minute
@@ -59,7 +60,7 @@ type SecurityConfig struct {
 type Config struct {
 	ProcessConfig
 	// URL is the gateway's public base URL. It defaults to HTTPListen, with the host name in place of a wildcard.
-	URL string `toml:"url"`
+	URL string `toml:"url" variable:"NODE_URL"` // HAYSTORE_URL belongs to the client commands
 	// AdminListen, if set, takes metrics, administration and the status page off HTTPListen.
 	AdminListen string `toml:"admin_listen"`
 	// Machine defaults to the host name. Shards of a volume never share one.
@@ -82,6 +83,7 @@ type Config struct {
 type DirectoryConfig struct {
 	ProcessConfig
 	Directory directory.Config `toml:"directory"`
+	Table     table.Config     `toml:"table"`
 }
 
 // DefaultConfig returns a node's defaults.
@@ -97,7 +99,7 @@ func DefaultConfig() Config {
 func DefaultDirectoryConfig() DirectoryConfig {
 	return DirectoryConfig{
 		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9100", RPCListen: ":9101", Security: SecurityConfig{EncryptSiteData: true}},
-		Directory:     directory.DefaultConfig(),
+		Directory:     directory.DefaultConfig(), Table: table.DefaultConfig(),
 	}
 }
 
@@ -111,7 +113,7 @@ func getHostName() string {
 func (c Config) Validate() error {
 	errs := []error{
 		c.validateCommon(), validateLabel("machine", c.Machine), validateLabel("rack", cmp.Or(c.Rack, "none")),
-		validation.Check(c.MemoryLimit == 0 || c.MemoryLimit >= MinMemoryLimit, "memory_limit", c.MemoryLimit, "0 or at least "+MinMemoryLimit.String()),
+		validation.Check(c.MemoryLimit == 0 || c.MemoryLimit >= c.GetMinMemoryLimit(), "memory_limit", c.MemoryLimit, "0 or at least "+c.GetMinMemoryLimit().String()),
 		validation.AddSection("gateway", c.Gateway.Validate()),
 		validation.AddSection("store", c.Store.Validate()),
 		validation.AddSection("jobs", c.Jobs.Validate()),
@@ -143,7 +145,7 @@ func (c DirectoryConfig) Validate() error {
 	if err == nil {
 		_, err = c.findRPCAddress()
 	}
-	return errors.Join(err, validation.AddSection("directory", c.Directory.Validate()))
+	return errors.Join(err, validation.AddSection("directory", c.Directory.Validate()), validation.AddSection("table", c.Table.Validate()))
 }
 
 // setting is a key and its value, for error messages.

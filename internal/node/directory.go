@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/discovery"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -27,6 +28,10 @@ func RunDirectory(ctx context.Context, environment Environment, config Directory
 		if err != nil {
 			return fmt.Errorf("open directory: %w", err)
 		}
+		tableClient := rpc.NewClient(p.rpcOptions)
+		defer tableClient.Close()
+		tableMember := AttachTable(member, options, config.Table, protocol.AllHashRanges, tableClient)
+		tableMember.RegisterHandlers(p.server)
 		member.RegisterHandlers(p.server)
 		p.members.RegisterHandlers(p.server)
 		serveHTTP := func(ctx context.Context) error {
@@ -34,7 +39,7 @@ func RunDirectory(ctx context.Context, environment Environment, config Directory
 		}
 		p.logger.Info("directory member started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
 		// The member stops first, because a leader needs the RPC server to hand over its leadership.
-		err = runStages(ctx, stage{member.Run}, append(p.listCommonTasks(), serveHTTP))
+		err = runStages(ctx, stage{member.Run, adaptLoop(tableMember.Run)}, append(p.listCommonTasks(), serveHTTP))
 		return errors.Join(err, member.Close())
 	})
 }
@@ -62,7 +67,7 @@ func CallAsDirectory(config DirectoryConfig, use func(own, peer *rpc.DirectoryCl
 	if err != nil {
 		return err
 	}
-	client := rpc.NewClient(rpc.Options{Credentials: secrets.credentials, LinkProxy: config.LinkProxy})
+	client := rpc.NewClient(rpc.Options{Credentials: secrets.credentials, LinkProxy: config.LinkProxy, AcceptsAnyGeneration: true})
 	defer client.Close()
 	site := secrets.credentials.Identity.Site
 	own, peer := rpc.NewDirectoryClient(client, site, config.DirectoryMembers), rpc.NewDirectoryClient(client, site.GetPeer(), config.PeerDirectoryMembers)

@@ -8,6 +8,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/machine"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -21,9 +22,14 @@ type Environment struct {
 	DatabaseFS pebblevfs.FS
 	// GetCPULoad returns the busy share of the machine's cores.
 	GetCPULoad func() float64
+	// NewIdleWait returns admission.Options.WaitUntilIdle.
+	NewIdleWait func() (func(), error)
 }
 
 // NewSystemEnvironment returns the environment of the operating system.
 func NewSystemEnvironment() Environment {
-	return Environment{Listen: net.Listen, Dial: rpc.DialTCP, FS: vfs.OS{}, DatabaseFS: pebblevfs.Default, GetCPULoad: new(machine.CPUMeter).GetLoad}
+	return Environment{
+		Listen: net.Listen, Dial: rpc.DialTCP, FS: vfs.OS{}, DatabaseFS: pebblevfs.Default, GetCPULoad: new(machine.CPUMeter).GetLoad,
+		NewIdleWait: wakeup.NewIdleWait,
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -29,12 +30,17 @@ type heartbeater struct {
 	clock     clock.Clock
 	directory *rpc.DirectoryClient
 	logger    *slog.Logger
+	witness   historyWitness
 	reporters []func(*protocol.HeartbeatRequest)
 	handlers  []func(protocol.HeartbeatRequest, protocol.HeartbeatResponse)
 }
 
 // run returns nil when ctx ends, or an error if the directory keeps refusing a node that it never accepted.
 func (h *heartbeater) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.witness.pauses = clock.PauseCounter{Clock: h.clock, Threshold: protocol.MaxWitnessPause}
+	go h.witness.pauses.Run(ctx)
 	var conflictSince time.Time
 	isRegistered, wasFailing := false, false
 	for ctx.Err() == nil {
@@ -70,6 +76,7 @@ func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
 	for _, fillReport := range h.reporters {
 		fillReport(&request)
 	}
+	h.witness.fillHeartbeat(&request)
 	sentAt := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
@@ -77,13 +84,16 @@ func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	h.witness.recordMark(response)
 	h.deliverResponse(request, response, sentAt)
 	return nil
 }
 
 func (h *heartbeater) deliverResponse(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse, sentAt time.Time) {
 	if time.Since(sentAt) > heartbeatTimeout { // this process was paused, so the times are of unknown age
-		response.SiteUnixMilli, response.PeerUnixMilli = 0, 0
+		response.Time = sitetime.Reading{}
+	} else if response.Time == (sitetime.Reading{}) {
+		response.Time = sitetime.NewVersion3Reading(response.SiteUnixMilli, response.PeerUnixMilli)
 	}
 	for _, handleResponse := range h.handlers {
 		handleResponse(request, response)

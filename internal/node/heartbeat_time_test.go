@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
 )
 
 func TestLateHeartbeatResponseHasNoTimes(t *testing.T) {
@@ -15,7 +16,7 @@ func TestLateHeartbeatResponseHasNoTimes(t *testing.T) {
 		var received protocol.HeartbeatResponse
 		h := heartbeater{}
 		h.handlers = append(h.handlers, func(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) { received = response })
-		sent, sentAt := protocol.HeartbeatResponse{ClusterVersion: 3, SiteUnixMilli: 1, PeerUnixMilli: 1}, time.Now()
+		sent, sentAt := protocol.HeartbeatResponse{ClusterVersion: 3, Time: sitetime.Reading{SiteUnixMilli: 1, PeerUnixMilli: 1}}, time.Now()
 		h.deliverResponse(protocol.HeartbeatRequest{}, sent, sentAt)
 		require.Equal(t, sent, received)
 		time.Sleep(2 * heartbeatTimeout)

@@ -3,18 +3,21 @@ package node
 import (
 	"cmp"
 
-	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/reconstruction"
 	"github.com/mipic/haystore/internal/sys/machine"
 )
 
-// MinMemoryLimit leaves room for the least budgets, with which one transfer of each kind can proceed.
+// MinMemoryLimit leaves room for minBudget on a node with one disk.
 const MinMemoryLimit = 256 * units.MiB
 
 const (
+	// minBudget holds the reserves of all pools, and the largest job. Each further disk adds diskReserve to it, and
+	// diskMemory to the least limit.
+	minBudget, diskReserve, diskMemory = 222 * units.MiB, 27 * units.MiB, 40 * units.MiB
 	// reservedMemory is about what the least budgets take beyond their shares. Connections and free buffers get none of it.
 	reservedMemory = 128 * units.MiB
 	// connectionShare is the part of the limit that permits one client connection.
@@ -23,13 +26,13 @@ const (
 	descriptorShare = 4
 	// jobShare is the part of the limit that permits one repair and one rewrite. Each holds up to four needles.
 	jobShare = 320 * units.MiB
-	// minDecodeBudget holds the fragments of one part. With less, a part takes several reads of each fragment.
-	minDecodeBudget = 100 * units.MiB
 )
 
 // memoryPlan divides a node's memory. What the caches and budgets leave goes to the indexes and to the page cache.
-// See journal/memory-limit.md.
+// See journal/decisions/system/memory-limit.md.
 type memoryPlan struct {
+	// budget is the total of the memory.Budget.
+	budget units.Bytes
 	// heapLimit is the soft limit of the Go runtime, which holds everything but the record cache.
 	heapLimit units.Bytes
 	// registerLimit bounds the idempotency keys and resumable uploads that the node remembers.
@@ -40,7 +43,12 @@ type memoryPlan struct {
 	idleConnectionLimit units.Bytes
 }
 
-// fitToMemory lowers the defaults of the caches and budgets to their shares of MemoryLimit. It leaves other values as
+// GetMinMemoryLimit returns the least MemoryLimit for the node's disks.
+func (c Config) GetMinMemoryLimit() units.Bytes {
+	return MinMemoryLimit + diskMemory*units.Bytes(len(c.getDiskPaths())-1)
+}
+
+// fitToMemory lowers the defaults of the caches and pools to their shares of MemoryLimit. It leaves other values as
 // they are, except that the record cache and the connections never exceed their shares.
 func (c *Config) fitToMemory() memoryPlan {
 	limit, defaults := cmp.Or(c.MemoryLimit, machine.GetMemoryLimit()), DefaultConfig()
@@ -49,16 +57,11 @@ func (c *Config) fitToMemory() memoryPlan {
 			*setting = min(defaultValue, share)
 		}
 	}
-	budget := limit / 8
-	uploadBudget := max(budget, gateway.MinUploadMemory)
-	// The gateway's reads and the decodes share what the uploads and one disk leave.
-	remaining := limit - uploadBudget - max(budget, store.MinPendingReadBytes) - protocol.MaxAppendBacklog
-	readBudget := max(min(budget, remaining-reconstruction.MinMemory), gateway.MinReadMemory)
-	lowerDefault(&c.Gateway.UploadMemory, defaults.Gateway.UploadMemory, uploadBudget)
-	lowerDefault(&c.Gateway.ReadMemory, defaults.Gateway.ReadMemory, readBudget)
+	poolShare := limit / 8
+	lowerDefault(&c.Gateway.UploadMemory, defaults.Gateway.UploadMemory, max(poolShare, gateway.MinUploadMemory))
+	lowerDefault(&c.Gateway.ReadMemory, defaults.Gateway.ReadMemory, max(poolShare, gateway.MinReadMemory))
 	lowerDefault(&c.Gateway.Reader.CacheSize, defaults.Gateway.Reader.CacheSize, limit/32)
-	decodeBudget := min(max(budget, minDecodeBudget), remaining-readBudget)
-	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(decodeBudget, reconstruction.MinMemory))
+	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(poolShare, reconstruction.MinMemory))
 	diskShare := limit / units.Bytes(len(c.getDiskPaths()))
 	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, store.MinPendingReadBytes))
 	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, protocol.MaxAppendBacklog))
@@ -70,10 +73,14 @@ func (c *Config) fitToMemory() memoryPlan {
 	if c.Jobs.MaxJobs == defaults.Jobs.MaxJobs {
 		c.Jobs.MaxJobs = min(c.Jobs.MaxJobs, max(int(limit/jobShare), 1))
 	}
-	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
 	plan := memoryPlan{registerLimit: min(limit/16, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: (limit - reservedMemory) / 16, idleConnectionLimit: limit / 16}
+	leastBudget := minBudget + diskReserve*units.Bytes(len(c.getDiskPaths())-1)
+	plan.budget = max(limit-c.Gateway.Reader.CacheSize-plan.freeBufferLimit-plan.registerLimit-plan.idleConnectionLimit, leastBudget)
+	c.Store.CacheSize = min(c.Store.CacheSize, (plan.budget-leastBudget)/units.MiB*units.MiB)
+	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
 	if c.EnableStore {
 		plan.heapLimit -= c.Store.CacheSize
+		plan.budget -= c.Store.CacheSize
 	}
 	return plan
 }

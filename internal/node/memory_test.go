@@ -32,6 +32,23 @@ func TestBudgetsOfEachDiskAreValidWithManyDisks(t *testing.T) {
 	}
 }
 
+func TestBudgetAndCachesFitTheMemoryLimit(t *testing.T) {
+	for _, diskCount := range []int{1, 2, 13, 100} {
+		least := DefaultConfig()
+		least.Disks = make([]string, diskCount)
+		least.MemoryLimit = least.GetMinMemoryLimit() - 1
+		require.ErrorContains(t, least.Validate(), "memory_limit")
+		for limit := least.GetMinMemoryLimit(); limit <= 512*units.GiB; limit += limit / 8 {
+			config := least
+			config.MemoryLimit = limit
+			plan := config.fitToMemory()
+			require.GreaterOrEqual(t, plan.budget, minBudget+diskReserve*units.Bytes(diskCount-1))
+			totalBytes := plan.budget + config.Store.CacheSize + config.Gateway.Reader.CacheSize + plan.freeBufferLimit
+			require.LessOrEqual(t, totalBytes, limit-limit/16, "%d disks", diskCount)
+		}
+	}
+}
+
 func TestMemoryLimitKeepsExplicitBudgets(t *testing.T) {
 	config := DefaultConfig()
 	config.MemoryLimit, config.Gateway.UploadMemory = units.GiB, 300*units.MiB

@@ -11,12 +11,16 @@ import (
 	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/api/admin"
-	"github.com/mipic/haystore/internal/api/gateway"
+	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/latency/admission"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/services"
@@ -32,8 +36,11 @@ type node struct {
 	*process
 	config      Config
 	heapLimit   units.Bytes
+	memory      *memory.Budget
 	heartbeater heartbeater
-	pauses      pauseMonitor
+	nameWitness *names.Witness
+	pauses      *pauseMonitor
+	scheduler   *admission.Scheduler
 	linkBudget  *sitelink.Budget
 	siteProbe   siteProbe
 	// failedProbeCount counts the consecutive failures of runIsolationProbes.
@@ -44,7 +51,7 @@ type node struct {
 	// store and gateway are nil if their role is off.
 	store    *store.Store
 	services *services.Services
-	gateway  *gateway.Gateway
+	gateway  *frontend.Server
 }
 
 // Run runs a node until ctx ends, and then shuts it down gracefully.
@@ -62,17 +69,31 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		return err
 	}
 	defer p.close()
-	memory := config.fitToMemory()
-	p.client.LimitIdleMemory(int64(memory.idleConnectionLimit))
-	buffer.SetFreeLimit(int64(memory.freeBufferLimit))
-	n := &node{process: p, config: config, heapLimit: memory.heapLimit}
+	plan := config.fitToMemory()
+	p.client.LimitIdleMemory(int64(plan.idleConnectionLimit))
+	buffer.SetFreeLimit(int64(plan.freeBufferLimit))
+	n := &node{process: p, pauses: newPauseMonitor(p.Clock), config: config, heapLimit: plan.heapLimit, memory: memory.NewBudget(int64(plan.budget), p.registry)}
 	n.heartbeater = heartbeater{clock: p.Clock, directory: p.directory, logger: p.logger, node: cluster.Node{
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
+	waitUntilIdle, err := p.NewIdleWait()
+	if err != nil {
+		return err
+	}
+	n.scheduler = admission.New(admission.Options{MaxWait: config.Gateway.MaxQueueDelay.Get(), WaitUntilIdle: waitUntilIdle, HasLease: n.isStoreReady, Registerer: p.registry})
+	p.server.ReadScheduler = n.scheduler
 	n.linkBudget = sitelink.NewBudget(sitelink.RPCNetwork{Client: p.client}.PingNode)
 	n.siteProbe.directory = p.peerDirectory
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.siteProbe.fillHeartbeat, n.reportIsolation, n.reportCertificates)
-	rpc.Handle(p.server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
+	n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) {
+		request.PeerGeneration = p.secrets.credentials.ExportPeerGeneration()
+	})
+	n.nameWitness = names.OpenWitness(n.FS, config.DataDirectory, n.logger)
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.nameWitness.FillHeartbeat)
+	n.heartbeater.handlers = append(n.heartbeater.handlers, n.nameWitness.HandleHeartbeat)
+	answerPing := func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil }
+	rpc.Handle(p.server, protocol.Ping, answerPing)
+	rpc.Handle(p.server, protocol.PingAnyGeneration, answerPing)
 	rpc.Handle(p.server, protocol.CallMemberBack, p.directory.CallMemberBack)
 	if config.EnableGateway {
 		if n.heartbeater.node.URL, err = n.getPublicURL(); err != nil {
@@ -87,8 +108,10 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		defer n.store.Close()
 	}
 	n.registerReplication()
-	defer n.openRegisters(memory.registerLimit)()
-	operatorMux := p.newOperatorMux(func() bool { return n.isStoreReady() && n.registers.Table.IsReady() })
+	defer n.openRegisters(plan.registerLimit)()
+	operatorMux := p.newOperatorMux(func() bool {
+		return n.isStoreReady() && n.registers.Table.IsReady() && !n.registers.Table.AwaitsRefill()
+	})
 	publicHandler, serveAdmin, err := n.splitAdminListener(operatorMux)
 	if err != nil {
 		return err
@@ -99,19 +122,18 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 			return err
 		}
 		adminOptions.CheckLink = n.gateway.CheckLinkReadiness
-		adminOptions.Trash = n.gateway.NewTrashService()
+		adminOptions.Trash = n.gateway.NewNamedTrash()
 	} else {
 		deleteLog := trash.NewLog(n.FS, filepath.Join(config.DataDirectory, gatewayDirectoryName), n.logger)
-		rpc.Handle(p.server, protocol.ListDeletes, deleteLog.ReportUnsignedDeletes)
 		logEndUnix := deleteLog.FindEndUnix()
 		n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) { request.DisabledLogEndUnix = logEndUnix })
-		n.heartbeater.handlers = append(n.heartbeater.handlers, deleteLog.RecordRejoin)
 	}
 	expiryClock := objects.NewExpiryClock(p.Clock) // a node without a gateway lists objects too
 	adminOptions.GetLatestTime, adminOptions.GetRemainingLifetime = expiryClock.GetLatestTime, expiryClock.GetRemainingLifetime
 	n.heartbeater.handlers = append(n.heartbeater.handlers, func(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
-		expiryClock.RecordSiteTime(response.SiteUnixMilli, response.PeerUnixMilli)
+		expiryClock.FollowLeader(response.Time)
 	})
+	n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) { request.Count = expiryClock.GetCount() })
 	admin.RegisterHandlers(operatorMux, adminOptions)
 	p.logger.Info("node started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
 	return runStages(ctx, append(n.listStages(publicHandler), serveAdmin)...)
@@ -141,14 +163,14 @@ func (n *node) openStore() (err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Clock: n.Clock, GetCPULoad: n.GetCPULoad, RegistryPath: filepath.Join(n.config.DataDirectory, diskRegistryFileName),
-		Config: n.config.Store, FS: n.FS, DiskPaths: n.config.getDiskPaths(), FlashDiskPaths: n.config.FlashDisks, Node: n.heartbeater.node,
+		Config: n.config.Store, Memory: n.memory, FS: n.FS, DiskPaths: n.config.getDiskPaths(), FlashDiskPaths: n.config.FlashDisks, Node: n.heartbeater.node,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
 	n.services = services.New(services.Options{
-		Config: n.config.Jobs, Clock: n.Clock, Store: n.store, Client: n.client, LinkBudget: n.linkBudget,
+		Config: n.config.Jobs, Memory: n.memory, Clock: n.Clock, Store: n.store, Client: n.client, LinkBudget: n.linkBudget,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	n.store.RegisterHandlers(n.server)
@@ -159,7 +181,7 @@ func (n *node) openStore() (err error) {
 }
 
 func (n *node) registerReplication() {
-	options := replication.Options{Node: n.heartbeater.node, Client: n.client, Logger: n.logger, IsCutOff: n.siteProbe.isCutOff.Load}
+	options := replication.Options{Memory: n.memory, Node: n.heartbeater.node, Client: n.client, Logger: n.logger, IsCutOff: n.siteProbe.isCutOff.Load}
 	if n.store != nil {
 		options.Store = n.store
 	}
@@ -173,18 +195,19 @@ func (n *node) registerReplication() {
 func (n *node) openGateway(fallback http.Handler) (err error) {
 	peers := &peerstats.Recorder{DisableHistory: !n.config.Gateway.Reader.PeerHistory}
 	options := gateway.Options{
-		Config: n.config.Gateway, FS: n.FS, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
+		Config: n.config.Gateway, Memory: n.memory, FS: n.FS, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
 		Client: n.client, LinkBudget: n.linkBudget, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,
-		Clock: n.Clock, Fallback: fallback, IsStoreReady: n.isStoreReady, Registers: n.registers.Table, Logger: n.logger, Registerer: n.registry,
+		Clock: n.Clock, Scheduler: n.scheduler, IsStoreReady: n.isStoreReady, Registers: n.registers.Table, NameWitness: n.nameWitness, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.store != nil {
 		options.Store = n.store
 	}
-	if n.gateway, err = gateway.New(options); err != nil {
+	if n.gateway, err = frontend.New(options); err != nil {
 		return fmt.Errorf("open gateway: %w", err)
 	}
+	n.gateway.SelectAPI = n.newAPISelector(fallback)
 	n.gateway.RegisterHandlers(n.server)
-	n.heartbeater.handlers = append(n.heartbeater.handlers, n.gateway.HandleHeartbeat, n.gateway.RecordPredecessor, n.gateway.RecordSkippedRestore)
+	n.heartbeater.handlers = append(n.heartbeater.handlers, n.gateway.HandleHeartbeat, n.gateway.Trash.HandleHeartbeat)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, n.gateway.ReportClock, func(request *protocol.HeartbeatRequest) {
 		request.Peers = peers.DrainReports()
 	})
@@ -201,7 +224,7 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 		runGateway = stage{adaptLoop(n.gateway.Run), n.gateway.WatchRollback}
 	}
 	if n.store != nil {
-		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.runChecks)}
+		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.Run)}
 	}
-	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.runIsolationProbes), adaptLoop(n.registers.Run), adaptLoop(n.rollbackDetector.Run), adaptLoop(n.runGCTuner)), runStore}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.runIsolationProbes), adaptLoop(n.registers.Run), adaptLoop(n.rollbackDetector.Run), adaptLoop(n.nameWitness.Run), adaptLoop(n.runGCTuner)), runStore}
 }

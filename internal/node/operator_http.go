@@ -75,8 +75,9 @@ func (p *process) serveOperatorHTTP(ctx context.Context, listener net.Listener, 
 // refuseObjectPaths answers the gateway's API with a retryable error, since 404 would say that an object is deleted.
 func refuseObjectPaths(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		isS3 := strings.HasPrefix(r.Header.Get("Authorization"), "AWS") || r.URL.Query().Has("X-Amz-Algorithm") || r.URL.Query().Has("AWSAccessKeyId")
 		for _, prefix := range []string{"/v1/objects", "/v1/uploads", "/v1/upload-urls", "/v1/deletes", "/readyz/uploads"} {
-			if strings.HasPrefix(r.URL.Path+"/", prefix+"/") {
+			if isS3 || strings.HasPrefix(r.URL.Path+"/", prefix+"/") {
 				auth.WriteError(w, http.StatusServiceUnavailable, "no_gateway", "this listener is not a gateway")
 				return
 			}

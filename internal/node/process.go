@@ -31,6 +31,7 @@ type process struct {
 	secrets       *secrets
 	registry      *prometheus.Registry
 	endpoint      cluster.Endpoint
+	rpcOptions    rpc.Options
 	client        *rpc.Client
 	server        *rpc.Server
 	directory     *rpc.DirectoryClient
@@ -60,6 +61,7 @@ func openProcess(environment Environment, config ProcessConfig, role cluster.Rol
 		secrets:       secrets,
 		registry:      prometheus.NewRegistry(),
 		endpoint:      cluster.Endpoint{Site: site, Address: address},
+		rpcOptions:    options,
 		client:        client,
 		server:        rpc.NewServer(options, logger),
 		directory:     rpc.NewDirectoryClient(client, site, config.DirectoryMembers),

@@ -2,8 +2,8 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
@@ -15,10 +15,14 @@ const registersFileName = "registers"
 // openRegisters serves the node's registers, and logs them for the next process until closeLog is called.
 func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	table := register.NewTable(int(memoryLimit), n.Clock.GetWallTime(), n.registry)
-	closeLog = table.OpenLog(n.FS, filepath.Join(n.config.DataDirectory, registersFileName), n.logger)
-	table.SuspendEpoch0()
+	generation := n.client.GetIdentity().Generation
+	n.removeReplacedRegisterLogs(generation)
+	closeLog = table.OpenLog(n.FS, n.getRegisterLogPath(generation), n.logger)
 	n.rollbackDetector = register.NewRollbackDetector(table, n.logger, bindPositionExchange(n.directory), bindPositionExchange(n.peerDirectory))
 	rpc.Handle(n.server, protocol.AccessRegister, table.ServeRequest)
+	rpc.Handle(n.server, protocol.RelayRegister, func(ctx context.Context, request protocol.RegisterRequest) (protocol.RelayedAnswers, error) {
+		return table.RelayRequest(ctx, n.callHolder, request)
+	})
 	rpc.Handle(n.server, protocol.TransferRegisters, table.ServeTransfer)
 	rpc.Handle(n.server, protocol.FetchRegisterLayout, table.ServeLayout)
 	if !n.config.EnableGateway {
@@ -37,4 +41,8 @@ func bindPositionExchange(directory *rpc.DirectoryClient) register.ExchangePosit
 		defer cancel()
 		return rpc.CallDirectory(ctx, directory, protocol.ExchangeRegisterLogPosition, position)
 	}
+}
+
+func (n *node) callHolder(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
+	return rpc.Call(ctx, n.directory.Client, holder, protocol.AccessRegister, request)
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -126,6 +127,10 @@ func (s *secrets) reloadFiles() error {
 func (s *secrets) installTokens() (failures error) {
 	parseFile := func(key, path string) []auth.Token {
 		tokens, err := auth.ParseTokenFile(s.loaded[path])
+		hasTenant := func(token auth.Token) bool { return token.TenantName != "" }
+		if key != "token_file" && slices.ContainsFunc(tokens, hasTenant) { // the line would not be confined
+			tokens, err = slices.DeleteFunc(tokens, hasTenant), errors.New("only a line of token_file may have tenant=NAME")
+		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("security.%s %s: %w", key, path, err))
 		}

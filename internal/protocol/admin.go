@@ -43,10 +43,14 @@ type MemberStatus struct {
 	StuckIndex uint64 `cbor:"StuckIndex"`
 	// IsStalled is set while the member's Raft loop is blocked, as on a hung disk.
 	IsStalled bool `cbor:"IsStalled,omitempty"`
+	// AwaitsDiskConfirmation is set while the member needs the other site or ConfirmDisks to grant leases.
+	AwaitsDiskConfirmation bool `cbor:"AwaitsDiskConfirmation,omitempty"`
 	// Imported is set once the directory has the other site's state. Until then it serves nothing.
 	Imported    bool                `cbor:"Imported"`
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
 	Members     []DirectoryMember   `cbor:"Members"`
+	// Table describes the name table's member in the same process. It is nil until that has started.
+	Table *TableStatus `cbor:"Table,omitempty"`
 }
 
 // DirectoryMember is one member of a group.
@@ -94,6 +98,10 @@ type SiteStatus struct {
 	UnregisteredNodes []string `cbor:"UnregisteredNodes,omitempty"`
 	// RebuiltUnix is when the directory replaced an earlier one, or zero.
 	RebuiltUnix int64 `cbor:"RebuiltUnix,omitempty"`
+	// UsedShare is stored / (stored + free) bytes of the hard disks in service. It is nil until one has reported.
+	UsedShare *float64 `cbor:"UsedShare,omitempty"`
+	// Resync is nil unless the site has volumes left to copy from the other one.
+	Resync *ResyncStatus `cbor:"Resync,omitempty"`
 }
 
 // LinkStatus is the state of this site's pushes to the other directory.
@@ -130,6 +138,10 @@ type JobSummary struct {
 	RunningCounts map[string]int `cbor:"RunningCounts"`
 	// BacklogCounts covers the jobs that wait for capacity or for a retry.
 	BacklogCounts map[string]int `cbor:"BacklogCounts"`
+	// NoSpaceCounts is the part of BacklogCounts that waits for disk space.
+	NoSpaceCounts map[string]int `cbor:"NoSpaceCounts,omitempty"`
+	// IsYielding is set while the jobs without a near deadline wait for the end of a peak.
+	IsYielding bool `cbor:"IsYielding,omitempty"`
 	// CompletedCount and FailedCount cover this leader's term.
 	CompletedCount int64 `cbor:"CompletedCount"`
 	FailedCount    int64 `cbor:"FailedCount"`
@@ -142,7 +154,7 @@ type JobSummary struct {
 type JobStatus struct {
 	ID     cluster.JobID    `cbor:"ID"`
 	Volume cluster.VolumeID `cbor:"Volume"`
-	// Purpose is "repair", "drain", "convert", "compact" or "rebalance".
+	// Purpose is a planner.Purpose.
 	Purpose string `cbor:"Purpose"`
 	// Targets has node names. The first coordinates the job.
 	Targets    []string      `cbor:"Targets"`
@@ -292,6 +304,10 @@ type PageEnd struct {
 // AuditVolumesResponse lists volumes that are short of shards in this site.
 type AuditVolumesResponse struct {
 	Volumes []UnderReplicatedVolume `cbor:"Volumes"`
+	// UnverifiedTails has the first of the UnverifiedTailCount volumes whose length no process has vouched for. Both
+	// are set only if the audit has no Volumes.
+	UnverifiedTails     []cluster.VolumeID `cbor:"UnverifiedTails,omitempty"`
+	UnverifiedTailCount int                `cbor:"UnverifiedTailCount,omitempty"`
 	PageEnd
 }
 
@@ -333,6 +349,8 @@ type Period struct {
 type ListVolumesResponse struct {
 	Volumes []VolumeStatus `cbor:"Volumes"`
 	PageEnd
+	// HasTenants is set once "admin tenant" or "admin key" has changed anything.
+	HasTenants bool `cbor:"HasTenants,omitempty"`
 	// DiskCount counts the disks of the site's nodes. It is set only with WrittenDuring.
 	DiskCount int `cbor:"DiskCount,omitempty"`
 }

@@ -29,8 +29,6 @@ type ListGatewayRecordsRequest struct {
 	CopyLinkLogName string `cbor:"CopyLinkLogName,omitempty"`
 	// ListsNodes selects GatewayRecords.KnownDisks and Gateways in place of a log.
 	ListsNodes bool `cbor:"ListsNodes,omitempty"`
-	// ExpectedUnixMillis, unless empty, has times of entries, and selects GatewayRecords.MissingUnixMillis in place of the deletes.
-	ExpectedUnixMillis []int64 `cbor:"ExpectedUnixMillis,omitempty"`
 }
 
 // GatewayRecords is the last page if Next is empty.
@@ -49,9 +47,4 @@ type GatewayRecords struct {
 	PeerGateways []cluster.Node `cbor:"PeerGateways,omitempty"`
 	// ClusterVersion, unless zero, is one that the gateway knows to have been committed.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
-	// Checkpoints and Node, the gateway's name, answer ListsCheckpoints. An older build returns neither.
-	Checkpoints []LogCheckpoint `cbor:"Checkpoints,omitempty"`
-	Node        string          `cbor:"Node,omitempty"`
-	// MissingUnixMillis has those of ExpectedUnixMillis for which this page has no entry. An older build returns none.
-	MissingUnixMillis []int64 `cbor:"MissingUnixMillis,omitempty"`
 }

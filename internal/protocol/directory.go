@@ -5,6 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/sitetime"
 )
 
 // Calls that a directory serves to nodes. Only the leader serves a method marked LeaderOnly; other members
@@ -31,8 +32,8 @@ const (
 	LeaseDuration = 40 * time.Second
 	// PushInterval is the least time between two pushes to a session, and between the renewals that they cause.
 	PushInterval = 250 * time.Millisecond
-	// ClockTolerance is how far two wall clocks may differ and still agree. It exceeds the timeout of a heartbeat.
-	ClockTolerance = 5 * time.Second
+	// ClockTolerance is how far two wall clocks may differ and still agree.
+	ClockTolerance = sitetime.Tolerance
 	// MaxLongPoll bounds how long FollowRoutes and AwaitTombstones wait for a change.
 	MaxLongPoll = 20 * time.Second
 )
@@ -43,8 +44,14 @@ type HeartbeatRequest struct {
 	Disks []DiskReport `cbor:"Disks"`
 	// Build is the program that the node runs.
 	Build cluster.Build `cbor:"Build"`
-	// Cursor is the latest that the store has from this directory, which must not be behind it.
+	// PeerGeneration is the generation of the other site that the sender accepts. It is nil before any substitution.
+	PeerGeneration *cluster.SiteGeneration `cbor:"PeerGeneration,omitempty"`
+	// Cursor is the latest that the node has from this directory, which must not be behind it. It may come from a disk.
 	Cursor metadata.Cursor `cbor:"Cursor"`
+	// IsWitness is set if Cursor covers a HeartbeatResponse.Mark, and the process has run without a pause since.
+	IsWitness bool `cbor:"IsWitness,omitempty"`
+	// Table is that of the last response. IsWitness is cleared if the process has been paused since.
+	Table TableWitness `cbor:"Table,omitzero"`
 	// Peers has this node's observations of other stores since its previous heartbeat.
 	Peers   []PeerReport  `cbor:"Peers"`
 	Jobs    []JobProgress `cbor:"Jobs"`
@@ -70,6 +77,8 @@ type HeartbeatRequest struct {
 	Warnings []Warning `cbor:"Warnings,omitempty"`
 	// UnixMilli is the node's wall clock.
 	UnixMilli int64 `cbor:"UnixMilli"`
+	// Count is the elapsed time as the node has continued it.
+	Count sitetime.Count `cbor:"Count,omitzero"`
 	// ReplayedRestoreUnix is the last HeartbeatResponse.SkippedRestoreUnix for which the gateway has replayed its logs.
 	ReplayedRestoreUnix int64 `cbor:"ReplayedRestoreUnix,omitempty"`
 	// DisabledLogEndUnix follows every entry in the logs of a node without a gateway. It is zero without such logs.
@@ -107,6 +116,12 @@ type DiskReport struct {
 	Problem string `cbor:"Problem,omitempty"`
 	// ReserveBytes is the unused part of the reserve, which a shard may take if it replaces one on the same disk.
 	ReserveBytes int64 `cbor:"ReserveBytes"`
+	// BuildBytes is the sum of the reservations of running jobs.
+	BuildBytes int64 `cbor:"BuildBytes,omitempty"`
+	// ReadLatencySum is the time that clients' reads have spent in the disk and its queue since it was opened.
+	ReadLatencySum time.Duration `cbor:"ReadLatencySum,omitempty"`
+	// AppendedBytes counts the uploads that the disk has stored since it was opened.
+	AppendedBytes int64 `cbor:"AppendedBytes,omitempty"`
 }
 
 // RefusedDisk is a configured directory that a store could not open.
@@ -139,25 +154,29 @@ type TrafficReport struct {
 type HeartbeatResponse struct {
 	Site           SiteCondition   `cbor:"Site"`
 	ClusterVersion cluster.Version `cbor:"ClusterVersion"`
+	// Mark is the directory's position, or zero while its history is unverified.
+	Mark  metadata.Cursor `cbor:"Mark"`
+	Table TableWitness    `cbor:"Table,omitzero"`
+	// HasGarbage asks a gateway to call TakeGarbage.
+	HasGarbage bool `cbor:"HasGarbage,omitempty"`
+	// AwaitsDiskConfirmation is set while the site needs the other site or ConfirmDisks to serve.
+	AwaitsDiskConfirmation bool `cbor:"AwaitsDiskConfirmation,omitempty"`
+	// IsAtPeak is set while scrubs should wait, because the site's hard disks are at their peak.
+	IsAtPeak bool `cbor:"IsAtPeak,omitempty"`
 	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new shards.
 	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`
 	// ClonedDisks lists the disks whose ID another disk has too. They are read, but not changed.
 	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
-	// SiteUnixMilli is the time on which most of the site's machines agree, or zero.
+	Time        sitetime.Reading `cbor:"Time,omitzero"`
+	// SiteUnixMilli and PeerUnixMilli repeat those of Time for builds of cluster version 3.
 	SiteUnixMilli int64 `cbor:"SiteUnixMilli"`
-	// PeerUnixMilli is the same for the other site. It is also zero while that site is dark.
 	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 	// PredecessorUnix is until when an earlier gateway of the node's name may have run, or zero. It is nil before the import.
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
-	// HasRejoined is set if the process has registered under the name of a removed node.
-	HasRejoined bool `cbor:"HasRejoined,omitempty"`
 	// SkippedRestoreUnix is set if a restore did not read the node's logs. It is no earlier than that restore.
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
 	// ReplayStartUnix, unless zero, precedes that restore's backup.
 	ReplayStartUnix int64 `cbor:"ReplayStartUnix,omitempty"`
-	// ExpectsVersion3 is set during the first seconds of a new directory that may commit cluster version 3, and until
-	// the other site, which may have committed it, has confirmed a push of this leader.
-	ExpectsVersion3 bool `cbor:"ExpectsVersion3,omitempty"`
 	// RebuiltUnix is when the directory replaced an earlier one, or zero. It is nil before the import.
 	RebuiltUnix *int64 `cbor:"RebuiltUnix,omitempty"`
 }
@@ -221,6 +240,10 @@ const MaxDeleteBatch = 1 << 17
 // which takes a round trip over the link even for a repeat. A throttled request gets errcode.Overloaded.
 type DeleteNeedlesRequest struct {
 	Needles []cluster.NeedleKey `cbor:"Needles"`
+	// Requests has the objects among Needles that clients have deleted, for the delete history.
+	Requests []metadata.DeleteRequest `cbor:"Requests,omitempty"`
+	// IsFromStore marks tombstones that a directory may have lost, together with their history.
+	IsFromStore bool `cbor:"IsFromStore,omitempty"`
 	// CopyLinks, up to MaxCopyLinkBatch, take the place of Needles. Before cluster version 3 they get errcode.Invalid.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 	// WriterCounts, up to MaxWriterCounts, make the request conditional on the volumes' records having no greater count.
@@ -271,6 +294,8 @@ type LookupNeedleResponse struct {
 // GetKeysResponse comes from a linearizable read, so no ID was issued under a key that it lacks.
 type GetKeysResponse struct {
 	Keys []cluster.Key `cbor:"Keys"`
+	// LostKeys are exceptions: stores have shards of their volumes.
+	LostKeys []cluster.Incarnation `cbor:"LostKeys,omitempty"`
 }
 
 // SampleNodesRequest asks for up to Count random healthy nodes, gateways first, on distinct machines if possible.
@@ -348,4 +373,6 @@ var AnnounceMembers = NewDirectoryMethod[[]string, Empty]("AnnounceMembers", All
 type MemberAddresses struct {
 	// Sites has the committed membership for the sender's own site, and what the sender has discovered for the other.
 	Sites [2][]string `cbor:"Sites"`
+	// PeerGeneration is the generation of the other site that the sender accepts. It is nil before any substitution.
+	PeerGeneration *cluster.SiteGeneration `cbor:"PeerGeneration,omitempty"`
 }

@@ -33,6 +33,8 @@ const (
 	// Budgeted marks BulkData calls that, across the link, hold a permit of the link's budget. Each then has a connection to
 	// itself with a small fixed window, so that the number of permits controls the rate.
 	Budgeted
+	// AnyGeneration marks the calls that reach a standby or a replaced site, and that those may make.
+	AnyGeneration
 
 	AllowNodes       = AllowLocalNode | AllowRemoteNode
 	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory

@@ -19,6 +19,8 @@ type GatewayCondition struct {
 type SiteCondition struct {
 	// UnreadableShare is the share of volumes that only the other site can serve.
 	UnreadableShare float32 `cbor:"UnreadableShare"`
+	// IsIncomplete is set in a substitute that has yet to get a shard of every volume.
+	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
 	// UploadProblem is empty if the site can open volumes.
 	UploadProblem string `cbor:"UploadProblem"`
 }

@@ -33,8 +33,6 @@ type RegisterRequest struct {
 	Value  []byte      `cbor:"Value"`
 	// Lifetime is the least time for which the holder keeps the register from now on.
 	Lifetime time.Duration `cbor:"Lifetime"`
-	// IsDurable asks a holder of cluster version 2 to sync its value before it answers. Later builds always do.
-	IsDurable bool `cbor:"IsDurable,omitempty"`
 	// The holder answers errcode.Conflict if it has seen a later Epoch, or if LogID is neither zero nor its own.
 	Epoch uint64 `cbor:"Epoch,omitempty"`
 	LogID uint64 `cbor:"LogID,omitempty"`
@@ -51,8 +49,10 @@ type RegisterState struct {
 	IsTransferred bool `cbor:"IsTransferred,omitempty"`
 	// Lifetime is how much longer the holder keeps the register.
 	Lifetime time.Duration `cbor:"Lifetime,omitempty"`
-	// Uptime is the time since the holder loaded its log, which may have been an old copy. Only reads get it.
+	// Uptime is the time since the holder loaded its log, which may have been an old copy.
 	Uptime time.Duration `cbor:"Uptime,omitempty"`
+	// IsRejoining is set until the holder's layout records its restart.
+	IsRejoining bool `cbor:"IsRejoining,omitempty"`
 	// From HoldingEpoch to LayoutEpoch, which is that of its layout, the holder has been a member and has seen no node
 	// leave the site. Only reads get them.
 	HoldingEpoch uint64 `cbor:"HoldingEpoch,omitempty"`
@@ -61,13 +61,16 @@ type RegisterState struct {
 
 // RegisterHolders are the nodes that hold a register.
 type RegisterHolders struct {
-	// Endpoints is set in epoch 0, and the other fields afterwards.
-	Endpoints []cluster.Endpoint `cbor:"Endpoints"`
-	Epoch     uint64             `cbor:"Epoch,omitempty"`
+	Epoch uint64 `cbor:"Epoch,omitempty"`
 	// Quorums starts with the holders in Epoch, which accept values. The others may have an earlier value.
 	Quorums []RegisterQuorum `cbor:"Quorums,omitempty"`
 	// LossUnix, unless zero, means that the holders may lack any change from before that time.
 	LossUnix int64 `cbor:"LossUnix,omitempty"`
+	// IsSiteLoss is set if the only cause of LossUnix is that the site was rebuilt or substituted.
+	IsSiteLoss bool `cbor:"IsSiteLoss,omitempty"`
+	// RefillSources may have changes from before RestartUnix that Quorums lack, because a holder has restarted.
+	RefillSources []RegisterHolder `cbor:"RefillSources,omitempty"`
+	RestartUnix   int64            `cbor:"RestartUnix,omitempty"`
 }
 
 // RegisterQuorum is any Size of Holders.
@@ -103,21 +106,11 @@ type RegisterReport struct {
 	// IsFailing is set while the log cannot be written, or the node is stopping.
 	IsFailing        bool   `cbor:"IsFailing"`
 	TransferredEpoch uint64 `cbor:"TransferredEpoch"`
-	// CompleteSinceUnix, unless zero, is a time after which the node has cast no vote that its log lacks.
-	CompleteSinceUnix int64 `cbor:"CompleteSinceUnix,omitempty"`
 	// StartRevision is that of the first RegisterLayoutUpdate that the process received.
 	StartRevision uint64 `cbor:"StartRevision,omitempty"`
 	// Revision is that of the node's layout. Layout is set only for a directory that has an older one.
 	Revision uint64                   `cbor:"Revision"`
 	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`
-}
-
-// GetLossUnix returns until when the log may lack values of a site whose directory was rebuilt at rebuiltUnix.
-func (r RegisterReport) GetLossUnix(rebuiltUnix int64) int64 {
-	if r.CompleteSinceUnix == 0 || r.Revision != 0 { // values of an epoch above 0 are found only with their layout
-		return rebuiltUnix
-	}
-	return min(r.CompleteSinceUnix, rebuiltUnix)
 }
 
 // RegisterLayoutUpdate has the revision of the directory's layout, and the layout if the node's is older.

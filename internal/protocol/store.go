@@ -60,6 +60,8 @@ type SiteReadRequest struct {
 	Content       needle.Span `cbor:"Content"`
 	WithContent   bool        `cbor:"WithContent"`
 	WithMediaType bool        `cbor:"WithMediaType"`
+	// WithHeader adds the needle's header, if that adjoins the other fields or there are none. It needs cluster version 4.
+	WithHeader bool `cbor:"WithHeader,omitempty"`
 	// MaxWait is as in ReadRequest.
 	MaxWait time.Duration `cbor:"MaxWait"`
 }
@@ -110,8 +112,9 @@ type Job struct {
 	Priority metadata.JobPriority `cbor:"Priority"`
 	Volume   cluster.VolumeID     `cbor:"Volume"`
 	Salt     uint32               `cbor:"Salt"`
-	// ExpiresUnix is that of cluster.Volume.
-	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
+	// ExpiresUnix and StoredWriter are those of cluster.Volume.
+	ExpiresUnix  uint32            `cbor:"ExpiresUnix,omitempty"`
+	StoredWriter cluster.ProcessID `cbor:"StoredWriter,omitempty"`
 	// NeedleCount is the volume's length, exact or provisional.
 	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 	Generation  uint32           `cbor:"Generation"`
@@ -162,8 +165,9 @@ type OpenAppendRequest struct {
 	Volume       cluster.VolumeID     `cbor:"Volume"`
 	Salt         uint32               `cbor:"Salt"`
 	WriteReplica cluster.WriteReplica `cbor:"Original"`
-	// ExpiresUnix is that of cluster.Volume.
-	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
+	// ExpiresUnix and StoredWriter are those of cluster.Volume.
+	ExpiresUnix  uint32            `cbor:"ExpiresUnix,omitempty"`
+	StoredWriter cluster.ProcessID `cbor:"StoredWriter,omitempty"`
 }
 
 // AppendSink takes the records of one volume in sequence order, from one goroutine.

@@ -14,13 +14,14 @@ var (
 	LocateDeleted = NewDirectoryMethod[VolumeNeedles, LocateDeletedResponse]("LocateDeleted", AllowNodes|LeaderOnly)
 	// ListWriterVolumes returns every volume of the processes that wrote the given ones, which are this site's.
 	ListWriterVolumes = NewDirectoryMethod[VolumeIDList, WriterVolumes]("ListWriterVolumes", AllowNodes|LeaderOnly)
-	// ListConcurrentVolumes returns the other volumes that the writer of one of this site's had open at about the same time.
+	// ListConcurrentVolumes returns the volumes that may have earlier attempts of a volume's needles: the linked ones, or
+	// all of its writer's if this site allocated it and may lack links.
 	ListConcurrentVolumes = NewDirectoryMethod[cluster.VolumeID, ConcurrentVolumes]("ListConcurrentVolumes", AllowNodes|LeaderOnly)
 	// ListOrphanVolumes asks a gateway for the volumes of the needles without an ID whose tombstones it has yet to commit,
 	// and of the objects whose copy links it has yet to commit.
 	ListOrphanVolumes = NewNodeMethod[Empty, VolumeIDList]("ListOrphanVolumes", AllowLocalDirectory)
 	// FindStoredNeedles says for which of the needles any file of the store may have bytes.
-	FindStoredNeedles = NewNodeMethod[FindStoredNeedlesRequest, StoredNeedles]("FindStoredNeedles", AllowNodes)
+	FindStoredNeedles = NewNodeMethod[FindStoredNeedlesRequest, StoredNeedles]("FindStoredNeedles", AllowNodes|AllowLocalDirectory)
 	// ReadDeletedNeedle is ReadNeedle without the lease and the tombstone.
 	ReadDeletedNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadDeletedNeedle", AllowNodes|BulkData)
 	// DecodeDeletedNeedle is DecodeNeedle without the lease and the tombstone.
@@ -119,6 +120,11 @@ type StoredNeedles struct {
 	Contents []ContentKey `cbor:"Contents"`
 	// HasDeletedParts is set if a shard may have a deleted part of any large object.
 	HasDeletedParts bool `cbor:"HasDeletedParts"`
+	// DeletedParts, unless zero, has all needles for which HasDeletedParts is set. DeletedObjects are known to be whole objects.
+	DeletedParts   metadata.NeedleSet `cbor:"DeletedParts,omitzero"`
+	DeletedObjects metadata.NeedleSet `cbor:"DeletedObjects,omitzero"`
+	// Duplicates has the deleted needles whose headers match Contents.
+	Duplicates metadata.NeedleSet `cbor:"Duplicates,omitzero"`
 }
 
 // ListDeletesRequest selects the deletes from SinceUnixMilli up to, and excluding, BeforeUnixMilli.
@@ -130,42 +136,6 @@ type ListDeletesRequest struct {
 	Cursor    string `json:"cursor"`
 	// OmitsFailed omits the deletes whose outcome is unknown.
 	OmitsFailed bool `json:"omits_failed,omitempty"`
-	// ListsCheckpoints selects ListDeletesResponse.Checkpoints in place of the deletes.
-	ListsCheckpoints bool `cbor:"ListsCheckpoints,omitempty" json:"-"`
-}
-
-// LogPosition names an entry of a gateway's delete log by its time.
-type LogPosition struct {
-	Site      cluster.Site `json:"site"`
-	Node      string       `json:"node"`
-	UnixMilli int64        `json:"unix_milli"`
-}
-
-// LogCheckpoint is another gateway's record that the entry at Position was durable. It reveals a rollback of that log.
-type LogCheckpoint struct {
-	Position LogPosition `json:"position"`
-	// PreviousUnixMilli is the time of an earlier checkpoint of the same process, or zero.
-	PreviousUnixMilli int64 `json:"previous_unix_milli"`
-}
-
-// GetPrevious returns the position of PreviousUnixMilli.
-func (c LogCheckpoint) GetPrevious() LogPosition {
-	c.Position.UnixMilli = c.PreviousUnixMilli
-	return c.Position
-}
-
-// FindChainEnds returns the positions without a successor. A log that has their entries has those of all checkpoints.
-func FindChainEnds(checkpoints []LogCheckpoint) (ends []LogPosition) {
-	hasSuccessor := map[LogPosition]bool{}
-	for _, checkpoint := range checkpoints {
-		hasSuccessor[checkpoint.GetPrevious()] = true
-	}
-	for _, checkpoint := range checkpoints {
-		if !hasSuccessor[checkpoint.Position] {
-			ends = append(ends, checkpoint.Position)
-		}
-	}
-	return ends
 }
 
 // ListDeletesResponse is the last page if Next is empty.
@@ -176,10 +146,6 @@ type ListDeletesResponse struct {
 	Problem string `json:"problem,omitempty"`
 	// AlreadyDeletedIDs has the objects that IDs omits, because their first delete precedes the time range.
 	AlreadyDeletedIDs []string `json:"already_deleted_ids,omitempty"`
-	// Checkpoints has those of other gateways' logs.
-	Checkpoints []LogCheckpoint `json:"checkpoints,omitempty"`
-	// RejoinedUnixMilli is when the node took the name of a removed one, or zero.
-	RejoinedUnixMilli int64 `cbor:"RejoinedUnixMilli,omitempty" json:"rejoined_unix_milli,omitempty"`
 }
 
 // ObjectOutcome is the result of an administrative request for one object.

@@ -10,6 +10,7 @@ import (
 
 // The race detector makes sync.Pool drop buffers, so this file is not built with it.
 func TestReadsDoNotAllocate(t *testing.T) {
+	t.Setenv("TMPDIR", "") // it may name a tmpfs, where every read takes the blocking path
 	f := newFixtureOnDisk(t)
 	f.startStore()
 	f.createWriteReplica(1<<40, 3)

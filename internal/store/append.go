@@ -47,6 +47,7 @@ func (s *Store) OpenAppend(ctx context.Context, request protocol.OpenAppendReque
 		return nil, errcode.Errorf(errcode.Conflict, "copy %s belongs to process %s, this is process %s", writeReplica.Shard, writeReplica.Process, s.node.Process)
 	}
 	info := cluster.ShardInfo{Volume: request.Volume, Shard: writeReplica.Shard, Salt: request.Salt, Form: cluster.Replica, WriteReplica: true, ExpiresUnix: request.ExpiresUnix}
+	info.StoredWriter = request.StoredWriter
 	disk, err := s.findWritableDisk(ctx, writeReplica.Disk, info)
 	if err != nil {
 		return nil, err
@@ -159,13 +160,12 @@ func (a *appender) serveShard(created chan<- error) {
 }
 
 func (a *appender) createShard() (*Shard, error) {
-	if err := a.disk.takeSpace(needle.Alignment, false); err != nil {
-		return nil, err
-	}
 	var created *volume.Shard
-	err := a.disk.trackWrite(func() (err error) {
-		created, err = a.disk.files.CreateWriteReplica(a.info)
-		return err
+	err := a.disk.runWithSpace(needle.Alignment, false, func() error {
+		return a.disk.trackWrite(func() (err error) {
+			created, err = a.disk.files.CreateWriteReplica(a.info)
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -235,30 +235,32 @@ func (a *appender) writeBatch(shard *Shard, first cluster.Sequence, batch []buff
 	if err := disk.checkWritable(); err != nil {
 		return err
 	}
-	if err := disk.takeSpace(int64(byteCount), false); err != nil {
+	err := disk.runWithSpace(int64(byteCount), false, func() error {
+		defer disk.Scheduler.BeginWrite().End()
+		return disk.measureSync(func() error { return shard.appendToLinkedFile(batch) })
+	})
+	if err != nil {
 		return err
 	}
-	defer disk.Scheduler.BeginWrite().End()
-	if err := disk.measureSync(func() error { return shard.appendToLinkedFile(batch) }); err != nil {
-		return err
-	}
+	shard.queueAttemptReport()
 	disk.store.metrics.appends.Add(float64(len(batch)))
 	disk.store.metrics.appendBytes.Add(float64(byteCount))
+	disk.appendedBytes.Add(int64(byteCount))
 	return nil
 }
 
 // appendToLinkedFile fails if the data file is unlinked or truncated, although writes to its descriptor still succeed.
 // The check also precedes the append, which would extend a truncated file again.
-func (c *Shard) appendToLinkedFile(batch []buffer.Ref) error {
-	err := c.checkFileSize()
+func (s *Shard) appendToLinkedFile(batch []buffer.Ref) error {
+	err := s.checkFileSize()
 	if err == nil {
-		if err := c.Append(batch); err != nil {
+		if err := s.Append(batch); err != nil {
 			return err
 		}
-		err = c.checkFileSize()
+		err = s.checkFileSize()
 	}
 	if err != nil && !isResourceShortage(err) {
-		c.MarkDamaged(err)
+		s.MarkDamaged(err)
 	}
 	return err
 }

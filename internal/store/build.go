@@ -18,6 +18,8 @@ type Build struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	isEnded bool
+	// reservedBytes is the build's part of diskSpace.buildBytes.
+	reservedBytes int64
 }
 
 // BeginBuild starts a shard and reserves reserveBytes for it, or fails with errcode.NoSpace. It refuses a shard ID
@@ -35,12 +37,16 @@ func (s *Store) BeginBuild(ctx context.Context, diskID cluster.DiskID, info clus
 	}
 	// A shard that replaces one on the same disk frees space in the end, so it may use the reserve.
 	isReplacement := slices.ContainsFunc(s.ListShards(info.Volume), func(shard *Shard) bool { return shard.Disk == disk })
-	if err = disk.takeSpace(reserveBytes, isReplacement); err == nil {
+	disk.refreshSpace() // other data on the file system may have grown
+	err = disk.runWithSpace(reserveBytes, isReplacement, func() (err error) {
 		b.Builder, err = disk.files.NewBuilder(b.ctx, info, reserveBytes, pace)
-	}
+		return err
+	})
 	if err != nil {
 		return nil, b.endBuild(err)
 	}
+	b.reservedBytes = reserveBytes
+	disk.space.buildBytes.Add(reserveBytes)
 	return b, nil
 }
 
@@ -75,6 +81,7 @@ func (b *Build) endBuild(err error) error {
 	if !b.isEnded {
 		b.isEnded = true
 		b.cancel(volume.ErrClosed)
+		b.disk.space.buildBytes.Add(-b.reservedBytes)
 		b.disk.refreshSpace()
 		b.disk.store.claims.endClaim(b.name, 0)
 	}

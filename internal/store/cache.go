@@ -62,21 +62,21 @@ func (s *Store) readFromMemory(held *heldVolume, request protocol.ReadRequest) (
 }
 
 // tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that adds few bytes, and caches it.
-func (c *Shard) tryReadAndPromote(request protocol.ReadRequest) (buffer.Ref, error) {
-	cache, sequence := c.Disk.store.cache, request.Needle.Sequence
+func (s *Shard) tryReadAndPromote(request protocol.ReadRequest) (buffer.Ref, error) {
+	cache, sequence := s.Disk.store.cache, request.Needle.Sequence
 	if cache == nil || rand.N(promotionPeriod) != 0 {
-		return c.TryReadNeedle(sequence, request.Offset, request.Length)
+		return s.TryReadNeedle(sequence, request.Offset, request.Length)
 	}
-	extent, _ := c.GetIndex().Locate(sequence)
+	extent, _ := s.GetIndex().Locate(sequence)
 	length, end := int(extent.Length), request.Offset+request.Length
 	if end > length || length-request.Length > 2*needle.Alignment {
-		return c.TryReadNeedle(sequence, request.Offset, request.Length)
+		return s.TryReadNeedle(sequence, request.Offset, request.Length)
 	}
-	record, err := c.TryReadNeedle(sequence, 0, length)
+	record, err := s.TryReadNeedle(sequence, 0, length)
 	if err != nil {
 		return record, err
 	}
-	if _, err := needle.VerifyRecord(record.Bytes, request.Needle, c.GetInfo().Salt); err == nil {
+	if _, err := needle.VerifyRecord(record.Bytes, request.Needle, s.GetInfo().Salt); err == nil {
 		cached := cache.GetBuffer(length)
 		copy(cached.Bytes, record.Bytes)
 		cache.AddRecord(request.Needle, cached)

@@ -24,8 +24,8 @@ type Config struct {
 	// a full disk can still compact its volumes. The reserve should exceed the size of a volume.
 	ReserveFraction float64     `toml:"reserve_fraction"`
 	MaxReserve      units.Bytes `toml:"max_reserve"`
-	// MaxPendingReads and MaxPendingReadBytes bound the reads that wait for the disk, each of which occupies a
-	// thread. Further reads are refused as overloaded.
+	// MaxPendingReads bounds the reads that wait for the disk, each of which occupies a thread. Further reads are refused
+	// as overloaded. MaxPendingReadBytes bounds other nodes' reads until they have been sent.
 	MaxPendingReads     int         `toml:"max_pending_reads"`
 	MaxPendingReadBytes units.Bytes `toml:"max_pending_read_bytes"`
 	// MaxOpenVolumes bounds the shards that take appends, and MaxPendingAppendBytes their unsynced records.

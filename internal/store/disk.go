@@ -13,11 +13,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/quota"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -43,23 +45,28 @@ type Disk struct {
 	taskMutex sync.RWMutex
 	// lastOpenedAt is the clock.Instant at which the disk, or its latest shard, was opened.
 	lastOpenedAt atomic.Int64
+	// readLatencySum and appendedBytes are those of protocol.DiskReport.
+	readLatencySum, appendedBytes atomic.Int64
 	// isClone is set while another disk has the same ID. claimedID is that ID, if this store had to derive another.
 	isClone   atomic.Bool
 	claimedID cluster.DiskID
+	// unverifiedEnd is the volume ID below which the shards that the mount opens are unverified.
+	unverifiedEnd cluster.VolumeID
 	// auditPermit bounds the goroutines that audits leave on a hung disk.
 	auditPermit chan struct{}
 
-	health         diskHealth
-	buildHealth    diskHealth
-	space          diskSpace
-	monitorWakeup  wakeup.Signal
-	reporter       reporter
-	removalPermits removalPermits
-	tombstones     tombstoneSaver
+	health                       diskHealth
+	buildHealth                  diskHealth
+	space                        diskSpace
+	monitorWakeup                wakeup.Signal
+	reporter                     reporter
+	attemptsAdded, tornTailAdded wakeup.Signal
+	removalPermits               removalPermits
+	tombstones                   tombstoneSaver
 
 	pendingReads, openVolumes, pendingAppendBytes quota.Quota
-	readMemory                                    *readMemory
-	replyMemory                                   replyMemory
+	// replyMemory holds other nodes' reads from their wait for the disk until they have been sent.
+	replyMemory memory.SizeClasses
 
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
@@ -82,12 +89,13 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 		ID: locked.id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.getCPULoad),
 		store: s, logger: logger, lock: locked.lock, auditPermit: make(chan struct{}, 1),
 		mounted: make(chan struct{}), released: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
+		attemptsAdded: wakeup.NewSignal(), tornTailAdded: wakeup.NewSignal(),
 		shards: map[volume.Name]*Shard{}, unreadable: map[volume.Name]error{},
 	}
-	d.files = d.newVolumeDisk()
+	d.files, d.unverifiedEnd = d.newVolumeDisk(), loadUnverifiedEnd(fileSystem, path, s.directory.Client.GetIdentity())
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Shard]struct{}{}}
-	d.pendingReads.Limit, d.readMemory = int64(s.config.MaxPendingReads), newReadMemory(int64(s.config.MaxPendingReadBytes))
-	d.replyMemory = newReplyMemory(int64(s.config.MaxPendingReadBytes))
+	d.pendingReads.Limit = int64(s.config.MaxPendingReads)
+	d.replyMemory = s.memory.AddSizeClasses(memory.Options{Name: "reply_memory", Limit: int64(s.config.MaxPendingReadBytes), Reserve: memory.MaxSegmentBytes})
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
 	if locked.isRelabeled {
 		logger.Warn("disk has no intact identity file, so it reports its copies under a new ID", "id", d.ID)
@@ -113,6 +121,8 @@ func (d *Disk) runLoops(ctx context.Context) {
 	loops.Go(func() { d.tombstones.saveChanges(ctx) })
 	loops.Go(func() { d.reporter.sendReports(ctx) })
 	loops.Go(func() { d.retryUnreadFiles(ctx) })
+	loops.Go(func() { d.runAttemptReports(ctx) })
+	loops.Go(func() { d.purgeTornTails(ctx) })
 	d.queueRecoveredGaps(ctx)
 }
 
@@ -216,7 +226,7 @@ func (d *Disk) RecordError(err error) {
 func (d *Disk) recordWriteError(err error) {
 	d.RecordError(err)
 	if isOutOfSpace(err) {
-		d.space.availableBytes.Store(0) // until the next refresh
+		d.space.limitBytes.Store(0) // until the next refresh
 		d.space.refusesWrites.Store(true)
 	} else if isDiskFault(err) && d.health.recordWriteError(d.store.clock.Now()) {
 		d.logger.Error("disk has failed and takes no more writes", "error", err)
@@ -254,8 +264,9 @@ func (d *Disk) getReport() protocol.DiskReport {
 	return protocol.DiskReport{
 		Disk: d.ID, Path: d.Path, IsFlash: d.IsFlash, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
-		ReserveBytes: min(d.space.availableBytes.Load(), d.space.reserveBytes.Load()),
-		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.describeProblem(),
-		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(),
+		ReserveBytes: min(d.space.getAvailableBytes(), d.space.reserveBytes.Load()), BuildBytes: d.space.buildBytes.Load(),
+		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.describeProblem(),
+		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(), ReadLatencySum: time.Duration(d.readLatencySum.Load()),
+		AppendedBytes: d.appendedBytes.Load(),
 	}
 }

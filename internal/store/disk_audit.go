@@ -17,7 +17,7 @@ import (
 // diskEntryNames lists what belongs in a disk's directory.
 var diskEntryNames = []string{
 	identityFileName, identityBackupFileName, lockFileName, probeFileName, volumesDirectoryName, lostAndFoundName,
-	ScrubFileName, tombstonefile.Name,
+	ScrubFileName, verificationFileName, tombstonefile.Name,
 }
 
 // confirmShards serves protocol.ConfirmShards.
@@ -93,14 +93,14 @@ func (d *Disk) checkFiles(recorded protocol.RecordedDisk) protocol.DiskConfirmat
 }
 
 // awaitsRepair reports whether the shard has known damage that has not been patched yet.
-func (c *Shard) awaitsRepair() bool {
-	return c.repairCount.Load() > 0 || slices.ContainsFunc(c.ListBadNeedles(), c.NeedsNeedle)
+func (s *Shard) awaitsRepair() bool {
+	return s.repairCount.Load() > 0 || slices.ContainsFunc(s.ListBadNeedles(), s.NeedsNeedle)
 }
 
 // checkFileSize detects a data file that was removed or truncated under the running store.
-func (c *Shard) checkFileSize() error {
-	state := c.GetState()
-	sizeBytes, err := c.Disk.FS.GetSize(filepath.Join(c.Disk.Path, volumesDirectoryName, c.getName().String()+volume.DataSuffix))
+func (s *Shard) checkFileSize() error {
+	state := s.GetState()
+	sizeBytes, err := s.Disk.FS.GetSize(filepath.Join(s.Disk.Path, volumesDirectoryName, s.getName().String()+volume.DataSuffix))
 	// The needles of a file that was already short at the mount are being repaired in place.
 	if err == nil && sizeBytes < state.SizeBytes && state.BadCount == 0 {
 		return fmt.Errorf("data file has %d bytes, expected at least %d", sizeBytes, state.SizeBytes)

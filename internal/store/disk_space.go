@@ -13,10 +13,15 @@ import (
 // minFreeInodes covers the files of a few new volumes and their replacements by rename.
 const minFreeInodes = 16
 
-// diskSpace is the file system's last reported usage, less what the store has written since. Jobs allocate
-// their files in advance, so it includes their reservations.
+// diskSpace is the file system's last reported usage, less every write that it may not include. Jobs allocate
+// their files in advance, so it covers their reservations.
 type diskSpace struct {
-	capacityBytes, availableBytes, reserveBytes atomic.Int64
+	capacityBytes, reserveBytes atomic.Int64
+	// grantedBytes is the sum of all writes that have been permitted, and finishedBytes of those that have ended.
+	// The disk is full when grantedBytes reaches limitBytes.
+	grantedBytes, finishedBytes, limitBytes atomic.Int64
+	// buildBytes is protocol.DiskReport.BuildBytes.
+	buildBytes atomic.Int64
 	// device identifies the file system. It is zero if unknown.
 	device      atomic.Uint64
 	lacksInodes atomic.Bool
@@ -24,8 +29,13 @@ type diskSpace struct {
 	refusesWrites atomic.Bool
 }
 
+// getAvailableBytes includes the reserve.
+func (s *diskSpace) getAvailableBytes() int64 {
+	return max(s.limitBytes.Load()-s.grantedBytes.Load(), 0)
+}
+
 // getFreeBytes returns the space that appends and incoming shards may use. It is negative within the reserve.
-func (s *diskSpace) getFreeBytes() int64 { return s.availableBytes.Load() - s.reserveBytes.Load() }
+func (s *diskSpace) getFreeBytes() int64 { return s.getAvailableBytes() - s.reserveBytes.Load() }
 
 // describeProblem says why a disk takes no new files although it has free bytes.
 func (s *diskSpace) describeProblem() string {
@@ -65,6 +75,7 @@ func divideSharedSpace(disks []*Disk, reports []protocol.DiskReport) (warnings [
 
 func (d *Disk) refreshSpace() {
 	var usage vfs.Usage
+	finishedBytes := d.space.finishedBytes.Load() // only these writes are certain to be part of usage
 	err := d.trackPending(func() (err error) {
 		usage, err = d.FS.GetUsage(d.Path)
 		return err
@@ -78,21 +89,32 @@ func (d *Disk) refreshSpace() {
 	d.space.lacksInodes.Store(usage.TotalInodes > 0 && usage.AvailableInodes < minFreeInodes)
 	d.space.capacityBytes.Store(usage.TotalBytes)
 	d.space.reserveBytes.Store(min(int64(config.ReserveFraction*float64(usage.TotalBytes)), int64(config.MaxReserve)))
-	d.space.availableBytes.Store(usage.AvailableBytes)
+	d.space.limitBytes.Store(finishedBytes + usage.AvailableBytes)
 }
 
-// takeSpace accounts for a write of byteCount bytes, or refuses it. It may wait for the disk.
-func (d *Disk) takeSpace(byteCount int64, mayUseReserve bool) error {
-	getUsableBytes := d.space.getFreeBytes
-	if mayUseReserve {
-		getUsableBytes = d.space.availableBytes.Load
-	}
-	if getUsableBytes() < byteCount {
+// runWithSpace calls write, which allocates byteCount bytes, or fails with errcode.NoSpace. It may wait for the disk.
+func (d *Disk) runWithSpace(byteCount int64, mayUseReserve bool, write func() error) error {
+	if !d.space.grantBytes(byteCount, mayUseReserve) {
 		d.refreshSpace() // the estimate excludes space that was freed since the last refresh
+		if !d.space.grantBytes(byteCount, mayUseReserve) {
+			return errcode.Errorf(errcode.NoSpace, "disk %s has %s available and a reserve of %s, for a write of %s",
+				d.Path, units.Bytes(d.space.getAvailableBytes()), units.Bytes(d.space.reserveBytes.Load()), units.Bytes(byteCount))
+		}
 	}
-	if usableBytes := getUsableBytes(); usableBytes < byteCount {
-		return errcode.Errorf(errcode.NoSpace, "disk %s has %s free for a write of %s", d.Path, units.Bytes(max(usableBytes, 0)), units.Bytes(byteCount))
+	defer d.space.finishedBytes.Add(byteCount)
+	return write()
+}
+
+func (s *diskSpace) grantBytes(byteCount int64, mayUseReserve bool) (isGranted bool) {
+	for !isGranted {
+		grantedBytes, limitBytes := s.grantedBytes.Load(), s.limitBytes.Load()
+		if !mayUseReserve {
+			limitBytes -= s.reserveBytes.Load()
+		}
+		if grantedBytes+byteCount > limitBytes {
+			return false
+		}
+		isGranted = s.grantedBytes.CompareAndSwap(grantedBytes, grantedBytes+byteCount)
 	}
-	d.space.availableBytes.Add(-byteCount)
-	return nil
+	return true
 }

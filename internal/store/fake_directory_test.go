@@ -26,9 +26,11 @@ type fakeDirectory struct {
 	// sessions has the version that each subscribed volume has reached.
 	sessions map[uint64]map[cluster.VolumeID]uint64
 	// sentCount counts the tombstones in all responses.
-	sentCount     int
-	reports       []protocol.ReportShardsRequest
-	rejectReports int
+	sentCount      int
+	reports        []protocol.ReportShardsRequest
+	rejectReports  int
+	attemptOutcome protocol.AttemptOutcome
+	isTailUnneeded bool
 }
 
 type versionedSet struct {
@@ -43,6 +45,8 @@ func newFakeDirectory() *fakeDirectory {
 func (f *fakeDirectory) registerHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.RenewLease, f.renewLease)
 	rpc.Handle(server, protocol.AwaitTombstones, f.awaitTombstones)
+	rpc.Handle(server, protocol.DiscardAttempts, f.discardAttempts)
+	rpc.Handle(server, protocol.CheckTornTail, f.checkTornTail)
 	rpc.Handle(server, protocol.ReportShards, f.reportShards)
 	rpc.Handle(server, protocol.DeleteNeedles, func(_ context.Context, request protocol.DeleteNeedlesRequest) (protocol.DeleteNeedlesResponse, error) {
 		for _, key := range request.Needles {

@@ -274,59 +274,59 @@ func (f *fixture) createWriteReplica(id cluster.VolumeID, needleCount int) *writ
 	return o
 }
 
-func (o *writeReplica) openSink(ctx context.Context) (err error) {
-	o.AppendSink, err = o.fixture.OpenAppend(ctx, o.request, func(durableCount cluster.Sequence, err error) {
+func (r *writeReplica) openSink(ctx context.Context) (err error) {
+	r.AppendSink, err = r.fixture.OpenAppend(ctx, r.request, func(durableCount cluster.Sequence, err error) {
 		if err != nil {
-			o.failure.Store(&err)
+			r.failure.Store(&err)
 		} else {
-			o.durableCount.Store(uint32(durableCount))
+			r.durableCount.Store(uint32(durableCount))
 		}
 	})
 	return err
 }
 
-func (o *writeReplica) sendRecords(count int) {
+func (r *writeReplica) sendRecords(count int) {
 	for range count {
-		o.sendBytes(buildRecord(cluster.NeedleKey{Volume: o.request.Volume, Sequence: o.sentCount}))
+		r.sendBytes(buildRecord(cluster.NeedleKey{Volume: r.request.Volume, Sequence: r.sentCount}))
 	}
 }
 
-func (o *writeReplica) sendBytes(record []byte) {
-	o.Append(buffer.Ref{Bytes: record})
-	o.sentCount++
+func (r *writeReplica) sendBytes(record []byte) {
+	r.Append(buffer.Ref{Bytes: record})
+	r.sentCount++
 }
 
 // awaitOutcome waits until every sent record is acknowledged or the sink has failed.
-func (o *writeReplica) awaitOutcome() error {
-	o.fixture.waitUntil("the appends end", func() bool { return o.failure.Load() != nil || o.getDurableCount() == o.sentCount })
-	if failure := o.failure.Load(); failure != nil {
+func (r *writeReplica) awaitOutcome() error {
+	r.fixture.waitUntil("the appends end", func() bool { return r.failure.Load() != nil || r.getDurableCount() == r.sentCount })
+	if failure := r.failure.Load(); failure != nil {
 		return *failure
 	}
 	return nil
 }
 
-func (o *writeReplica) getDurableCount() cluster.Sequence {
-	return cluster.Sequence(o.durableCount.Load())
+func (r *writeReplica) getDurableCount() cluster.Sequence {
+	return cluster.Sequence(r.durableCount.Load())
 }
 
 // closeAndAwaitReport returns the report of the closed shard.
-func (o *writeReplica) closeAndAwaitReport() metadata.ShardReport {
-	o.Close()
-	return o.fixture.awaitReport(o.request.WriteReplica.Shard)
+func (r *writeReplica) closeAndAwaitReport() metadata.ShardReport {
+	r.Close()
+	return r.fixture.awaitReport(r.request.WriteReplica.Shard)
 }
 
-func (o *writeReplica) fenceShard() protocol.FenceResponse {
-	response, err := o.fixture.fenceShard(o.fixture.t.Context(), protocol.FenceRequest{Volume: o.request.Volume, WriteReplica: o.request.WriteReplica})
-	require.NoError(o.fixture.t, err)
+func (r *writeReplica) fenceShard() protocol.FenceResponse {
+	response, err := r.fixture.fenceShard(r.fixture.t.Context(), protocol.FenceRequest{Volume: r.request.Volume, WriteReplica: r.request.WriteReplica})
+	require.NoError(r.fixture.t, err)
 	return response
 }
 
-func (o *writeReplica) getRemovalOrder() metadata.ShardAddress {
-	return metadata.ShardAddress{Disk: o.request.WriteReplica.Disk, Volume: o.request.Volume, Shard: o.request.WriteReplica.Shard}
+func (r *writeReplica) getRemovalOrder() metadata.ShardAddress {
+	return metadata.ShardAddress{Disk: r.request.WriteReplica.Disk, Volume: r.request.Volume, Shard: r.request.WriteReplica.Shard}
 }
 
-func (o *writeReplica) getPath(suffix string) string {
-	return "/disk/volumes/" + volume.Name{Volume: o.request.Volume, Shard: o.request.WriteReplica.Shard}.String() + suffix
+func (r *writeReplica) getPath(suffix string) string {
+	return "/disk/volumes/" + volume.Name{Volume: r.request.Volume, Shard: r.request.WriteReplica.Shard}.String() + suffix
 }
 
 // beginReplica starts a replica on disk with the needles below needleCount, except the dropped one.

@@ -29,11 +29,15 @@ func (s *Store) FillHeartbeat(request *protocol.HeartbeatRequest) {
 
 // HandleHeartbeat passes the directory's reply to each disk's goroutines. It does not block.
 func (s *Store) HandleHeartbeat(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	s.isAtPeak.Store(response.IsAtPeak)
 	for _, disk := range s.ListDisks() {
 		disk.setContested(slices.Contains(response.ClonedDisks, disk.ID))
 		disk.reporter.setInventoryNeeded(slices.Contains(response.InventoryNeeded, disk.ID))
 	}
 }
+
+// IsSiteAtPeak returns the latest protocol.HeartbeatResponse.IsAtPeak.
+func (s *Store) IsSiteAtPeak() bool { return s.isAtPeak.Load() }
 
 func (d *Disk) setContested(isContested bool) {
 	if wasContested := d.isClone.Swap(isContested); isContested && !wasContested {

@@ -14,6 +14,7 @@ type metrics struct {
 	appends, appendBytes                     prometheus.Counter
 	badNeedles, diskErrors, removals         prometheus.Counter
 	syncSeconds                              prometheus.Histogram
+	diskReadsByTier                          diskReadMetrics
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -25,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		Name: "haystore_store_read_refusals_total", Help: "Needle reads that were refused, by reason.",
 	}, []string{"reason"})
 	return metrics{
+		diskReadsByTier:  newDiskReadMetrics(factory),
 		reads:            newCounter("haystore_store_reads_total", "Needle reads that returned bytes."),
 		readBytes:        newCounter("haystore_store_read_bytes_total", "Bytes that needle reads returned."),
 		diskReads:        newCounter("haystore_store_disk_reads_total", "File reads for needle reads, whether or not the page cache served them."),

@@ -110,7 +110,7 @@ func (d *Disk) openShard(name volume.Name) error {
 	d.lastOpenedAt.Store(int64(d.store.clock.Now()))
 	switch {
 	case err == nil:
-		d.mountShard(opened)
+		d.mountStoredShard(opened)
 	case isResourceShortage(err):
 		return err
 	default:
@@ -185,7 +185,7 @@ func (d *Disk) remountShard(name volume.Name, opened *volume.Shard) {
 	if !d.isUnreadable(name) && (previous == nil || opened.GetState().UnreadBytes >= previous.GetState().UnreadBytes) {
 		return
 	}
-	d.reporter.queueChange(d.mountShard(opened))
+	d.reporter.queueChange(d.mountStoredShard(opened))
 	d.logger.Info("shard reopened", "volume", name.Volume, "copy", name.Shard, "unread_bytes", opened.GetState().UnreadBytes)
 	if previous != nil {
 		d.withdrawShard(previous)
@@ -193,11 +193,21 @@ func (d *Disk) remountShard(name volume.Name, opened *volume.Shard) {
 	}
 }
 
+// mountStoredShard is mountShard for a file that this process may not have written.
+func (d *Disk) mountStoredShard(opened *volume.Shard) *Shard {
+	shard := &Shard{Shard: opened, Disk: d}
+	shard.isUnverified.Store(opened.GetInfo().Volume < d.unverifiedEnd)
+	return d.publishShard(shard)
+}
+
 // mountShard makes a shard visible to readers, jobs and reports.
 func (d *Disk) mountShard(opened *volume.Shard) *Shard { return d.mountBuiltShard(opened, time.Time{}) }
 
 func (d *Disk) mountBuiltShard(opened *volume.Shard, builtAt time.Time) *Shard {
-	shard := &Shard{Shard: opened, Disk: d, BuiltAt: builtAt}
+	return d.publishShard(&Shard{Shard: opened, Disk: d, BuiltAt: builtAt})
+}
+
+func (d *Disk) publishShard(shard *Shard) *Shard {
 	d.store.catalog.addShard(shard)
 	d.tombstones.AddShard(shard.GetInfo().Volume)
 	d.mutex.Lock()
@@ -207,8 +217,11 @@ func (d *Disk) mountBuiltShard(opened *volume.Shard, builtAt time.Time) *Shard {
 	if d.isReleased() { // releaseDisk may have missed this shard
 		d.store.catalog.removeShard(shard)
 	}
-	if err := opened.GetState().CheckComplete(); err != nil {
+	if err := shard.GetState().CheckComplete(); err != nil {
 		shard.MarkDamaged(err)
+	}
+	if shard.queueAttemptReport(); shard.HasTornTail() {
+		d.tornTailAdded.Notify()
 	}
 	return shard
 }

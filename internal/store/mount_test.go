@@ -66,7 +66,7 @@ func TestShardOfNewerVersionIsNeitherReportedNorRemoved(t *testing.T) {
 	o := f.createWriteReplica(1, 1)
 	f.stop()
 	f.editFile(o.getPath(volume.IndexSuffix), func(contents []byte) {
-		contents[3]++
+		contents[3] = 0xff
 		body := contents[:len(contents)-4]
 		binary.LittleEndian.PutUint32(contents[len(body):], needle.UpdateChecksum(0, body))
 	})

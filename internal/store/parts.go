@@ -41,8 +41,8 @@ func (s *Store) confirmParts(ctx context.Context, request protocol.PartList) (pr
 }
 
 // hasNeedle reports whether the index lists the needle as present and not bad. It does not read the disk.
-func (c *Shard) hasNeedle(sequence cluster.Sequence) bool {
-	_, err := c.TryReadNeedle(sequence, 0, 0)
+func (s *Shard) hasNeedle(sequence cluster.Sequence) bool {
+	_, err := s.TryReadNeedle(sequence, 0, 0)
 	return err == nil
 }
 
@@ -84,10 +84,10 @@ func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest
 }
 
 // examineNeedle adds the needle to response if it is a part, and its parts if it is a manifest.
-func (c *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, response *protocol.ScanPartsResponse) error {
-	info := c.GetInfo()
+func (s *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, response *protocol.ScanPartsResponse) error {
+	info := s.GetInfo()
 	key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}
-	encoded, err := c.readRecordStart(ctx, sequence, needle.HeaderSize)
+	encoded, err := s.readRecordStart(ctx, sequence, needle.HeaderSize)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (c *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, re
 	case header.Kind == needle.KindPart:
 		response.Parts = append(response.Parts, sequence)
 	case header.Kind == needle.KindManifest:
-		record, err := c.readRecordStart(ctx, sequence, header.Layout.GetUnpaddedLength())
+		record, err := s.readRecordStart(ctx, sequence, header.Layout.GetUnpaddedLength())
 		if err != nil {
 			return err
 		}
@@ -116,9 +116,9 @@ func (c *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, re
 }
 
 // readRecordStart returns the first length bytes of a record, unverified. It reads them as background work.
-func (c *Shard) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
-	err = c.Disk.Scheduler.Run(ctx, metadata.PriorityRewrite, iosched.ReadAccess, func() error {
-		data, err := c.ReadNeedle(sequence, 0, length)
+func (s *Shard) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
+	err = s.Disk.Scheduler.Run(ctx, metadata.PriorityRewrite, iosched.ReadAccess, func() error {
+		data, err := s.ReadNeedle(sequence, 0, length)
 		defer data.Release()
 		start = bytes.Clone(data.Bytes)
 		return err

@@ -108,7 +108,11 @@ func (v *heldVolume) readShards(request protocol.ReadRequest, read func(*Shard, 
 // finishRead checks the lease and the tombstone after the read, during which the disk or the whole process may
 // have stalled for longer than a lease.
 func (s *Store) finishRead(held *heldVolume, request protocol.ReadRequest, data buffer.Ref) (buffer.Ref, error) {
-	if err := held.lease.CheckNeedle(request.Needle.Sequence, s.clock.Now()); err != nil {
+	err := held.lease.CheckNeedle(request.Needle.Sequence, s.clock.Now())
+	if err == nil {
+		err = s.checkHeader(held, request, data.Bytes)
+	}
+	if err != nil {
 		data.Release()
 		return buffer.Ref{}, err
 	}
@@ -121,18 +125,18 @@ func (s *Store) finishRead(held *heldVolume, request protocol.ReadRequest, data 
 }
 
 // probeIndex answers a read of no bytes.
-func (c *Shard) probeIndex(request protocol.ReadRequest) (buffer.Ref, error) {
-	if !c.hasNeedle(request.Needle.Sequence) {
+func (s *Shard) probeIndex(request protocol.ReadRequest) (buffer.Ref, error) {
+	if !s.hasNeedle(request.Needle.Sequence) {
 		return buffer.Ref{}, volume.ErrNotCovered
 	}
 	return buffer.Ref{}, nil
 }
 
-func (c *Shard) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
-	data, err := c.tryReadAndPromote(request)
+func (s *Shard) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
+	data, err := s.tryReadAndPromote(request)
 	if err == nil {
-		c.Disk.store.metrics.diskReads.Inc()
-		c.Disk.Scheduler.CountForeground()
+		s.Disk.store.metrics.diskReads.Inc()
+		s.Disk.Scheduler.CountForeground()
 	}
 	return data, err
 }

@@ -96,30 +96,31 @@ func (s *Store) inspectShard(ctx context.Context, request protocol.InspectShardR
 	return inspection, context.Cause(ctx)
 }
 
-func (c *Shard) inspectNeedles(ctx context.Context, check metadata.NeedleSet) protocol.ShardInspection {
-	report := c.GetReport()
+func (s *Shard) inspectNeedles(ctx context.Context, check metadata.NeedleSet) protocol.ShardInspection {
+	report := s.GetReport()
 	shard, excluded := roaring.New(), roaring.New()
-	for sequence, extent := range c.GetIndex().IterateFrom(0) {
+	for sequence, extent := range s.GetIndex().IterateFrom(0) {
 		if extent.Length > 0 {
 			shard.Add(uint32(sequence))
 		}
 	}
-	for _, sequence := range c.ListBadNeedles() {
+	for _, sequence := range s.ListBadNeedles() {
 		shard.Remove(uint32(sequence))
 	}
+	shard.AndNot(s.ListPurgedNeedles())
 	for sequence := range report.End {
-		if !c.MayHold(sequence) {
+		if !s.MayHold(sequence) {
 			excluded.Add(uint32(sequence))
 		}
 	}
 	unreadEnd := sort.Search(cluster.MaxNeedleCount, func(sequence int) bool {
-		return sequence >= int(report.End) && !c.MayHold(cluster.Sequence(sequence))
+		return sequence >= int(report.End) && !s.MayHold(cluster.Sequence(sequence))
 	})
 	excluded.AddRange(uint64(unreadEnd), cluster.MaxNeedleCount)
 
-	pace := c.Disk.NewPacer(metadata.PriorityRepair, nil)
+	pace := s.Disk.NewPacer(metadata.PriorityRepair, nil)
 	for sequence := range roaring.Values(roaring.And(shard, check.ToBitmap())) {
-		status := c.CheckNeedle(ctx, cluster.Sequence(sequence), pace)
+		status := s.CheckNeedle(ctx, cluster.Sequence(sequence), pace)
 		if status == volume.NeedleVerified || ctx.Err() != nil {
 			break
 		}
@@ -139,7 +140,12 @@ func (s *Store) removeShard(ctx context.Context, request protocol.RemoveShardReq
 	if disk.isClone.Load() || disk.isNewerVersion(name) {
 		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "disk %s has a clone, or copy %s has a newer format", disk.ID, name.Shard)
 	}
-	var shard *Shard
+	shard := disk.findShard(name)
+	if shard != nil { // its needles may be the last that name those attempts
+		if _, err := s.reportAttempts(ctx, shard.listLosingAttempts()); err != nil {
+			return protocol.Empty{}, err
+		}
+	}
 	if !disk.removalPermits.redeemPermit(name, request.Permit, s.clock.Now(), func() {
 		shard = disk.unmountShard(name)
 		disk.mutex.Lock()

@@ -30,7 +30,7 @@ func TestHungDiskHoldsNoReplyMemoryOfAnother(t *testing.T) {
 			data.Release()
 		})
 	}
-	f.waitUntil("the hung disk has no reply memory left", func() bool { return f.disks[0].replyMemory.images.GetStatus().WaitingCount > 0 })
+	f.waitUntil("the hung disk has no reply memory left", func() bool { return f.disks[0].replyMemory.Images.GetStatus().WaitingCount > 0 })
 	data, _, err := f.serveRead(t.Context(), newReadRequest(2, 2))
 	require.NoError(t, err)
 	data.Release()

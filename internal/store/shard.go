@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,29 +16,32 @@ import (
 // when its I/O fails with volume.ErrClosed. Only the store appends to it, closes it and removes it.
 type Shard struct {
 	*volume.Shard
-	Disk        *Disk
-	isDamaged   atomic.Bool
-	repairCount atomic.Int32
+	Disk         *Disk
+	isDamaged    atomic.Bool
+	repairCount  atomic.Int32
+	isUnverified atomic.Bool
+	// PatchMutex serializes repairs in place and purges, from the reads of their sources to their writes.
+	PatchMutex sync.Mutex
 	// BuiltAt is zero unless a job in this process has built the shard and read it back.
 	BuiltAt time.Time
 }
 
-func (c *Shard) getName() volume.Name {
-	info := c.GetInfo()
+func (s *Shard) getName() volume.Name {
+	info := s.GetInfo()
 	return volume.Name{Volume: info.Volume, Shard: info.Shard}
 }
 
 // GetReport returns the shard's current state.
-func (c *Shard) GetReport() metadata.ShardReport {
-	state := c.GetState()
+func (s *Shard) GetReport() metadata.ShardReport {
+	isUnverified, state := s.isUnverified.Load(), s.GetState() // a verification marks damage before it ends
 	report := metadata.ShardReport{
-		Info: c.GetInfo(), Disk: c.Disk.ID, End: state.End, SizeBytes: state.SizeBytes,
-		DroppedCount: state.DroppedCount, Open: state.IsOpen, Damaged: c.IsDamaged(),
-		HasUnreadTail: state.UnreadBytes > 0 && c.MayHold(state.End),
+		Info: s.GetInfo(), Disk: s.Disk.ID, End: state.End, SizeBytes: state.SizeBytes,
+		DroppedCount: state.DroppedCount, Open: state.IsOpen, Damaged: s.IsDamaged(),
+		HasUnreadTail: state.UnreadBytes > 0 && s.MayHold(state.End), Purged: state.Purged, IsUnverified: isUnverified,
 	}
 	if report.Info.MissingCount > 0 {
 		omitted := roaring.New()
-		for sequence, extent := range c.GetIndex().IterateFrom(0) {
+		for sequence, extent := range s.GetIndex().IterateFrom(0) {
 			if extent.Length == 0 {
 				omitted.Add(uint32(sequence))
 			}
@@ -48,33 +52,33 @@ func (c *Shard) GetReport() metadata.ShardReport {
 }
 
 // IsDamaged reports whether MarkDamaged was called.
-func (c *Shard) IsDamaged() bool { return c.isDamaged.Load() }
+func (s *Shard) IsDamaged() bool { return s.isDamaged.Load() }
 
 // MarkDamaged asks the directory to replace a shard that cannot be repaired in place. Until then the shard takes no
 // appends, but is still read, after the store's other shards of the volume.
-func (c *Shard) MarkDamaged(cause error) {
-	if c.isDamaged.Swap(true) {
+func (s *Shard) MarkDamaged(cause error) {
+	if s.isDamaged.Swap(true) {
 		return
 	}
-	name := c.getName()
-	c.Disk.logger.Error("copy is damaged", "volume", name.Volume, "copy", name.Shard, "error", cause)
-	if c.GetState().IsOpen {
-		c.Disk.store.claims.revokeClaim(name, addErrorCode(cause))
+	name := s.getName()
+	s.Disk.logger.Error("copy is damaged", "volume", name.Volume, "copy", name.Shard, "error", cause)
+	if s.GetState().IsOpen {
+		s.Disk.store.claims.revokeClaim(name, addErrorCode(cause))
 	}
-	c.Disk.store.catalog.demoteShard(c)
-	c.Disk.reporter.queueChange(c)
+	s.Disk.store.catalog.demoteShard(s)
+	s.Disk.reporter.queueChange(s)
 }
 
 // BeginRepair makes audits count the shard as damaged until endRepair is called.
-func (c *Shard) BeginRepair() (endRepair func()) {
-	c.repairCount.Add(1)
-	return func() { c.repairCount.Add(-1) }
+func (s *Shard) BeginRepair() (endRepair func()) {
+	s.repairCount.Add(1)
+	return func() { s.repairCount.Add(-1) }
 }
 
-// NeedsNeedle is false for a deleted needle of a replica. In a data fragment it is still an input of every decoding.
-func (c *Shard) NeedsNeedle(sequence cluster.Sequence) bool {
-	info := c.GetInfo()
-	return info.Form != cluster.Replica || !c.Disk.store.IsDeleted(cluster.NeedleKey{Volume: info.Volume, Sequence: sequence})
+// NeedsNeedle is false for a deleted needle of a replica. In a data fragment it, or its blank record, is still an input of every decoding.
+func (s *Shard) NeedsNeedle(sequence cluster.Sequence) bool {
+	info := s.GetInfo()
+	return info.Form != cluster.Replica || !s.Disk.store.IsDeleted(cluster.NeedleKey{Volume: info.Volume, Sequence: sequence})
 }
 
 // ListShards returns the store's shards of a volume in the order in which reads try them. The list is read-only.

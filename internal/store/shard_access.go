@@ -18,8 +18,8 @@ func IsDamage(err error) bool {
 }
 
 // ClassifyReadError records the error of a read, and gives it the code that callers act on.
-func (c *Shard) ClassifyReadError(err error) error {
-	c.Disk.RecordError(err)
+func (s *Shard) ClassifyReadError(err error) error {
+	s.Disk.RecordError(err)
 	switch {
 	case errors.Is(err, volume.ErrClosed):
 		return errcode.ErrNotHeld

@@ -31,6 +31,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/recordcache"
 	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -44,6 +45,7 @@ const hungDiskTimeout = 20 * time.Second
 // Options are the settings and dependencies of a Store.
 type Options struct {
 	Config Config
+	Memory *memory.Budget
 	Clock  clock.Clock
 	// GetCPULoad returns the busy share of the machine's cores. If it is nil, they count as idle.
 	GetCPULoad func() float64
@@ -63,6 +65,7 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	memory     *memory.Budget
 	config     Config
 	node       cluster.Node
 	directory  *rpc.DirectoryClient
@@ -95,6 +98,7 @@ type Store struct {
 	popularity popularity
 	// hasStarted is set once the shards that the disks held at start have been mounted and leased.
 	hasStarted atomic.Bool
+	isAtPeak   atomic.Bool
 }
 
 var _ protocol.LocalStore = (*Store)(nil)
@@ -117,7 +121,7 @@ func Open(options Options) (*Store, error) {
 		options.GetCPULoad = func() float64 { return 0 }
 	}
 	s := &Store{
-		config: options.Config, node: options.Node, directory: options.Directory, logger: options.Logger,
+		config: options.Config, memory: options.Memory, node: options.Node, directory: options.Directory, logger: options.Logger,
 		metrics: newMetrics(options.Registerer), leases: leases, clock: options.Clock, getCPULoad: options.GetCPULoad,
 		catalog:      catalog{leases: leases},
 		cache:        cache,
@@ -208,6 +212,7 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 		s.ReportBadNeedle(key)
 		return protocol.Empty{}, nil
 	})
+	rpc.Handle(server, protocol.CheckAttempts, s.checkAttempts)
 	rpc.Handle(server, protocol.FenceShard, s.fenceShard)
 	rpc.Handle(server, protocol.InspectShard, s.inspectShard)
 	rpc.Handle(server, protocol.MeasureGarbage, s.measureGarbage)

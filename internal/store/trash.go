@@ -30,6 +30,7 @@ func (s *Store) readDeletedNeedle(ctx context.Context, request protocol.ReadRequ
 // findStoredNeedles serves protocol.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
 func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
 	stored, garbage := roaring.New(), request.Garbage.ToBitmap()
+	parts, objects, duplicates, hasTornTail := roaring.New(), roaring.New(), roaring.New(), false
 	isGarbage := func(sequence cluster.Sequence) bool {
 		return garbage.Contains(uint32(sequence)) || s.IsDeleted(cluster.NeedleKey{Volume: request.Volume, Sequence: sequence})
 	}
@@ -47,37 +48,53 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 			continue // the caller takes a shard that is not listed to have every needle
 		}
 		response.Shards = append(response.Shards, shard.GetInfo().Shard)
-		response.Contents = append(response.Contents, shard.findDeletedContents(ctx, request.Contents, isGarbage)...)
+		response.Contents = append(response.Contents, shard.findDeletedContents(ctx, request.Contents, isGarbage, duplicates)...)
+		if shard.HasTornTail() { // it may have bytes of any later needle
+			stored.AddRange(uint64(shard.GetState().End), cluster.MaxNeedleCount)
+			response.Contents, hasTornTail = append(response.Contents, request.Contents...), true
+		}
+		purged := shard.ListPurgedNeedles()
 		for _, needles := range indexes {
 			for sequence, extent := range needles.IterateFrom(0) {
-				if extent.Length == 0 {
+				if extent.Length == 0 || purged.Contains(uint32(sequence)) {
 					continue
 				}
 				stored.Add(uint32(sequence))
-				if _, isListed := slices.BinarySearch(largeNeedles, sequence); isListed || !hasKinds {
-					response.HasDeletedParts = response.HasDeletedParts || isGarbage(sequence)
+				switch _, isListed := slices.BinarySearch(largeNeedles, sequence); {
+				case !isGarbage(sequence):
+				case isListed || !hasKinds:
+					parts.Add(uint32(sequence))
+				default:
+					objects.Add(uint32(sequence))
 				}
 			}
 		}
 	}
+	if response.HasDeletedParts = hasTornTail || !parts.IsEmpty(); !hasTornTail {
+		response.DeletedParts = metadata.NewNeedleSet(parts)
+	}
+	response.DeletedObjects, response.Duplicates = metadata.NewNeedleSet(objects), metadata.NewNeedleSet(duplicates)
 	response.Needles = metadata.NewNeedleSet(roaring.And(stored, request.Needles.ToBitmap()))
 	return response, nil
 }
 
-// findDeletedContents reads the header of each deleted needle that has the length of one of contents.
-func (c *Shard) findDeletedContents(ctx context.Context, contents []protocol.ContentKey, isGarbage func(cluster.Sequence) bool) (found []protocol.ContentKey) {
-	info := c.GetInfo()
-	for sequence, extent := range c.GetIndex().IterateFrom(0) {
-		if !isGarbage(sequence) {
+// findDeletedContents reads the header of each deleted needle that has the length of one of contents. It adds
+// those that match to duplicates.
+func (s *Shard) findDeletedContents(ctx context.Context, contents []protocol.ContentKey, isGarbage func(cluster.Sequence) bool, duplicates *roaring.Bitmap) (found []protocol.ContentKey) {
+	info, purged := s.GetInfo(), s.ListPurgedNeedles()
+	for sequence, extent := range s.GetIndex().IterateFrom(0) {
+		if !isGarbage(sequence) || purged.Contains(uint32(sequence)) {
 			continue
 		}
 		for _, content := range contents {
-			if content.RecordLength != extent.Length {
+			if !content.MatchesLength(extent.Length) {
 				continue
 			}
-			encoded, _ := c.readRecordStart(ctx, sequence, needle.HeaderSize) // an unread header fails to parse
+			encoded, _ := s.readRecordStart(ctx, sequence, needle.HeaderSize) // an unread header fails to parse
 			if header, err := needle.ParseHeader(encoded, info.Salt); err != nil || header.ObjectChecksum == content.Checksum {
-				found = append(found, content)
+				if found = append(found, content); err == nil {
+					duplicates.Add(uint32(sequence))
+				}
 			}
 		}
 	}

@@ -39,6 +39,7 @@ func (s *Store) describeVolume(id cluster.VolumeID) protocol.ListedVolume {
 	for _, stored := range shards {
 		info := stored.GetInfo()
 		listed.ExpiresUnix = max(listed.ExpiresUnix, info.ExpiresUnix)
+		listed.StoredWriter = max(listed.StoredWriter, info.StoredWriter)
 		var needleCount cluster.Sequence
 		switch {
 		case info.WriteReplica:

@@ -38,6 +38,8 @@ func injectDiskFault(operation vfs.Operation) error {
 		time.Sleep(plan.DiskDelay)
 	}
 	switch {
+	case plan.IsFlashDead && strings.Contains(operation.Path+"/", "/flash/"):
+		return syscall.EIO
 	case operation.Kind == vfs.OpTryRead && (plan.DiskDelay > 0 || plan.DiskErrorRate > 0):
 		return vfs.ErrWouldBlock
 	case isTransfer && rand.Float64() < plan.DiskErrorRate:

@@ -18,7 +18,7 @@ func NewDurableEnvironment() node.Environment { return newEnvironment(vfs.OS{}) 
 func newEnvironment(fileSystem vfs.FS) node.Environment {
 	environment := node.NewSystemEnvironment()
 	system := environment.Clock
-	environment.FS, environment.Dial = vfs.WithHook(fileSystem, injectDiskFault), dialWithFaults
+	environment.FS, environment.Dial = vfs.WithHook(smallFlashFS{fileSystem}, injectDiskFault), dialWithFaults
 	environment.Clock = clock.Clock{
 		ReadInstant:  func() clock.Instant { return system.Now().Add(getPlan().SuspendedTime) },
 		ReadWallTime: func() time.Time { return shiftWallClock(system.GetWallTime(), getPlan().WallClockOffset) },

@@ -36,3 +36,14 @@ func TestPowerLossUndoesOnlyUnsyncedWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "synced", string(content))
 }
+
+func TestSavedPlanAppliesAtOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "plan")
+	require.NoError(t, Plan{IsDiskFull: true}.Save(path))
+	file := openPlanFile(path)
+	require.True(t, file.getPlan().IsDiskFull)
+	for delay := range time.Duration(3) {
+		require.NoError(t, Plan{DiskDelay: delay}.Save(path))
+		require.Equal(t, &Plan{DiskDelay: delay}, file.getPlan())
+	}
+}

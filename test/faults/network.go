@@ -12,6 +12,9 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
+// PollInterval bounds the time until a blocked connection notices the end of its fault.
+const PollInterval = 50 * time.Millisecond
+
 // dialWithFaults subjects a connection to the plan. A blocked direction stalls silently.
 func dialWithFaults(ctx context.Context, target rpc.DialTarget) (net.Conn, error) {
 	connection, err := rpc.DialTCP(ctx, target)

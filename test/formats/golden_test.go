@@ -38,7 +38,7 @@ func flattenSample(t *testing.T, name string, serialized reflect.Type, version c
 }
 
 func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
-	const directory, advice = "testdata/golden", "if the change follows docs/formats.md, run: go test ./test/formats -update"
+	const directory, advice = "testdata/golden", "if the change follows docs/reference/formats.md, run: go test ./test/formats -update"
 	files := map[string][]string{}
 	for name, serialized := range listCBORTypes() {
 		fileName, _, _ := strings.Cut(name, " ")

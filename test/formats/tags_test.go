@@ -12,8 +12,10 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/gateway/names"
 	_ "github.com/mipic/haystore/internal/node" // imports every package that declares a method
 	"github.com/mipic/haystore/internal/protocol"
+	tablestate "github.com/mipic/haystore/internal/table/state"
 	"github.com/mipic/haystore/internal/testing/schematest"
 )
 
@@ -25,6 +27,7 @@ func listCBORTypes() map[string]reflect.Type {
 	}
 	for prefix, group := range map[string]map[string]reflect.Type{
 		"command/": state.CommandTypes, "state/": state.RecordTypes, "consensus/": consensus.RecordTypes,
+		"table/": tablestate.RecordTypes, "names/": names.RecordTypes,
 	} {
 		for name, serialized := range group {
 			types[prefix+name] = serialized

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/deploy"
 	"github.com/mipic/haystore/internal/api/clusterfile"
 )
 
@@ -25,12 +26,21 @@ func ReadDeployFile(t testing.TB, fileName string) string {
 
 // StartBalancer runs a shipped configuration with the addresses of gateways, and returns its URL.
 func StartBalancer(t testing.TB, gateways []clusterfile.Process, program, fileName string, replacements ...string) string {
+	return startBalancer(t, gateways, program, ReadDeployFile(t, fileName), replacements)
+}
+
+// StartBalancerForSites is StartBalancer for any number of gateways.
+func StartBalancerForSites(t testing.TB, program string, nearest, other []clusterfile.Process) string {
+	return startBalancer(t, nil, program, deploy.ListGateways(ReadDeployFile(t, BalancerFiles[program]), nearest, other), nil)
+}
+
+func startBalancer(t testing.TB, gateways []clusterfile.Process, program, config string, replacements []string) string {
 	address, directory := fmt.Sprint("127.0.0.1:", ReservePorts(t)), t.TempDir()
 	replacements = append(replacements, " :8080", " "+address, " 8080", " "+address, "abns@", "abns@"+strings.ReplaceAll(address, ":", "-"))
 	for _, gateway := range gateways {
 		replacements = append(replacements, gateway.Name+".example:9000", strings.TrimPrefix(gateway.URL, "http://"))
 	}
-	config, path := strings.NewReplacer(replacements...).Replace(ReadDeployFile(t, fileName)), filepath.Join(directory, fileName)
+	config, path := strings.NewReplacer(replacements...).Replace(config), filepath.Join(directory, "balancer.conf")
 	command := exec.Command(program, "-db", "-f", path)
 	if program == "nginx" {
 		config = "daemon off; master_process off; pid nginx.pid; events { worker_connections 16384; } http { access_log off; client_body_temp_path body; " + config + "}"

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -25,9 +26,11 @@ type Build struct {
 	mutations   []Mutation
 	// program, if set, names another directory under cmd than haystore.
 	program string
-	once    sync.Once
-	path    string
-	err     error
+	// isEarlierRelease is set for a build from the Git history.
+	isEarlierRelease bool
+	once             sync.Once
+	path             string
+	err              error
 }
 
 var (
@@ -50,12 +53,28 @@ func (b *Build) GetExecutable(t testing.TB) string {
 	return b.path
 }
 
-// compilerMutex lets each build reuse the packages that the previous one compiled.
-var compilerMutex sync.Mutex
+// RunCompiler runs "go" at a low priority on a few cores, because the clusters of other tests are running.
+func RunCompiler(sourceDirectory string, environment []string, arguments ...string) error {
+	release, err := acquireSemaphore("compiler", 1) // each build then reuses the packages that the previous one compiled
+	if err != nil {
+		return err
+	}
+	defer release()
+	command := exec.Command("nice", append([]string{"go"}, arguments...)...)
+	command.Dir = sourceDirectory
+	command.Env = append(command.Environ(), "CGO_ENABLED=0") // as released; with cgo, Pebble uses C for memory and zstd
+	command.Env = append(append(command.Env, environment...), fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), 6)))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("go %q in %s: %w\n%s", arguments, sourceDirectory, err, output)
+	}
+	return nil
+}
+
+func runGoBuild(sourceDirectory string, arguments ...string) error {
+	return RunCompiler(sourceDirectory, nil, append([]string{"build", "-buildvcs=false", "-ldflags=-w"}, arguments...)...)
+}
 
 func (b *Build) compileBinary() (string, error) {
-	compilerMutex.Lock()
-	defer compilerMutex.Unlock()
 	outputDirectory, err := os.MkdirTemp(buildDirectory, "")
 	if err != nil {
 		return "", err
@@ -66,17 +85,12 @@ func (b *Build) compileBinary() (string, error) {
 	}
 	program := cmp.Or(b.program, "haystore")
 	executable := filepath.Join(outputDirectory, program)
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", executable, filepath.Join(moduleDirectory, "cmd", program))
-	command.Env = append(os.Environ(), "CGO_ENABLED=0") // as released; with cgo, Pebble uses C for memory and zstd
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w\n%s", err, output)
-	}
-	return executable, nil
+	return executable, runGoBuild(moduleDirectory, "-overlay", overlayPath, "-o", executable, "./cmd/"+program)
 }
 
 // ReadSources returns the binary's Go files by path. Reading them all also makes "go test" notice any change.
 func ReadSources() (map[string]string, error) {
-	return overlay.ReadSources(moduleDirectory, "cmd", "client", "internal", "test/faults")
+	return overlay.ReadSources(moduleDirectory, "cmd", "client", "deploy", "internal", "test/faults")
 }
 
 const environmentSource = `package main

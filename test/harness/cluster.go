@@ -66,9 +66,12 @@ type Cluster struct {
 	hasEdgeCases bool
 }
 
-// StartCluster returns once both sites accept uploads. The cluster is killed when the test ends.
+// StartCluster returns once both sites accept uploads, and every gateway of a new cluster uses the newest cluster version.
+// The cluster is killed when the test ends.
 func StartCluster(t testing.TB, options Options) *Cluster {
 	directory, basePort := ReserveDirectoryAndPorts(t)
+	build := cmp.Or(options.Build, ReleaseBuild)
+	ReleaseBuild.GetExecutable(t) // so that no command of a Shell waits for the compiler
 	if options.Prepare != nil {
 		options.Prepare(directory)
 	}
@@ -76,7 +79,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Directory:      directory,
-		Executable:     cmp.Or(options.Build, ReleaseBuild).GetExecutable(t),
+		Executable:     build.GetExecutable(t),
 		NodesPerSite:   cmp.Or(options.NodesPerSite, 3),
 		BasePort:       cmp.Or(options.BasePort, basePort),
 		DisksPerNode:   options.DisksPerNode,
@@ -100,6 +103,10 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	require.NoError(t, err)
 	c.Client = history.NewClient(&history.Recorder{File: file}, description.Token)
 	t.Cleanup(func() { c.Client.Close(); _ = file.Close() })
+	limitsVersion := slices.ContainsFunc(options.Settings, func(setting string) bool { return strings.HasPrefix(setting, "directory.max_cluster_version=") })
+	if !build.isEarlierRelease && !limitsVersion && options.Prepare == nil {
+		c.WaitForNewestVersion(c.ListNodes()...)
+	}
 	return c
 }
 
@@ -169,7 +176,7 @@ func (c *Cluster) GetPlanPath(name string) string {
 	return filepath.Join(c.Directory, name+".faults")
 }
 
-// UpdatePlan changes the faults of a process of FaultsBuild. It takes effect within faults.PollInterval.
+// UpdatePlan changes the faults of a process of FaultsBuild. It applies to every later disk operation, transfer and clock reading.
 func (c *Cluster) UpdatePlan(process clusterfile.Process, change func(*faults.Plan)) {
 	plan := c.plans[process.Name]
 	change(&plan)

@@ -30,7 +30,7 @@ func (f shardFile) getPath() string {
 	return filepath.Join(f.directory, f.name.String()+volume.DataSuffix)
 }
 
-// indexContents scans the data files as docs/formats.md describes them, so it also finds needles that no index has.
+// indexContents scans the data files as docs/reference/formats.md describes them, so it also finds needles that no index has.
 func indexContents(shards map[siteVolume][]shardFile) (map[siteContent][]shardFile, error) {
 	const recordAlignment, needleHeaderSize = 512, 48
 	index := map[siteContent][]shardFile{}
@@ -96,9 +96,9 @@ func (c *Cluster) verifyChecksums() error {
 	return err
 }
 
-// WaitUntilErased is WaitUntilRedundant that also requires the deleted objects to have left the disks, and every
+// WaitUntilPurged is WaitUntilRedundant that also requires the deleted objects to have left the disks, and every
 // checksum to be valid. No request may be in progress.
-func (c *Cluster) WaitUntilErased() {
+func (c *Cluster) WaitUntilPurged() {
 	c.T.Helper()
 	WaitUntil(c.T, "the disks hold the live objects and no deleted one", func() error {
 		if err := c.checkContents(); err != nil {
@@ -117,11 +117,11 @@ func (c *Cluster) ListObjects() []history.ListedObject {
 }
 
 // DeleteOrphans checks the listing against the history, and deletes the objects whose ID no client received, as
-// docs/admin.md advises. unrecorded is the listing from before the first recorded upload.
+// docs/reference/admin.md advises. unrecorded is the listing from before the first recorded upload.
 func (c *Cluster) DeleteOrphans(unrecorded []history.ListedObject) {
 	c.T.Helper()
 	var orphans []history.ListedObject
-	// The duplicate of a hedged upload is listed for the "some seconds" of docs/admin.md. No other violation may appear at all.
+	// The duplicate of a hedged upload is listed for the "some seconds" of docs/reference/admin.md. No other violation may appear at all.
 	const duplicateTimeout = 10 * time.Second
 	deadline := time.Now().Add(duplicateTimeout)
 	WaitUntil(c.T, "every orphan is explained", func() (err error) {

@@ -25,7 +25,7 @@ func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
 	shell.RunCommand("admin", "compact", "--all", "--wait")
 	replicated, large := c.UploadObject(url, 300_000), c.UploadObject(url, 17<<20)
 	shell.RunCommand("admin", "seal", "--all", "--wait")
-	c.WaitUntilErased()
+	c.WaitUntilPurged()
 	c.KillProcesses(c.ListProcesses()...)
 
 	shards, _, err := c.listShards()

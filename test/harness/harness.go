@@ -12,11 +12,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mipic/haystore/internal/lab/devcluster"
 )
@@ -29,9 +31,8 @@ var moduleDirectory, buildDirectory string
 
 // RunTests is the TestMain of every package that starts clusters.
 func RunTests(m *testing.M) {
-	// Packages run side by side too, and more clusters would starve the processes, whose promises have time limits.
-	// A single one would leave a larger machine idle while a test waits for a lease to expire. The command line overrides this.
-	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.NumCPU()/10, min(runtime.NumCPU()/2, 2), 1))); err != nil {
+	// More clusters would starve the processes, whose promises have time limits. The command line overrides this.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.NumCPU()*3/8, min(runtime.NumCPU()/2, 2), 1))); err != nil {
 		panic(err)
 	}
 	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
@@ -46,16 +47,35 @@ func RunTests(m *testing.M) {
 	m.Run()
 }
 
+// selectParentDirectory returns a tmpfs, unless TMPDIR is set or the tmpfs is too small, as in a container. On a disk that
+// hundreds of processes share, one test's writes delay the syncs of all others by seconds, and those then refuse uploads.
+func selectParentDirectory() string {
+	const tmpfsDirectory, minFreeBytes = "/dev/shm", 8 << 30
+	var status unix.Statfs_t
+	if os.Getenv("TMPDIR") == "" && unix.Statfs(tmpfsDirectory, &status) == nil &&
+		status.Flags&unix.ST_NOEXEC == 0 && status.Bavail*uint64(status.Bsize) >= minFreeBytes {
+		return tmpfsDirectory
+	}
+	return os.TempDir()
+}
+
 // ReserveDirectoryAndPorts runs the test in parallel with others, and returns a directory and a range of free ports for
 // one cluster. The directory is kept if the test fails.
 func ReserveDirectoryAndPorts(t testing.TB) (directory string, basePort int) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
+	parentDirectory := "" // benchmarks measure the disk
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
+		// -parallel limits the clusters of all packages together. A single one would leave the machine idle while a lease expires.
+		release, err := acquireSemaphore("cluster", max(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int), 2))
+		require.NoError(t, err)
+		t.Cleanup(release)
+		parentDirectory = selectParentDirectory()
 	}
-	directory, err := os.MkdirTemp("", "haystore-test-") //nolint:usetesting // t.TempDir would not outlive a failure
+	testName, _, _ := strings.Cut(t.Name(), "/")
+	directory, err := os.MkdirTemp(parentDirectory, "haystore-test-"+testName+"-") //nolint:usetesting // t.TempDir would not outlive a failure
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {

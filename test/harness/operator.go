@@ -127,9 +127,9 @@ func (s Shell) ConvertAll() {
 	s.RunCommand("admin", "convert", "--all", "--wait")
 }
 
-// EraseObjects seals and compacts every volume, and requires the deleted objects ids to be erased. It repeats that once,
+// PurgeObjects seals and compacts every volume, and requires the deleted objects ids to be erased. It repeats that once,
 // and only for the duplicate of a hedged upload, whose tombstone may follow the compaction.
-func (s Shell) EraseObjects(ids ...string) {
+func (s Shell) PurgeObjects(ids ...string) {
 	s.T.Helper()
 	var output string
 	var err error
@@ -202,16 +202,22 @@ func ListIDs(uploads []history.Event) (ids []string) {
 	return ids
 }
 
-// FetchAsAdmin returns the body of a successful GET.
-func (c *Cluster) FetchAsAdmin(url string) []byte {
+// FetchAsAdmin returns the body of a successful GET, which it repeats while it gets 503.
+func (c *Cluster) FetchAsAdmin(url string) (body []byte) {
 	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, url, nil)
 	require.NoError(c.T, err)
 	request.Header.Set("Authorization", "Bearer "+c.GetDescription().AdminToken)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(c.T, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(c.T, err)
-	require.Equal(c.T, http.StatusOK, response.StatusCode, "%s", body)
+	WaitUntil(c.T, url+" is available", func() error {
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(c.T, err)
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
+		require.NoError(c.T, err)
+		if response.StatusCode == http.StatusServiceUnavailable {
+			return fmt.Errorf("status 503: %s", body)
+		}
+		require.Equal(c.T, http.StatusOK, response.StatusCode, "%s", body)
+		return nil
+	})
 	return body
 }

@@ -4,22 +4,50 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/cluster"
 )
 
-// previousCommit is the release of cluster version 1, and version2Commit that of version 2.
-const previousCommit, version2Commit = "973e8bc", "4475eda"
+// The releases of the cluster versions.
+const version1Commit, version2Commit, version3Commit = "973e8bc", "4475eda", "0bd3ce0"
 
-var previousBuild, version2Build Build
+var version1Build, version2Build, version3Build Build
 
 // NewMutatedBuild returns the released binary with changed sources.
 func NewMutatedBuild(mutations ...Mutation) *Build { return &Build{mutations: mutations} }
 
-// GetPreviousBuild returns the release of cluster version 1.
-func GetPreviousBuild(t testing.TB) *Build { return compileRelease(t, &previousBuild, previousCommit) }
+// GetVersion1Build returns the release of cluster version 1.
+func GetVersion1Build(t testing.TB) *Build { return compileRelease(t, &version1Build, version1Commit) }
 
 // GetVersion2Build returns the release of cluster version 2.
 func GetVersion2Build(t testing.TB) *Build { return compileRelease(t, &version2Build, version2Commit) }
+
+// GetVersion3Build returns the release of cluster version 3.
+func GetVersion3Build(t testing.TB) *Build { return compileRelease(t, &version3Build, version3Commit) }
+
+// WaitForNewestVersion waits until the gateways know of its commit, which follows the start of a cluster by about a second.
+func (c *Cluster) WaitForNewestVersion(gateways ...clusterfile.Process) {
+	expected := fmt.Sprintf("haystore_gateway_cluster_version %d\n", cluster.NewestVersion)
+	for _, gateway := range gateways {
+		WaitUntil(c.T, gateway.Name+" knows the newest cluster version", func() error {
+			if !strings.Contains(string(c.FetchAsAdmin(gateway.URL+"/metrics")), expected) {
+				return fmt.Errorf("its metrics lack %q", expected)
+			}
+			return nil
+		})
+	}
+}
+
+// SwitchBuild kills processes and starts them with build.
+func (c *Cluster) SwitchBuild(build *Build, processes ...clusterfile.Process) {
+	c.T.Helper()
+	c.SetExecutable(build.GetExecutable(c.T))
+	c.KillProcesses(processes...)
+	c.StartProcesses(processes...)
+}
 
 // compileRelease compiles commit from the repository's history, or skips the test without it.
 func compileRelease(t testing.TB, build *Build, commit string) *Build {
@@ -27,12 +55,13 @@ func compileRelease(t testing.TB, build *Build, commit string) *Build {
 		t.Skipf("builds commit %s from the Git history", commit)
 	}
 	build.once.Do(func() {
-		const script = `mkdir "$2" && git archive "$1" | tar -x -C "$2" && CGO_ENABLED=0 go build -C "$2" -buildvcs=false -ldflags=-w ./cmd/haystore`
 		directory := filepath.Join(buildDirectory, commit)
-		command := exec.Command("sh", "-c", script, "sh", commit, directory)
-		command.Dir, build.path = moduleDirectory, filepath.Join(directory, "haystore")
+		command := exec.Command("sh", "-c", `mkdir "$2" && git archive "$1" | tar -x -C "$2"`, "sh", commit, directory)
+		command.Dir, build.path, build.isEarlierRelease = moduleDirectory, filepath.Join(directory, "haystore"), true
 		if output, err := command.CombinedOutput(); err != nil {
-			build.err = fmt.Errorf("build commit %s: %w\n%s", commit, err, output)
+			build.err = fmt.Errorf("extract commit %s: %w\n%s", commit, err, output)
+		} else {
+			build.err = runGoBuild(directory, "./cmd/haystore")
 		}
 	})
 	return build

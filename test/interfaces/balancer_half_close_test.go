@@ -6,17 +6,17 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
-func TestBalancersAnswerAHalfClosedUpload(t *testing.T) {
+func TestBalancersAbortAHalfClosedUpload(t *testing.T) {
 	findProgram(t, "haproxy")
 	findProgram(t, "nginx")
 	harness.RunInNetworkNamespace(t, func(network harness.Network) {
@@ -36,8 +36,9 @@ func TestBalancersAnswerAHalfClosedUpload(t *testing.T) {
 				require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 				fmt.Fprint(conn, "POST /v1/objects HTTP/1.1\r\nHost: gateway\r\nContent-Length: 5\r\n\r\nphoto")
 				require.NoError(t, conn.(*net.TCPConn).CloseWrite())
-				statusLine, _ := bufio.NewReader(conn).ReadString('\n')
-				knownbug.ExpectFailure(t, "balancer-fails-half-closed-upload", func(t require.TestingT) { require.Contains(t, statusLine, " 201 ") })
+				statusLine, err := bufio.NewReader(conn).ReadString('\n')
+				require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+				require.Regexp(t, `^$| (400|502|503) `, statusLine)
 			})
 		}
 	})

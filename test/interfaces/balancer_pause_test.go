@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -27,7 +26,7 @@ func TestProxiesKeepAnIdleConnectionForAnHour(t *testing.T) {
 }
 
 // Linux resets a closed socket whose peer has had no window for some minutes.
-func TestBalancersKeepTheSocketOfAPausedLastResponse(t *testing.T) {
+func TestBalancersCloseTheSocketOfAPausedLastResponse(t *testing.T) {
 	// contentLength exceeds the client's receive buffer, and fits into the balancer's send buffer.
 	const contentLength, connectionCount, finWait1State = 300_000, 20, 4
 	findProgram(t, "haproxy")
@@ -55,9 +54,7 @@ func TestBalancersKeepTheSocketOfAPausedLastResponse(t *testing.T) {
 	for _, program := range []string{"nginx", "haproxy"} {
 		t.Run(program, func(t *testing.T) {
 			hasOrphan := startDownloads(t, program)
-			knownbug.ExpectFailure(t, "balancers-truncate-pause-near-end", func(t require.TestingT) {
-				require.Never(t, hasOrphan, 30*time.Second, 50*time.Millisecond)
-			})
+			require.Eventually(t, hasOrphan, 30*time.Second, 50*time.Millisecond)
 		})
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
-	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/test/harness"
 )
 

@@ -46,6 +46,7 @@ func waitForStatusCode(t *testing.T, url string, expected int) {
 }
 
 func TestLoadBalancersKeepServing(t *testing.T) {
+	t.Parallel()
 	for program, fileName := range harness.BalancerFiles {
 		t.Run(program, func(t *testing.T) {
 			findProgram(t, program)
@@ -60,11 +61,10 @@ func TestLoadBalancersKeepServing(t *testing.T) {
 			}
 			defer repeatUntilStopped(t, readObject)()
 
-			spare, err := store.Put(t.Context(), strings.NewReader("spare"), "")
-			require.NoError(t, err)
+			spareID := client.ID(c.UploadObject(url, 5).ID)
 			c.SetLinkCut([2]bool{true, true})
 			waitForStatusCode(t, c.Sites[0].Nodes[0].URL+"/readyz/uploads", http.StatusServiceUnavailable)
-			require.ErrorIs(t, store.Delete(t.Context(), spare.ID), client.ErrUnavailable)
+			require.ErrorIs(t, store.Delete(t.Context(), spareID), client.ErrUnavailable)
 			c.SetLinkCut([2]bool{})
 			c.WaitUntilRecovered()
 			c.UploadObject(url, 1)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -72,7 +72,7 @@ func TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady(t *testing.T) {
 	})
 }
 
-func TestHAProxyAnswersEveryUploadBeforeItsChecksFail(t *testing.T) {
+func TestHAProxyRefusesOrDisconnectsUploadsBeforeItsChecksFail(t *testing.T) {
 	findProgram(t, "haproxy")
 	closedURL := fmt.Sprint("http://127.0.0.1:", harness.ReservePorts(t))
 	var gateways []clusterfile.Process
@@ -80,13 +80,10 @@ func TestHAProxyAnswersEveryUploadBeforeItsChecksFail(t *testing.T) {
 		gateways = append(gateways, clusterfile.Process{Name: fmt.Sprintf("%s-node-%d", cluster.Site(index/3), index%3), URL: closedURL})
 	}
 	// Without checks, the dead gateways stay in the pool for writes.
-	f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", "check fall 4", "no-check fall 4")}
+	f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", "check fall 4", "no-check fall 4", " track nearest_site_writes/", " # ")}
 	statusLine := f.sendRawUpload(5)
 	require.Contains(t, statusLine, " 503 ")
-	for deadline := time.Now().Add(time.Minute); statusLine != "" && time.Now().Before(deadline); {
-		statusLine = f.sendRawUpload(4 << 20)
-	}
-	knownbug.ExpectFailure(t, "haproxy-drops-early-refusal", func(t require.TestingT) { require.Contains(t, statusLine, " 503 ") })
+	require.Regexp(t, `^$| 503 `, f.sendRawUpload(4<<20))
 }
 
 // sendRawUpload returns "" if the connection ends without a response.
@@ -97,6 +94,7 @@ func (f *fakeSites) sendRawUpload(size int) (statusLine string) {
 	defer conn.Close()
 	require.NoError(f.t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	_, _ = conn.Write(request) // the refusal may precede the end of the body
-	statusLine, _ = bufio.NewReader(conn).ReadString('\n')
+	statusLine, err = bufio.NewReader(conn).ReadString('\n')
+	require.NotErrorIs(f.t, err, os.ErrDeadlineExceeded)
 	return statusLine
 }

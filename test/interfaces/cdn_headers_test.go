@@ -3,12 +3,15 @@ package interfaces
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -41,6 +44,55 @@ func TestCDNPassesRangesAndConditionsOfPrivateReads(t *testing.T) {
 			require.NoError(t, response.Body.Close())
 			require.Equal(t, expected, response.StatusCode, path)
 		}
+	}
+}
+
+// getThroughProxy runs a shipped configuration in front of fake gateways, and returns the header of the first 200 for path.
+func getThroughProxy(t *testing.T, program, fileName, path string, serve http.HandlerFunc) (header http.Header) {
+	findProgram(t, program)
+	origin := httptest.NewServer(serve)
+	t.Cleanup(origin.Close)
+	var gateways []clusterfile.Process
+	for index := range 6 {
+		gateways = append(gateways, clusterfile.Process{Name: fmt.Sprintf("%c-node-%d", 'a'+index/3, index%3), URL: origin.URL})
+	}
+	url := harness.StartBalancer(t, gateways, program, fileName, "127.0.0.1:8081", fmt.Sprint("127.0.0.1:", harness.ReservePorts(t)), "/var/cache/nginx", t.TempDir())
+	harness.WaitUntil(t, fileName+" answers 200", func() error {
+		response, err := http.Get(url + path)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if header = response.Header; response.StatusCode != http.StatusOK {
+			return fmt.Errorf("status %d", response.StatusCode)
+		}
+		return nil
+	})
+	return header
+}
+
+// A gateway would serve the original path from a bucket, and the cache would store that under the ID.
+func TestCDNFetchesThePathOfItsCacheKey(t *testing.T) {
+	header := getThroughProxy(t, "nginx", "cdn-nginx.conf", "/bucket/../v1/objects/id", func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Request-Target", request.RequestURI)
+	})
+	require.Equal(t, "/v1/objects/id", header.Get("Request-Target"))
+}
+
+func TestProxiesPassTheLargestStoredHeaders(t *testing.T) {
+	for _, proxy := range []struct {
+		program, fileName string
+		// Each field has 36 bytes.
+		fieldCount int
+	}{{"nginx", "cdn-nginx.conf", 112}, {"nginx", "nginx.conf", 256}, {"haproxy", "haproxy.cfg", 256}} {
+		t.Run(proxy.fileName, func(t *testing.T) {
+			header := getThroughProxy(t, proxy.program, proxy.fileName, "/v1/objects/id", func(response http.ResponseWriter, _ *http.Request) {
+				for index := range proxy.fieldCount {
+					response.Header().Set(fmt.Sprintf("X-Amz-Meta-%03d", index), strings.Repeat("v", 18))
+				}
+			})
+			require.Greater(t, len(header), proxy.fieldCount)
+		})
 	}
 }
 

@@ -19,16 +19,11 @@ func TestInstalledBinaryIsStaticAndRunsTheMainJob(t *testing.T) {
 	source, binaryDirectory := filepath.Join(directory, "clone"), t.TempDir()
 	require.NoError(t, os.Mkdir(source, 0o700))
 	runProgram(t, "cp", "-r", "../../go.mod", "../../go.sum", "../../cmd", "../../client", "../../internal", source)
-	runProgram(t, "env", "CGO_ENABLED=0", "GOBIN="+binaryDirectory, "go", "-C", source, "install", "./cmd/haystore")
+	require.NoError(t, harness.RunCompiler(source, []string{"GOBIN=" + binaryDirectory}, "install", "./cmd/haystore"))
 	require.NoError(t, os.RemoveAll(source))
 
 	session := devSession{t, filepath.Join(binaryDirectory, "haystore"), directory, basePort}
-	binary, err := elf.Open(session.executable)
-	require.NoError(t, err)
-	defer binary.Close()
-	for _, segment := range binary.Progs {
-		require.NotContains(t, []elf.ProgType{elf.PT_INTERP, elf.PT_DYNAMIC}, segment.Type)
-	}
+	requireStaticBinary(t, session.executable)
 
 	session.startDev("--nodes-per-site", "2")
 	clusterPath := filepath.Join(directory, "cluster.json")
@@ -38,4 +33,13 @@ func TestInstalledBinaryIsStaticAndRunsTheMainJob(t *testing.T) {
 	output, _ = runProgram(t, session.executable, "get", "--cluster", clusterPath, "--site", "b", id)
 	require.True(t, string(content) == output)
 	session.requireSuccess("delete", "--cluster", clusterPath, id)
+}
+
+func requireStaticBinary(t *testing.T, path string) {
+	binary, err := elf.Open(path)
+	require.NoError(t, err)
+	defer binary.Close()
+	for _, segment := range binary.Progs {
+		require.NotContains(t, []elf.ProgType{elf.PT_INTERP, elf.PT_DYNAMIC}, segment.Type)
+	}
 }

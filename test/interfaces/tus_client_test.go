@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/api/gateway"
+	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -86,7 +86,7 @@ func (p *stallingProxy) requireResumption(t *testing.T) {
 	require.InEpsilon(t, stalledSize/2, p.resumedOffset.Load(), 0.02, "the bytes before the stall must be kept")
 }
 
-// documentedTusOptions is what docs/uploads.md adds to the defaults of tus-js-client.
+// documentedTusOptions is what docs/use/uploads.md adds to the defaults of tus-js-client.
 const documentedTusOptions = `{onAfterResponse: (request, response) => { if (request.getMethod() === "HEAD" && response.getStatus() >= 500) throw new Error("retry") }}`
 
 // uploadScript is JavaScript for both runtimes.

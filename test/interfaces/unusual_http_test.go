@@ -22,7 +22,7 @@ import (
 func checkUnusualHTTP(t *testing.T, c *harness.Cluster) {
 	const content = "0123456789"
 	a := getApplication(c)
-	path := a.uploadContent(t, `multipart/form-data; boundary="a b"`, []byte(content))
+	path := a.uploadContent(t, `multipart/mixed; boundary="a b"`, []byte(content))
 	formatRequest := func(method, target, headerLines, body string) string {
 		return fmt.Sprintf("%s %s HTTP/1.1\r\nhost: test\r\nauthorization: bearer %s\r\n%s\r\n%s", method, target, a.token, headerLines, body)
 	}

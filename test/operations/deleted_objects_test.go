@@ -90,7 +90,7 @@ func TestRunbookDeletedObjects(t *testing.T) {
 	require.True(t, isOnDisk(contents[clip][:32]))
 	shell.RunCommand("admin", "seal", "--all", "--wait")
 	shell.RunCommand("admin", "compact", string(clip[:16]), "--wait")
-	waitForErasure := func(argument string) {
+	waitForPurge := func(argument string) {
 		harness.WaitUntil(t, "the bytes are erased", func() error {
 			_, err := shell.TryCommand("admin", "erasure-status", argument)
 			return err
@@ -102,7 +102,7 @@ func TestRunbookDeletedObjects(t *testing.T) {
 		}
 	}
 	shell.RunCommand("admin", "compact", "--all", "--wait")
-	waitForErasure(listPath)
+	waitForPurge(listPath)
 	for id, content := range contents {
 		require.Equal(t, id == live, isOnDisk(content[:32]))
 	}

@@ -2,6 +2,8 @@ package operations
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -98,14 +100,35 @@ func TestRunbookRestoreWritesAfterAFailedCommand(t *testing.T) {
 	// Only the stuck members can grant the leases that the restarted stores need.
 	c.KillProcesses(c.ListProcesses()...)
 	c.StartProcesses(c.ListSiteProcesses(cluster.SiteA)...)
+	c.ConfirmDisks(cluster.SiteA)
 	c.AuditObjects(time.Minute)
 	c.RequireNoViolations()
 	c.StartProcesses(c.ListSiteProcesses(cluster.SiteB)...)
 
 	c.KillProcesses(site.Directory...)
 	shell.RunCommand("directory", "backup", "--config", c.GetConfigPath(site.Directory[0].Name), "--output", c.GetFilePath("backup.gz"), "--from-disk")
+	corruptLogTail(t, site.Directory[0].DataDirectory)
+	shell.RequireRefusal("may lack committed entries", "directory", "backup", "--config", c.GetConfigPath(site.Directory[0].Name), "--output", c.GetFilePath("partial.gz"), "--from-disk")
+	shell.RunCommand("verify", c.GetFilePath("partial.gz"))
 	c.DestroyProcesses(site.Directory...)
 	c.BootstrapDirectory(cluster.SiteA)
 	c.PopulateCluster(6)
 	c.VerifyAllObjects()
+}
+
+// corruptLogTail zeroes the last 32 KiB block that a member has written to its newest write-ahead log.
+func corruptLogTail(t *testing.T, dataDirectory string) {
+	const blockSize = 32 << 10
+	paths, err := filepath.Glob(filepath.Join(dataDirectory, "state", "*.log"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[len(paths)-1])
+	require.NoError(t, err)
+	lastBlock := content[:min(blockSize, len(content))]
+	for block := range slices.Chunk(content, blockSize) {
+		if len(block) > 11 && slices.Equal(block[7:11], content[7:11]) { // a recycled file also has blocks with an earlier log number
+			lastBlock = block
+		}
+	}
+	clear(lastBlock)
+	require.NoError(t, os.WriteFile(paths[len(paths)-1], content, 0o600))
 }

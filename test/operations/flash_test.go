@@ -55,7 +55,7 @@ func TestVolumesOpenOnFlashAndLeaveAsStripes(t *testing.T) {
 	c.VerifyAllObjects()
 }
 
-func TestVolumesStayOnFlashUntilADiskIsLost(t *testing.T) {
+func TestVolumesStayOnFlashAfterADiskIsLost(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{
 		HasFlash: true, VolumeSize: units.MiB,
 		Settings: []string{harness.NoCache, harness.NoRecordCache, "directory.flash_free_share=0", "directory.detector.down_after=2s", "directory.detector.repair_grace=1s"},
@@ -65,12 +65,15 @@ func TestVolumesStayOnFlashUntilADiskIsLost(t *testing.T) {
 	require.Zero(t, hardCount)
 
 	node := c.FindHolder(cluster.SiteA, c.UploadObject(c.Sites[0].Nodes[0].URL, 1000))
+	earlierVolumes := listTiers(c)
 	c.KillProcesses(node)
 	require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "flash")))
 	c.StartProcesses(node)
 	c.PopulateCluster(10)
 	c.WaitUntilRedundant()
-	_, hardCount = countShards(c)
-	require.Positive(t, hardCount, "repairs write to hard disks")
+	tiers := listTiers(c)
+	for id := range earlierVolumes { // a later one may have opened before the new flash disk was inventoried
+		require.NotContains(t, tiers[id], "H", "the repair of volume %s has changed its tier", id)
+	}
 	c.VerifyAllObjects()
 }

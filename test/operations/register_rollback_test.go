@@ -2,6 +2,8 @@ package operations
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,4 +34,23 @@ func TestOldDataDirectoriesOfAllHoldersGiveNoSecondObject(t *testing.T) {
 	c.WaitForRegisterHolders(cluster.SiteA, 3)
 	registers.AddTusUpload(url) // waits until the holders vote
 	require.NotZero(t, registers.RequireUnchangedOrRefused(url))
+}
+
+// Both directories restart too, so neither knows the position of the old log.
+func TestUndetectedOldLogGivesNoSecondObjectWhileTheLastHolderIsDown(t *testing.T) {
+	c, _, _ := startClusterWithRegisters(t, harness.Options{NodesPerSite: 3}, 0)
+	old, last, outdated, url := c.Sites[0].Nodes[0], c.Sites[0].Nodes[1], c.Sites[0].Nodes[2], c.Sites[1].Nodes[0].URL
+	logPath := filepath.Join(old.DataDirectory, "registers")
+	oldLog := harness.ReadFileContent(t, logPath)
+	c.KillProcesses(outdated)
+	registers := c.CreateRegisters(old.URL, 6)
+	c.KillProcesses(c.ListProcesses()...)
+	require.NoError(t, os.WriteFile(logPath, oldLog, 0o600))
+	c.StartProcesses(append(slices.Concat(c.ListSiteProcesses(cluster.SiteB), c.Sites[0].Directory), old, outdated)...)
+	c.UploadObject(url, 1000)
+	registers.AddTusUpload(old.URL) // a new register needs no refill
+	require.NotZero(t, registers.RequireUnchangedOrRefused(url))
+	c.StartProcesses(last)
+	c.WaitForRegisterHolders(cluster.SiteA, 3)
+	registers.RequireUnchanged(url)
 }

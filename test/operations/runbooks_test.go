@@ -21,7 +21,7 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// Each test in this file follows the section of docs/operations.md that names it.
+// Each test in this file follows the section of docs/operate/operations.md that names it.
 
 func TestRunbookDeploy(t *testing.T) {
 	directory, port := harness.ReserveDirectoryAndPorts(t)
@@ -271,7 +271,7 @@ func TestEveryRunbookNamesItsTest(t *testing.T) {
 	for _, path := range paths {
 		sources += string(harness.ReadFileContent(t, path))
 	}
-	for _, section := range strings.Split(string(harness.ReadFileContent(t, "../../docs/operations.md")), "\n## ")[1:] {
+	for _, section := range strings.Split(string(harness.ReadFileContent(t, "../../docs/operate/operations.md")), "\n## ")[1:] {
 		title, _, _ := strings.Cut(section, "\n")
 		match := regexp.MustCompile("Tests?:\\s`(\\w+)`").FindStringSubmatch(section)
 		require.True(t, match != nil && strings.Contains(sources, "func "+match[1]+"("), "section %q names no existing test", title)

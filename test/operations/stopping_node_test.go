@@ -5,12 +5,10 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -19,18 +17,6 @@ func TestRestartIsRefusedBesideAStoppingNode(t *testing.T) {
 	c.WaitForRegisterHolders(cluster.SiteA, 3)
 	runBesideStoppingNode(t, c, func(otherName string) {
 		c.GetShell().RequireRefusal("would have no quorum", "admin", "safe-to-restart", otherName)
-	})
-}
-
-func TestRestartIsRefusedBesideAStoppingNodeOfVersion2(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Settings: []string{"gateway.withdraw_delay=10m", "directory.max_cluster_version=2"}})
-	runBesideStoppingNode(t, c, func(otherName string) {
-		_, err := c.GetShell().TryCommand("admin", "safe-to-restart", otherName)
-		for attempt := 1; err != nil && attempt < 20; attempt++ { // a busy machine can cause a refusal too
-			time.Sleep(500 * time.Millisecond)
-			_, err = c.GetShell().TryCommand("admin", "safe-to-restart", otherName)
-		}
-		knownbug.ExpectFailure(t, "restart-check-ignores-stopping-node", func(t require.TestingT) { require.Error(t, err) })
 	})
 }
 

@@ -3,11 +3,11 @@ package recovery
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,6 +19,8 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
+const pausedUploadSize = manifest.PartSize + 100_000
+
 // pausedUpload is an upload whose first part is stored, and whose last byte is not sent yet.
 type pausedUpload struct {
 	content  []byte
@@ -29,10 +31,16 @@ type pausedUpload struct {
 func (u pausedUpload) getSample() []byte { return u.content[:32] }
 
 func startPausedUpload(c *harness.Cluster, url string) pausedUpload {
+	return startPausedUploadWithLength(c, url, -1)
+}
+
+// startPausedUploadWithLength takes a contentLength of pausedUploadSize, or -1 for a chunked body.
+func startPausedUploadWithLength(c *harness.Cluster, url string, contentLength int64) pausedUpload {
 	source, body := io.Pipe()
-	u := pausedUpload{content: needletest.GenerateContent(c.LastSeed.Add(1), manifest.PartSize+100_000), body: body, location: make(chan string, 1)}
+	u := pausedUpload{content: needletest.GenerateContent(c.LastSeed.Add(1), pausedUploadSize), body: body, location: make(chan string, 1)}
 	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodPost, url+"/v1/objects", source)
 	require.NoError(c.T, err)
+	request.ContentLength = contentLength
 	request.Header.Set("Authorization", "Bearer "+c.GetDescription().Token)
 	c.T.Cleanup(func() { _ = body.Close() })
 	go func() {
@@ -87,9 +95,11 @@ func TestPartsOfVersion2SurviveTheReplacementOfTheOnlyDiskWithTheirManifest(t *t
 }
 
 func requirePartsSurviveDiskReplacement(t *testing.T, version cluster.Version) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{
-		harness.NoCache, "gateway.writer.volume_idle_timeout=1h", fmt.Sprintf("directory.max_cluster_version=%d", version),
-	}})
+	options := harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache, "gateway.writer.volume_idle_timeout=1h"}}
+	if version == cluster.Version2 {
+		options.Build = harness.GetVersion2Build(t)
+	}
+	c := harness.StartCluster(t, options)
 	nodes := c.ListNodes()
 	volumeID, _, _ := strings.Cut(c.UploadObject(nodes[0].URL, 17<<20).ID, "-")
 	c.KillProcesses(nodes...)
@@ -100,6 +110,9 @@ func requirePartsSurviveDiskReplacement(t *testing.T, version cluster.Version) {
 		for _, path := range paths {
 			require.NoError(t, os.Remove(path))
 		}
+	}
+	if version == cluster.Version2 {
+		c.SwitchBuild(harness.ReleaseBuild, slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
 	}
 	intact := nodes[0]
 	require.NoError(t, os.Rename(intact.DataDirectory, intact.DataDirectory+".intact"))

@@ -10,7 +10,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/history"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -79,7 +78,7 @@ func TestClusterThatStartsWithAllClocksAheadHidesNoObject(t *testing.T) {
 	upload := c.UploadWithTTL(url, 1000, 3600)
 	restartWithClockOffset(c, 48*time.Hour)
 	isHidden := isReportedNotFound(c, url, upload, harness.ConvergenceTimeout)
-	knownbug.ExpectFailure(t, "wrong-clocks-destroy-unexpired", func(t require.TestingT) { require.False(t, isHidden) })
+	require.False(t, isHidden)
 }
 
 func TestRollingRestartOfMembersAcceptsNoClockStep(t *testing.T) {

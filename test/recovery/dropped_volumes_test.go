@@ -84,7 +84,7 @@ func TestOldFilesOfADroppedVolumeAreErasedAfterARestore(t *testing.T) {
 		return err
 	})
 	c.BootstrapDirectory(cluster.SiteB)
-	c.WaitUntilErased()
+	c.WaitUntilPurged()
 	c.VerifyAllObjects()
 }
 

@@ -17,8 +17,8 @@ import (
 
 var volumePattern = regexp.MustCompile(`(?:\n|volume )([0-9a-f]{16})`)
 
-// eraseNamedVolumes deletes an object, and rewrites only the volumes that erasure-status names, until that succeeds.
-func eraseNamedVolumes(t *testing.T, c *harness.Cluster, upload history.Event) {
+// purgeNamedVolumes deletes an object, and rewrites only the volumes that erasure-status names, until that succeeds.
+func purgeNamedVolumes(t *testing.T, c *harness.Cluster, upload history.Event) {
 	shell := c.GetShell()
 	shell.RunCommand("delete", upload.ID)
 	harness.WaitUntil(t, "the object is erased", func() error {
@@ -45,13 +45,13 @@ func TestErasureCoversChunksDuplicatesAndParts(t *testing.T) {
 			content := history.Content{Seed: c.LastSeed.Add(1), Size: 20_000}
 			data, err := io.ReadAll(content.NewReader(0, content.Size))
 			require.NoError(t, err)
-			eraseNamedVolumes(t, c, history.Event{ID: uploadContent(urls, string(data)), Content: content})
+			purgeNamedVolumes(t, c, history.Event{ID: uploadContent(urls, string(data)), Content: content})
 		})
 	}
 	t.Run("parts", func(t *testing.T) {
 		upload := c.UploadObject(urls[0], 17<<20)
 		c.DeleteObject(urls[0], upload)
-		eraseNamedVolumes(t, c, upload)
+		purgeNamedVolumes(t, c, upload)
 	})
 }
 

@@ -189,7 +189,7 @@ func interruptJob(f *faultInjector, target clusterfile.Process) func() {
 			f.restartAndProbe(target)
 			return
 		}
-		time.Sleep(4 * faults.PollInterval) // the trap may trigger until the process has read its plan
+		time.Sleep(4 * faults.PollInterval) // an operation in progress may still trigger the trap
 		require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGCONT))
 		f.MayExit.Delete(target.Name)
 	}
@@ -342,10 +342,10 @@ func (f *faultInjector) flipBit(path string, random *rand.Rand, pickOffset func(
 }
 
 func TestManualListsEveryFault(t *testing.T) {
-	page := string(harness.ReadFileContent(t, "../../docs/testing.md"))
+	page := string(harness.ReadFileContent(t, "../../docs/develop/testing.md"))
 	requireListed := func(name string) {
 		if !strings.Contains(page, "`"+name+"`") {
-			t.Errorf("docs/testing.md does not list the fault %s", name)
+			t.Errorf("docs/develop/testing.md does not list the fault %s", name)
 		}
 	}
 	for _, kind := range soakProfile.kinds {

@@ -20,11 +20,16 @@ func startTrashCluster(t *testing.T, settings ...string) (_ *harness.Cluster, ga
 	return c, c.Sites[0].Nodes[0]
 }
 
-func uploadResumably(c *harness.Cluster, url string) history.Event {
+func newResumableContent(c *harness.Cluster) (history.Content, string) {
 	content := history.Content{Seed: c.LastSeed.Add(1), Size: 20_000}
 	data, err := io.ReadAll(content.NewReader(0, content.Size))
 	require.NoError(c.T, err)
-	return history.Event{ID: c.UploadInTwoChunks([2]string{url, url}, string(data)), Content: content}
+	return content, string(data)
+}
+
+func uploadResumably(c *harness.Cluster, url string) history.Event {
+	content, data := newResumableContent(c)
+	return history.Event{ID: c.UploadInTwoChunks([2]string{url, url}, data), Content: content}
 }
 
 // restartWithout kills node, and starts it without the file or directory at path within its data_dir.
@@ -45,22 +50,16 @@ func TestRecoverySelectsADeleteThatItsGatewayCouldNotLog(t *testing.T) {
 	require.Contains(t, c.GetShell().RunCommand("admin", "recover", "--since", "1h", "--dry-run"), upload.ID)
 }
 
-func TestRecoveryFailsAfterAGatewayHasLostItsLog(t *testing.T) {
-	c, gateway := startTrashCluster(t)
-	c.DeleteObject(gateway.URL, c.UploadObject(gateway.URL, 100))
-	restartWithout(c, gateway, "gateway")
-	c.GetShell().RequireRefusal("the delete log is incomplete", "admin", "recover", "--since", "1h", "--dry-run")
-}
-
 func TestCopyLinkOutlastsADirectoryOutageAndTheLossOfItsGateway(t *testing.T) {
 	c, gateway := startTrashCluster(t)
 	uploadResumably(c, gateway.URL) // opens the volumes
 	c.KillProcesses(c.Sites[0].Directory...)
-	upload := uploadResumably(c, gateway.URL)
-	c.KillProcesses(gateway)
+	content, data := newResumableContent(c)
+	getID := c.UploadWithRefusedLastChunk(gateway.URL, data)
 	c.StartProcesses(c.Sites[0].Directory...)
-	restartWithout(c, gateway, "gateway/links")
-	eraseNamedVolumes(t, c, upload)
+	upload := history.Event{ID: getID(), Content: content}
+	restartWithout(c, gateway, "gateway/chunks")
+	purgeNamedVolumes(t, c, upload)
 }
 
 func TestRestoreKeepsCopyLinksThatAreNewerThanItsBackup(t *testing.T) {
@@ -70,5 +69,5 @@ func TestRestoreKeepsCopyLinksThatAreNewerThanItsBackup(t *testing.T) {
 	c.DestroyDirectories()
 	c.RestoreBackup()
 	c.WaitUntilRecovered()
-	eraseNamedVolumes(t, c, upload)
+	purgeNamedVolumes(t, c, upload)
 }

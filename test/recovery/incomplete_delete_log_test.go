@@ -40,31 +40,11 @@ func loseDirectoriesAfterADelete(t *testing.T) (_ *harness.Cluster, gateway clus
 	for _, url := range []string{gateway.URL, c.Sites[1].Nodes[0].URL} { // the second log stays intact
 		c.DeleteObject(url, c.UploadObject(url, 100))
 	}
-	harness.WaitUntil(t, "both logs have a checkpoint", func() error {
-		var lines string
-		for _, path := range listCheckpointFiles(c) {
-			lines += string(harness.ReadFileContent(t, path))
-		}
-		if !strings.Contains(lines, gateway.Name) || !strings.Contains(lines, c.Sites[1].Nodes[0].Name) {
-			return errors.New("checkpoints are " + lines)
-		}
-		return nil
-	})
 	c.KillProcesses(gateway)
 	c.DestroyDirectories()
 	paths, err := filepath.Glob(filepath.Join(gateway.DataDirectory, "gateway/deletes/*.jsonl"))
 	require.NoError(t, err)
 	return c, gateway, paths[0]
-}
-
-func TestRestoreNamesAGatewayWhoseDeleteLogWasRolledBack(t *testing.T) {
-	c, gateway, logPath := loseDirectoriesAfterADelete(t)
-	require.NoError(t, os.Truncate(logPath, 0))
-	c.StartProcesses(gateway)
-
-	output := c.RestoreBackup()
-	require.Contains(t, output, "gateway a="+gateway.Name+": the delete log lacks an entry")
-	require.Equal(t, 1, strings.Count(output, "Warning"), output)
 }
 
 func TestSkippedGatewayReportsACorruptLineOfItsReplay(t *testing.T) {

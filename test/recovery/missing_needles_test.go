@@ -62,6 +62,7 @@ func rebuildSiteA(c *harness.Cluster) {
 
 // TestBadNeedleOfTheLastReplicaIsMissingUntilASourceReturns follows a needle through the alarm, accept-loss and its return.
 func TestBadNeedleOfTheLastReplicaIsMissingUntilASourceReturns(t *testing.T) {
+	t.Parallel()
 	for name, isSealed := range map[string]bool{"open": false, "sealed": true} {
 		t.Run(name, func(t *testing.T) {
 			c, uploads := startWithOpenVolume(t)

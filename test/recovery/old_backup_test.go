@@ -10,10 +10,10 @@ import (
 )
 
 func TestBackupFromBeforeTheUpgradeRemembersSkippedStores(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Settings: []string{"directory.max_cluster_version=2"}})
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Build: harness.GetVersion2Build(t)})
 	c.UploadObject(c.Sites[0].Nodes[0].URL, 1000)
 	c.SaveBackupOfAnyVersion()
-	c.PermitVersion3()
+	c.SwitchBuild(harness.ReleaseBuild, c.ListProcesses()...)
 	c.WaitForRegisterHolders(cluster.SiteA, 3)
 
 	c.DestroyDirectories()

@@ -24,7 +24,7 @@ func TestErasureAndTakedownCoverTheOriginalsOfARecoveredObject(t *testing.T) {
 		upload.ID = objectid.Pattern.FindAllString(output, 2)[1]
 	}
 	shell.RunCommand("admin", "takedown", upload.ID)
-	t.Run("erasure", func(t *testing.T) { eraseNamedVolumes(t, c, upload) })
+	t.Run("erasure", func(t *testing.T) { purgeNamedVolumes(t, c, upload) })
 	for _, id := range originalIDs {
 		shell.RequireRefusal("taken down", "admin", "recover", id)
 	}

@@ -94,10 +94,11 @@ func TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes(t *testing.T) {
 	require.NoError(t, err)
 	// The entry stands for a delete whose tombstone has reached no store.
 	deleteLog := trash.NewLog(vfs.OS{}, filepath.Join(gateway.DataDirectory, "gateway"), slog.New(slog.DiscardHandler))
-	require.NoError(t, deleteLog.RecordDeletes(trash.LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id}))
+	deleteLog.RecordDeletes(trash.LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id})
 	c.DestroyDirectories()
 	c.RestoreBackup()
-	c.StartProcesses(gateway) // the restore would read a running one
+	waitForOutput(c, other, text+",live", "erasure-status", text) // no running process knows of the gateway
+	c.StartProcesses(gateway)                                     // the restore would read a running one
 	waitForOutput(c, other, "deleted, but its bytes", "erasure-status", text)
 }
 
@@ -113,7 +114,7 @@ func TestErasureAfterARestoreWaitsForADiskThatIsNewerThanTheBackup(t *testing.T)
 	c.StartProcesses(replaced)
 	c.WaitUntilRecovered()
 	c.DeleteObject(gateway.URL, upload)
-	shell.EraseObjects(upload.ID)
+	shell.PurgeObjects(upload.ID)
 	killAndRemoveNode(c, replaced)
 	c.DestroyDirectories()
 	c.RestoreBackup()

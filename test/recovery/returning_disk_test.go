@@ -16,6 +16,7 @@ import (
 // TestOldOrEmptyDisksLoseNothing is the hardest case for sealing: the writer and all stores restart, and both
 // replicas in the writer's site have lost acknowledged needles of a volume that was still open.
 func TestOldOrEmptyDisksLoseNothing(t *testing.T) {
+	t.Parallel()
 	for name, isWiped := range map[string]bool{"rolled back": false, "wiped": true} {
 		t.Run(name, func(t *testing.T) {
 			c := harness.StartCluster(t, harness.Options{Settings: slices.Concat(harness.EagerJobs, []string{harness.NoCache, "gateway.writer.volume_idle_timeout=1h"})})
@@ -72,7 +73,10 @@ func TestOneIntactWriteReplicaLosesNothing(t *testing.T) {
 		require.NoError(t, os.Rename(target.DataDirectory+".snapshot", target.DataDirectory))
 	}
 	c.StartProcesses(slices.Concat(rolledBack, c.Sites[0].Directory, c.Sites[1].Directory)...)
-	c.GetShell().WaitForStatus("the intact node's copies are missed", func(status admin.Status) bool { return status.Summary.Data.State == "at risk" })
+	c.GetShell().WaitForStatus("the intact node's copies are missed", func(status admin.Status) bool {
+		// If the writer has reported a count after the snapshots, the directories also know that needles are missing.
+		return slices.Contains([]string{"at risk", "incomplete"}, status.Summary.Data.State) && status.Sites[1].Volumes.AtRisk > 0
+	})
 	time.Sleep(4 * time.Second) // several attempts to seal
 	c.StartProcesses(intact)
 	c.WaitUntilRecovered()

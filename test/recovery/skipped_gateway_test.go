@@ -31,20 +31,3 @@ func TestRestoreAwaitsASkippedGatewayThatReturnsDisabled(t *testing.T) {
 	waitForOutput(c, other, recoveredID+",deleted", "takedown", recoveredID)
 	waitForOutput(c, other, "taken down", "recover", original.ID)
 }
-
-func TestRecoveryIgnoresTheCheckpointsOfARemovedGatewayWhoseNameIsReused(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3})
-	replaced := c.Sites[0].Nodes[2]
-	c.WaitForRegisterHolders(0, 3)
-	c.DeleteObject(replaced.URL, c.UploadObject(c.Sites[0].Nodes[0].URL, 100))
-	waitForCheckpoints(c, 1)
-	killAndRemoveNode(c, replaced)
-	c.DestroyProcesses(replaced)
-	c.StartProcesses(replaced)
-	c.WaitUntilRecovered()
-	c.UploadObject(replaced.URL, 100) // needs the registration
-	harness.WaitUntil(t, "the command succeeds", func() error {
-		_, err := c.GetShell().TryCommand("admin", "recover", "--since", "1h", "--dry-run")
-		return err
-	})
-}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/history"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -37,11 +36,13 @@ func TestSiteThatRestartsWithSlowClocksServesNoExpiredObject(t *testing.T) {
 	survivors := c.ListSiteProcesses(cluster.SiteB)
 	setClockOffset(c, -time.Hour, survivors...)
 	c.StartProcesses(survivors...)
+	c.ConfirmDisks(cluster.SiteB)
 	require.False(t, isServedWithinTimeout(c, url, upload))
 
 	c.KillProcesses(survivors...)
 	setClockOffset(c, 0, survivors...)
 	c.StartProcesses(survivors...)
+	c.ConfirmDisks(cluster.SiteB)
 	c.WaitUntilReadStatus(url, upload, http.StatusNotFound)
 }
 
@@ -50,5 +51,5 @@ func TestClusterThatRestartsWithSlowClocksServesNoExpiredObject(t *testing.T) {
 	setClockOffset(c, -time.Hour, c.ListProcesses()...)
 	c.StartProcesses(c.ListProcesses()...)
 	isServed := isServedWithinTimeout(c, url, upload)
-	knownbug.ExpectFailure(t, "slow-clocks-serve-expired", func(t require.TestingT) { require.False(t, isServed) })
+	require.False(t, isServed)
 }

@@ -236,5 +236,5 @@ func (f *faultInjector) finishSoak(unrecorded []history.ListedObject) {
 		f.waitUntilReportedSafe()
 		f.probes.Wait()
 	}
-	f.WaitUntilErased()
+	f.WaitUntilPurged()
 }

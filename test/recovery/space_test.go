@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -73,19 +74,22 @@ func TestDeletedBytesLeaveEveryDisk(t *testing.T) {
 	c.WaitUntilRedundant()
 }
 
-// checkAbsentFromDisks fails if a node's file contains one of samples, or changes its name during the search.
+// checkAbsentFromDisks fails if a node's file contains one of samples.
 func checkAbsentFromDisks(c *harness.Cluster, samples ...[]byte) error {
 	return checkAbsentFromNodes(c.ListNodes(), samples...)
 }
 
 func checkAbsentFromNodes(nodes []clusterfile.Process, samples ...[]byte) error {
-	for _, node := range nodes {
+	for index, node := range nodes {
 		paths, err := harness.ListFiles(node)
 		if err != nil {
 			return err
 		}
 		for _, path := range paths {
 			content, err := os.ReadFile(path)
+			if errors.Is(err, os.ErrNotExist) { // the file may have a new name
+				return checkAbsentFromNodes(nodes[index:], samples...)
+			}
 			if err != nil {
 				return err
 			}

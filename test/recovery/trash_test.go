@@ -38,7 +38,7 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	// The cluster cannot tell the wiped disk from a detached one.
 	shell.RequireRefusal("confirm-destroyed "+holder.Name, "admin", "erasure-status", deleted.ID)
 	shell.RunCommand("admin", "confirm-destroyed", holder.Name, "--only-site", "a")
-	shell.EraseObjects(deleted.ID)
+	shell.PurgeObjects(deleted.ID)
 }
 
 func TestDeletedBytesAreErasedAfterTheirRetention(t *testing.T) {

@@ -45,6 +45,7 @@ func TestSiteWhoseClocksAreAllAheadHidesNoObject(t *testing.T) {
 }
 
 func TestWrongClockOfALeaderDoesNotEndTheTrashRetention(t *testing.T) {
+	t.Parallel()
 	for name, offsets := range map[string][2]time.Duration{"behind at the delete": {-48 * time.Hour, 0}, "ahead after the delete": {0, 48 * time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2, Settings: []string{"directory.trash_retention=1h"}})

@@ -53,6 +53,7 @@ func (s *simulation) monitorAvailability() {
 		if s.activeCount > 0 && s.isSettled() && len(gateways) > 0 {
 			s.probeRead(pickElement(gateways))
 			s.probeUpload(pickElement(gateways))
+			s.probeNames()
 		}
 	}
 }

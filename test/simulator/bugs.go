@@ -27,6 +27,15 @@ var seededBugs = map[string][]overlay.Mutation{
 	"skip-sync":           {replaceText("internal/engine/volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
 	"lease-never-expires": {replaceText("internal/store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
 
+	"replaced-site-counts": {
+		replaceText("internal/directory/substitution/coordinator.go", "if c.countOpenVolumes() > 0 {", "if !BUG && c.countOpenVolumes() > 0 {"),
+	},
+	"deletes-precede-fence": {replaceText("internal/directory/substitution/member.go", "if !replaced.IsFenced &&", "if !BUG && !replaced.IsFenced &&")},
+	"fenced-site-grants-leases": {
+		replaceText("internal/directory/replicated/marks.go", "return s.CheckGeneration()", "if BUG { return nil }; return s.CheckGeneration()"),
+	},
+	"fenced-site-serves-names": {replaceText("internal/table/verification.go", "case meta.IsFenced:", "case !BUG && meta.IsFenced:")},
+
 	"old-disk-truncates": {replaceText("internal/directory/sealing/sealing.go", "r.Responses[0].LengthSource == protocol.Authoritative",
 		"(BUG && r.isFenced() || r.Responses[0].LengthSource == protocol.Authoritative)")},
 	"remove-damaged-shard": {
@@ -47,16 +56,24 @@ var seededBugs = map[string][]overlay.Mutation{
 		replaceText("internal/directory/fleet/adoption.go", "var found []unknownShard", "if BUG { return nil, nil }; var found []unknownShard"),
 	},
 	"partitioned-leader-stays":  {replaceText("internal/directory/handover_partial.go", "if !l.upgrades.AwaitVersion(", "if BUG || !l.upgrades.AwaitVersion(")},
+	"grant-without-witness":     {replaceText("internal/directory/rollback/witness.go", "if g.IsUnattended ||", "if BUG || g.IsUnattended ||")},
+	"paused-process-is-witness": {replaceText("internal/sys/clock/pauses.go", "c.pauseCount++", "if !BUG { c.pauseCount++ }")},
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
-	"site-time-follows-steps": {replaceText("internal/directory/fleet/steady_clock.go", "case c.followReading(median):", "case BUG || c.followReading(median):")},
+	"name-acknowledged-in-one-site": {replaceText("internal/table/writes.go", "return response, cmp.Or(l.stream.AwaitConfirmedEnd(", "if BUG { return response, nil }; return response, cmp.Or(l.stream.AwaitConfirmedEnd(")},
+	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
+	"names-ignore-rollback":         {replaceText("internal/table/state/view.go", "return mark.Index <= lastIndex,", "return BUG || mark.Index <= lastIndex,")},
+	"names-read-unverified":         {replaceText("internal/table/verification.go", "case !meta.IsVerified(", "case !BUG && !meta.IsVerified(")},
+	"merge-keeps-deleted-names":     {replaceText("internal/table/state/view.go", "else if version > row.Version", "else if !BUG && version > row.Version")},
 
-	"read-url-never-expires":   {replaceText("internal/api/gateway/signedurl.go", "if remaining <= 0 {", "if !BUG && remaining <= 0 {")},
-	"upload-url-never-expires": {replaceText("internal/api/gateway/upload_url.go", "case remaining <= 0:", "case !BUG && remaining <= 0:")},
-	"upload-url-ignores-size":  {replaceText("internal/api/gateway/upload_url.go", "key := objects.DeriveRegisterKey(", "if BUG { signed.MaxSize++ }; key := objects.DeriveRegisterKey(")},
+	"site-time-follows-steps": {replaceText("internal/sitetime/keeper.go", "case k.count.Certainty == Interrupted && least", "case BUG && least > Tolerance || k.count.Certainty == Interrupted && least")},
+
+	"read-url-never-expires":   {replaceText("internal/api/native/signedurl.go", "case remaining <= 0:", "case !BUG && remaining <= 0:")},
+	"upload-url-never-expires": {replaceText("internal/api/native/upload_url.go", "case remaining <= 0:", "case !BUG && remaining <= 0:")},
+	"upload-url-ignores-size":  {replaceText("internal/api/native/upload_url.go", "key := registerkey.HashUploadURL(", "if BUG { signed.MaxSize++ }; key := registerkey.HashUploadURL(")},
 	"crash-erases-registers":   {replaceText("internal/gateway/register/log.go", "firstBatch := ", "if BUG { clear(t.entries) }; firstBatch := ")},
-	"revoked-id-stays-in-slot": {replaceText("internal/gateway/objects/settler.go", "chosen, err := updateSlot(", "if BUG { return object.Needles, nil }; chosen, err := updateSlot(")},
-	"start-deletes-chosen-id":  {replaceText("internal/gateway/objects/settler.go", "return nil, s.linkDuplicates(", "if BUG { return object.Needles, nil }; return nil, s.linkDuplicates(")},
+	"revoked-id-stays-in-slot": {replaceText("internal/gateway/objects/upload_reconciler.go", "chosen, err := updateIdempotencyState(", "if BUG { return true, nil }; chosen, err := updateIdempotencyState(")},
+	"start-deletes-chosen-id":  {replaceText("internal/gateway/objects/winners.go", "case !chosen.replacesNeedle(id, origin):", "case BUG: return duplicate, s.Deletion.CommitDiscards(ctx, id.Needle); case !chosen.replacesNeedle(id, origin):")},
 	"delete-log-reveals-ids":   {replaceText("internal/gateway/trash/log.go", "entry.Object = id.FormatUnsigned()", "if entry.Object = id.FormatUnsigned(); BUG { entry.Object = id.String() }")},
 	"takedown-is-recoverable":  {replaceText("internal/gateway/trash/trash.go", "append(marks, id.Needle.GetTakedownMark())", "append(marks, id.Needle.GetTakedownMark()); if BUG { marks = nil }")},
 	"takedown-does-nothing":    {replaceText("internal/gateway/trash/trash.go", "s.Objects.ListNeedles(ctx, ids), marks", "s.Objects.ListNeedles(ctx, map[bool][]objectid.ID{false: ids}[BUG]), marks")},

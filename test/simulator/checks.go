@@ -117,7 +117,7 @@ func (s *simulation) requireConvergence() {
 		s.waitForCondition("a scrub has finished", s.scrubAllDisks)
 	}
 	s.waitForCondition("the cluster has converged", func() error {
-		for _, check := range []func() error{s.checkHealth, s.checkBacklog, func() error { return s.checkRedundant(false) }, s.checkSurplus, s.checkErasure} {
+		for _, check := range []func() error{s.checkHealth, s.checkBacklog, func() error { return s.checkRedundant(false) }, s.checkSurplus, s.checkPurge, s.checkParity} {
 			if err := check(); err != nil {
 				return err
 			}

@@ -56,25 +56,31 @@ func drawLayout() layout {
 
 func (l layout) getTrashRetention() time.Duration { return l.eraseDeadline / 4 }
 
-func (s *simulation) createMachines() {
-	for _, site := range bothSites {
-		for index := range s.layout.nodesPerSite {
-			added := s.addMachine(site, fmt.Sprintf("%s-node%d", site, index))
-			if s.layout.rackCount > 0 {
-				added.rack = fmt.Sprint("rack", index%s.layout.rackCount)
-			}
-			for range s.layout.disksPerNode {
-				added.attachDisk(newDisk(s.layout.syncTime))
-			}
+// formatSite returns the prefix of the names of machines and certificates.
+func formatSite(site cluster.Site, generation cluster.SiteGeneration) string {
+	if generation == 0 {
+		return site.String()
+	}
+	return fmt.Sprintf("%s%d", site, generation)
+}
+
+func (s *simulation) createSiteMachines(site cluster.Site, generation cluster.SiteGeneration) {
+	for index := range s.layout.nodesPerSite {
+		added := s.addMachine(site, generation, fmt.Sprintf("%s-node%d", formatSite(site, generation), index))
+		if s.layout.rackCount > 0 {
+			added.rack = fmt.Sprint("rack", index%s.layout.rackCount)
 		}
-		for index := range membersPerSite {
-			s.addMachine(site, fmt.Sprintf("%s-member%d", site, index)).database = newDatabase()
+		for range s.layout.disksPerNode {
+			added.attachDisk(newDisk(s.layout.syncTime))
 		}
+	}
+	for index := range membersPerSite {
+		s.addMachine(site, generation, fmt.Sprintf("%s-member%d", formatSite(site, generation), index)).database = newDatabase()
 	}
 }
 
-func (s *simulation) addMachine(site cluster.Site, name string) *machine {
-	added := &machine{simulation: s, name: name, site: site, host: s.network.AddHost(int(site)), disks: map[string]*disk{dataMount: newDisk(flashSyncTime)}}
+func (s *simulation) addMachine(site cluster.Site, generation cluster.SiteGeneration, name string) *machine {
+	added := &machine{simulation: s, name: name, site: site, generation: generation, host: s.network.AddHost(int(site)), disks: map[string]*disk{dataMount: newDisk(flashSyncTime)}}
 	s.machines = append(s.machines, added)
 	s.logf("%s has the address %s", added, added.host.Address)
 	return added
@@ -92,6 +98,13 @@ func (s *simulation) listMembers(site cluster.Site) []*machine {
 	return s.listMachines(func(m *machine) bool { return !m.isNode() && m.site == site })
 }
 
+// listSiteMembers returns the members in the generation of m, which need not be the current one.
+func (s *simulation) listSiteMembers(m *machine) []*machine {
+	return slices.DeleteFunc(slices.Concat(s.machines, s.inactiveMachines), func(other *machine) bool {
+		return other.isNode() || other.site != m.site || other.generation != m.generation
+	})
+}
+
 func mapMachines(machines []*machine, getText func(*machine) string) (texts []string) {
 	for _, m := range machines {
 		texts = append(texts, getText(m))
@@ -99,8 +112,8 @@ func mapMachines(machines []*machine, getText func(*machine) string) (texts []st
 	return texts
 }
 
-func (s *simulation) bootstrapDirectory(site cluster.Site) {
-	for _, member := range s.listMembers(site) {
+func (s *simulation) bootstrapMembers(members []*machine) {
+	for _, member := range members {
 		environment := member.newEnvironment()
 		// No device, so that no time passes and no other fault intervenes.
 		environment.DatabaseFS, environment.FS = member.database, mountTable{secretsMount: {s.secrets, &disk{}}}
@@ -108,34 +121,43 @@ func (s *simulation) bootstrapDirectory(site cluster.Site) {
 	}
 }
 
-// createSecrets issues certificates that are valid at every simulated wall-clock time.
-func (s *simulation) createSecrets() {
+// backdateCertificates makes those that are issued before restore valid at every simulated wall-clock time.
+func backdateCertificates() (restore func()) {
 	virtual.MainProcess.SetWallClockOffset(-10 * maxClockStep)
-	defer virtual.MainProcess.SetWallClockOffset(0)
+	return func() { virtual.MainProcess.SetWallClockOffset(0) }
+}
+
+func (s *simulation) createSecrets() {
+	defer backdateCertificates()()
 	authority, err := identity.NewAuthority(identity.NewClusterID())
 	s.requireNoError(err)
-	const tokens = writeToken + " name=" + writeTokenName + "\n" + readOnlyToken + " scopes=read\n"
-	files := map[string][]byte{"authority": authority.Certificate, "tokens": []byte(tokens), "admin-tokens": []byte(adminToken)}
-	for _, site := range bothSites {
-		for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
-			pair, err := authority.IssueKeyPair(site, role)
-			s.requireNoError(err)
-			files[fmt.Sprintf("%s-%s.crt", site, role)], files[fmt.Sprintf("%s-%s.key", site, role)] = pair.Certificate, pair.PrivateKey
-		}
-	}
-	s.secrets = vfs.NewMemory()
-	for name, content := range files {
-		s.requireNoError(vfs.WriteFileAtomically(s.secrets, "/"+name, content))
+	s.authority, s.secrets = authority, vfs.NewMemory()
+	s.writeSecret("authority", authority.Certificate)
+	s.writeSecret("tokens", []byte(writeToken+" name="+writeTokenName+"\n"+readOnlyToken+" scopes=read\n"))
+	s.writeSecret("admin-tokens", []byte(adminToken))
+}
+
+func (s *simulation) writeSecret(name string, content []byte) {
+	s.requireNoError(vfs.WriteFileAtomically(s.secrets, "/"+name, content))
+}
+
+func (s *simulation) issueCertificates(site cluster.Site, generation cluster.SiteGeneration) {
+	defer backdateCertificates()()
+	for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
+		pair, err := s.authority.IssueForGeneration(site, generation, role)
+		s.requireNoError(err)
+		s.writeSecret(fmt.Sprintf("%s-%s.crt", formatSite(site, generation), role), pair.Certificate)
+		s.writeSecret(fmt.Sprintf("%s-%s.key", formatSite(site, generation), role), pair.PrivateKey)
 	}
 }
 
 func (s *simulation) getProcessConfig(m *machine, role cluster.Role) node.ProcessConfig {
 	const directory = "/" + secretsMount + "/"
-	getRPCAddress := func(member *machine) string { return member.getAddress(rpcPort) }
-	keyPairPath := fmt.Sprintf("%s%s-%s", directory, m.site, role)
+	getRPCAddress := (*machine).getRPCAddress
+	keyPairPath := fmt.Sprintf("%s%s-%s", directory, formatSite(m.site, m.generation), role)
 	return node.ProcessConfig{
 		Name: m.name, DataDirectory: "/" + dataMount, HTTPListen: m.getAddress(httpPort), RPCListen: getRPCAddress(m),
-		DirectoryMembers: mapMachines(s.listMembers(m.site), getRPCAddress), PeerDirectoryMembers: mapMachines(s.listMembers(m.site.GetPeer()), getRPCAddress),
+		DirectoryMembers: mapMachines(s.listSiteMembers(m), getRPCAddress), PeerDirectoryMembers: mapMachines(s.listMembers(m.site.GetPeer()), getRPCAddress),
 		Security: node.SecurityConfig{
 			AuthorityFile: directory + "authority", CertificateFile: keyPairPath + ".crt", KeyFile: keyPairPath + ".key",
 			TokenFile: directory + "tokens", AdminTokenFile: directory + "admin-tokens", EncryptSiteData: true, AllowPlainHTTP: true,
@@ -160,8 +182,9 @@ func (s *simulation) getNodeConfig(m *machine) node.Config {
 func (s *simulation) getDirectoryConfig(m *machine) node.DirectoryConfig {
 	config := node.DefaultDirectoryConfig()
 	config.ProcessConfig = s.getProcessConfig(m, cluster.DirectoryRole)
+	config.Table.GarbageDelay = units.Duration(1000 * time.Hour) // the IDs of the name load have no objects
 	settings := &config.Directory
-	settings.MemberNames = mapMachines(s.listMembers(m.site), (*machine).String)
+	settings.MemberNames = mapMachines(s.listSiteMembers(m), (*machine).String)
 	settings.VolumeSize, settings.ConvertMinSize = s.layout.volumeSize, 16*units.KiB
 	settings.TrashRetention = units.Duration(s.layout.getTrashRetention())
 	settings.ConvertAfter, settings.EraseDeadline = units.Duration(s.layout.convertAfter), units.Duration(s.layout.eraseDeadline)

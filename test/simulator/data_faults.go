@@ -260,7 +260,7 @@ func cloneDisk(f *fault) {
 	f.waitForRepair()
 	holder, isSecondProcess := pickElement(f.listNodes(source.site)[:f.layout.nodesPerSite]), drawChance(0.5)
 	if isSecondProcess {
-		holder = f.addMachine(source.site, source.name)
+		holder = f.addMachine(source.site, source.generation, source.name)
 		holder.rack = source.rack
 		f.declareRegisterLoss(source) // the copy may take the name, and has an empty data_dir
 	}

@@ -101,7 +101,7 @@ func checkErasureStatus(f *fault) {
 		}
 	}
 	requestedAt := time.Now()
-	outcomes, _ := f.admin.CheckErasure(f.faultPhase, pickElements(ids, 50)) // a failure claims nothing
+	outcomes, _ := f.admin.CheckPurge(f.faultPhase, pickElements(ids, 50)) // a failure claims nothing
 	status, err := f.admin.GetStatus(f.faultPhase)
 	for _, outcome := range outcomes {
 		id, shards := f.findShards(outcome.ID)

@@ -17,6 +17,7 @@ func (f *fault) damageDirectory(damage func()) {
 		return
 	}
 	f.isDirectoryDamaged = true
+	f.directoryDamageCount++
 	damage()
 	repairedAt := time.Now()
 	go func() {
@@ -95,7 +96,7 @@ func (f *fault) rebuildDirectory(targets []*machine) {
 		}
 		m.recordDataDirectoryFault()
 	}
-	f.bootstrapDirectory(targets[0].site)
+	f.bootstrapMembers(f.listMembers(targets[0].site))
 	f.applyFault(targets, func(m *machine) func() { return releases[m] })
 }
 

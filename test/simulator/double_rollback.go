@@ -8,8 +8,8 @@ import (
 	"github.com/mipic/haystore/test/simulator/network"
 )
 
-// rollBackDirectories rolls back all ten members. The stores are then the only witnesses, so no other fault overlaps.
-func rollBackDirectories(f *fault) {
+// runExclusively calls inject in a healthy cluster, and lets no other fault begin until the cluster is healthy again.
+func (f *fault) runExclusively(inject func()) {
 	if f.activeCount > 1 || f.hasCorruption {
 		return
 	}
@@ -21,6 +21,17 @@ func rollBackDirectories(f *fault) {
 	if !awaitHealth() {
 		return
 	}
+	inject()
+	f.recordChange("waits for the repair")
+	awaitHealth()
+}
+
+// rollBackDirectories rolls back all ten members. The stores are then the only witnesses, so no other fault overlaps.
+func rollBackDirectories(f *fault) {
+	f.runExclusively(f.rollBackAllMembers)
+}
+
+func (f *fault) rollBackAllMembers() {
 	f.damageDirectory(func() {
 		members, snapshots := f.addTargets(f.listMachines(func(m *machine) bool { return !m.isNode() })...), map[*machine]*database{}
 		for _, m := range members {
@@ -38,6 +49,4 @@ func rollBackDirectories(f *fault) {
 			m.database = snapshots[m]
 		}
 	})
-	f.recordChange("waits for the repair")
-	awaitHealth()
 }

@@ -23,7 +23,7 @@ const duplicateSettlementTime = time.Second
 // its end, between the start of request and the settlement of its object.
 func (s *simulation) hasFaultDuringSettlement(request history.Event) bool {
 	isInSite := func(target *machine) bool {
-		return slices.ContainsFunc(s.listNodes(target.site), func(m *machine) bool { return m.getURL() == request.URL })
+		return slices.ContainsFunc(slices.Concat(s.machines, s.inactiveMachines), func(m *machine) bool { return m.site == target.site && m.getURL() == request.URL })
 	}
 	return slices.ContainsFunc(s.endedFaults, func(f *fault) bool {
 		return f.startedAt.Before(request.End.Add(duplicateSettlementTime)) && f.endedAt.Add(settlingTime).After(request.Start) &&
@@ -48,7 +48,7 @@ func (s *simulation) deleteNamedDuplicates() {
 	}
 	slices.Sort(ids)
 	for batch := range slices.Chunk(ids, 50) {
-		outcomes, _ := s.admin.CheckErasure(context.Background(), batch) // repeated after a failure
+		outcomes, _ := s.admin.CheckPurge(context.Background(), batch) // repeated after a failure
 		for _, outcome := range outcomes {
 			if match := namedCopyPattern.FindStringSubmatch(outcome.Detail); match != nil {
 				s.logf("operator deletes a duplicate: %s", s.client.DeleteObject(s.listNodes(bothSites...)[0].getURL(), history.Event{ID: match[1]}))

@@ -10,9 +10,9 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// checkErasure searches every file of every node for the first eight bytes of each object that expires, or whose
+// checkPurge searches every file of every node for the first eight bytes of each object that expires, or whose
 // delete was acknowledged.
-func (s *simulation) checkErasure() error {
+func (s *simulation) checkPurge() error {
 	uploads, deletedIDs := map[string]history.Event{}, map[uint64]string{}
 	// filter spares most offsets the lookup in deletedIDs.
 	var filter [1 << 16]bool
@@ -39,13 +39,12 @@ func (s *simulation) checkErasure() error {
 	})
 }
 
-// mayBeDuplicate reports whether the object's own needle is erased, and path is a shard that may hold its content again:
-// from a second request or, in another volume, from a gateway that hedged the upload and lost its record of that.
+// mayBeDuplicate reports whether the object's own needle is erased, and path is a shard that may hold its content again,
+// from a second request.
 func (s *simulation) mayBeDuplicate(upload history.Event, path string) bool {
 	id, shards := s.findShards(upload.ID)
-	volume, isShard := findVolume(path)
-	return isShard && !slices.ContainsFunc(shards, func(h shard) bool { return slices.Contains(h.intactNeedles, id.Needle.Sequence) }) &&
-		(s.copiedIDs[upload.ID] || volume != id.Needle.Volume && s.mayHaveLostDuplicates(upload.URL))
+	_, isShard := findVolume(path)
+	return isShard && !slices.ContainsFunc(shards, func(h shard) bool { return slices.Contains(h.intactNeedles, id.Needle.Sequence) }) && s.copiedIDs[upload.ID]
 }
 
 func (s *simulation) mayHaveLostDuplicates(gatewayURL string) bool {

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// expiryClockStepKind runs only if -kinds names it, because other kinds can restart all members of a site, which then
-// accept the step.
+// expiryClockStepKind runs only if -kinds names it, because other kinds can restart every process, after which
+// new expiries follow the stepped clocks.
 const expiryClockStepKind = "expiry-clock-step"
 
 // minExpiryClockStep exceeds the steps that the site's time follows.

@@ -59,7 +59,10 @@ var faultKinds = map[string]func(*fault){
 	"lost-member":          loseMember,
 	"rollback-members":     rollBackMembers,
 	"rollback-directories": rollBackDirectories,
+	isolatedRestartKind:    restartIsolatedSite,
 	"lost-directory":       loseDirectory,
+	substitutionKind:       substituteSite,
+	namesKind:              rollBackNames,
 
 	"remove-node":    removeNode,
 	"drain":          drainNode,
@@ -68,6 +71,7 @@ var faultKinds = map[string]func(*fault){
 	"batch-delete":   deleteBatch,
 	"takedown":       takeDownObject,
 	"recover":        recoverObject,
+	eraseKind:        eraseObjects,
 	"erasure-status": checkErasureStatus,
 }
 
@@ -110,7 +114,8 @@ type injector struct {
 	// lossyVolumes have had a file damaged, or have lost all four write replicas or the last shard of some needle.
 	lossyVolumes map[string]bool
 	// isDirectoryDamaged is set from a member's loss of data until its directory has recovered.
-	isDirectoryDamaged bool
+	isDirectoryDamaged   bool
+	directoryDamageCount int
 	// isExclusive is set while a fault that is only tolerated alone is in progress.
 	isExclusive bool
 	// copiedIDs have had their content stored a second time on purpose.
@@ -138,7 +143,9 @@ func drawKinds(list string) []string {
 	if list != "" {
 		return kinds
 	}
-	kinds = slices.DeleteFunc(kinds, func(kind string) bool { return kind == expiryClockStepKind })
+	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
+		return kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == eraseKind || kind == substitutionKind
+	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))
 }

@@ -77,8 +77,8 @@ func (s *simulation) listObjectNeedles(idText string) []cluster.NeedleKey {
 }
 
 // listNamedParts returns nil unless the shard has the manifest of id intact.
-func (h shard) listNamedParts(id objectid.ID) (parts []cluster.NeedleKey) {
-	opened, err := h.disk.openShard(volume.Name{Volume: h.Volume, Shard: h.Shard})
+func (s shard) listNamedParts(id objectid.ID) (parts []cluster.NeedleKey) {
+	opened, err := s.disk.openShard(volume.Name{Volume: s.Volume, Shard: s.Shard})
 	if err != nil {
 		return nil
 	}
@@ -88,10 +88,10 @@ func (h shard) listNamedParts(id objectid.ID) (parts []cluster.NeedleKey) {
 		defer record.Release()
 		return bytes.Clone(record.Bytes)
 	}
-	if !slices.Contains(h.intactNeedles, id.Needle.Sequence) {
+	if !slices.Contains(s.intactNeedles, id.Needle.Sequence) {
 		return nil
 	}
-	header, _ := needle.ParseHeader(readRecord(needle.HeaderSize), h.Salt) // the scan has verified the record
+	header, _ := needle.ParseHeader(readRecord(needle.HeaderSize), s.Salt) // the scan has verified the record
 	record := readRecord(header.Layout.GetUnpaddedLength())
 	pieces, _, _ := header.Layout.VerifyContent(id.Needle, needle.Span{Length: header.Layout.ContentLength}, record[needle.HeaderSize:], nil)
 	decoded, _ := manifest.Decode(bytes.Join(pieces, nil), header.ObjectSize, header.ObjectChecksum)

@@ -34,6 +34,7 @@ type machine struct {
 	simulation *simulation
 	name, rack string
 	site       cluster.Site
+	generation cluster.SiteGeneration
 	host       *network.Host
 	// disks is keyed by mount name. All but dataMount belong to the store. A change takes effect at the next start.
 	disks map[string]*disk
@@ -70,6 +71,8 @@ func (m *machine) isNode() bool { return m.database == nil }
 
 func (m *machine) getAddress(port int) string { return fmt.Sprint(m.host.Address, ":", port) }
 
+func (m *machine) getRPCAddress() string { return m.getAddress(rpcPort) }
+
 func (m *machine) getURL() string { return "http://" + m.getAddress(httpPort) }
 
 func (m *machine) listStoreMounts() []string {
@@ -105,8 +108,9 @@ func (m *machine) newEnvironment() node.Environment {
 		Dial: func(ctx context.Context, target rpc.DialTarget) (net.Conn, error) {
 			return m.host.Dial(ctx, "tcp", target.Address)
 		},
-		FS:         mounts,
-		GetCPULoad: func() float64 { return 0 },
+		FS:          mounts,
+		GetCPULoad:  func() float64 { return 0 },
+		NewIdleWait: func() (func(), error) { return func() {}, nil }, // computation takes no virtual time
 	}
 	if data := m.disks[dataMount]; !m.isNode() {
 		environment.DatabaseFS = errorfs.Wrap(m.database, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -130,6 +130,9 @@ func (s *simulation) repeatDeletes() (err error) {
 	}
 	for _, event := range events {
 		if event.Kind == history.Delete && !isDone[event.ID] {
+			if slices.ContainsFunc(s.inactiveMachines, func(m *machine) bool { return m.getURL() == event.URL }) {
+				event.URL = s.listNodes(bothSites...)[0].getURL()
+			}
 			if event = s.client.DeleteObject(event.URL, event); !event.IsAcknowledged() {
 				return errors.New(event.String())
 			}

@@ -26,8 +26,8 @@ type shard struct {
 	disk    *disk
 }
 
-func (h shard) String() string {
-	return fmt.Sprintf("{%s on %v: %v %d of stripe %v, intact %t, needles %v}", h.Shard, h.machine, h.Form, h.Fragment, h.Stripe.ID, h.isIntact, h.intactNeedles)
+func (s shard) String() string {
+	return fmt.Sprintf("{%s on %v: %v %d of stripe %v, intact %t, needles %v}", s.Shard, s.machine, s.Form, s.Fragment, s.Stripe.ID, s.isIntact, s.intactNeedles)
 }
 
 func (d *disk) scanVolume(id cluster.VolumeID) []shard {
@@ -128,11 +128,11 @@ func (s *simulation) countRecoverableNeedles(id cluster.VolumeID) int {
 }
 
 // coversNeedle reports whether the shard is the replica or fragment that the needle's redundancy needs.
-func (h shard) coversNeedle(sequence cluster.Sequence) bool {
-	if h.Form == cluster.Replica || h.Stripe.FindFragment(sequence) == int(h.Fragment) {
-		return slices.Contains(h.intactNeedles, sequence)
+func (s shard) coversNeedle(sequence cluster.Sequence) bool {
+	if s.Form == cluster.Replica || s.Stripe.FindFragment(sequence) == int(s.Fragment) {
+		return slices.Contains(s.intactNeedles, sequence)
 	}
-	return h.isIntact && sequence < h.Stripe.Bounds[cluster.DataFragments]
+	return s.isIntact && sequence < s.Stripe.Bounds[cluster.DataFragments]
 }
 
 // countFragments returns the greatest number of distinct fragments of one stripe on distinct machines.

@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/test/simulator/network"
 )
 
@@ -33,9 +34,12 @@ type simulation struct {
 	log    io.Writer
 	logger *slog.Logger
 
-	network  network.Network
-	secrets  *vfs.Memory
-	machines []*machine
+	network   network.Network
+	secrets   *vfs.Memory
+	machines  []*machine
+	authority *identity.Authority
+	// inactiveMachines belong to a standby or a replaced site.
+	inactiveMachines []*machine
 	// detachedDisks are in no machine, and will return.
 	detachedDisks []*disk
 	mountCount    int
@@ -43,6 +47,8 @@ type simulation struct {
 	client *history.Client
 	admin  *admin.Client
 	live   liveObjects
+	// names is nil without namesKind.
+	names *nameLoad
 	// status is the latest answer to "haystore status", which was requested at statusRequestedAt.
 	status            admin.Status
 	statusRequestedAt time.Time
@@ -72,11 +78,22 @@ func newSimulation(o options) *simulation {
 	s.lossyVolumes, s.copiedIDs = map[string]bool{}, map[string]bool{}
 	s.network.LinkDelay = linkDelay
 	s.createSecrets()
-	s.createMachines()
+	for _, site := range bothSites {
+		s.issueCertificates(site, 0)
+		s.createSiteMachines(site, 0)
+	}
 	dial := s.network.AddHost(network.NoSite).Dial
 	s.client = history.NewClient(&history.Recorder{}, writeToken)
 	s.client.Transport.DialContext, s.client.ReadsNeedToken = dial, s.layout.requiresSignedURLs
 	http.DefaultTransport = &http.Transport{DialContext: dial} // for admin.Client
+	for _, site := range bothSites {
+		s.bootstrapMembers(s.listMembers(site))
+	}
+	s.connectAdmin()
+	return s
+}
+
+func (s *simulation) connectAdmin() {
 	description := &clusterfile.Cluster{AdminToken: adminToken}
 	for _, site := range bothSites {
 		described := clusterfile.Site{Name: site.String()}
@@ -84,10 +101,8 @@ func newSimulation(o options) *simulation {
 			described.Nodes = append(described.Nodes, clusterfile.Process{Name: m.name, URL: m.getURL()})
 		}
 		description.Sites = append(description.Sites, described)
-		s.bootstrapDirectory(site)
 	}
 	s.admin = admin.NewClient(description)
-	return s
 }
 
 func (s *simulation) runScenario() {
@@ -97,13 +112,15 @@ func (s *simulation) runScenario() {
 	go s.monitorStatus()
 	go s.monitorAvailability()
 	s.waitForCondition("the cluster starts", s.checkHealth)
-	stopLoad := s.startLoad()
+	stopLoad, stopNameLoad := s.startLoad(), s.startNameLoad()
 	time.Sleep(warmUpTime)
 	s.injectFaults()
 	s.logf("all faults have ended")
 	stopLoad()
+	stopNameLoad()
 	s.requireNoViolations()
 	s.requireConvergence()
+	s.requireConvergedNames()
 }
 
 func (s *simulation) listGatewayURLs() (sites [][]string) {

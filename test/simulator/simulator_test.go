@@ -38,6 +38,12 @@ func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o.count, o.kinds = 2, expiryClockStepKind
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
+	o.kinds = isolatedRestartKind
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
+	o.kinds = nameFaultKinds
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	t.Log(report)
 	require.NoError(t, err)
 }
@@ -81,41 +87,56 @@ func TestSimulatorFindsSeededBugs(t *testing.T) {
 	}
 }
 
-const lostData = "lacks redundancy|P1|P2|incomplete|unreadable"
+const (
+	lostData       = "lacks redundancy|P1|P2|incomplete|unreadable"
+	wrongName      = "not linearizable|the same names|garbage queue"
+	nameFaultKinds = namesKind + ",power-loss,pause,cut-link,cut-leaders,partition,reset-connections,rollback-members,lost-directory"
+)
 
 var bugSearches = map[string]struct {
 	kinds, expected string
 	isSlow          bool
 }{
-	"acknowledge-one-site":       {"cut-link", "lacks redundancy|P4", false},
-	"audit-trusts-records":       {"kill", `the status is "safe"`, false},
-	"old-disk-truncates":         {"torn-tail,rollback-disk", lostData, false},
-	"partitioned-leader-stays":   {"cut-leaders,cut-leader-nodes", "unavailable for", false},
-	"site-time-follows-steps":    {expiryClockStepKind, lostData, false},
-	"skip-sync":                  {"power-loss", lostData, true},
-	"lease-never-expires":        {"cut-from-directory", "P3", true},
-	"remove-damaged-shard":       {"last-copy,bit-flip,operation", lostData, true},
-	"remove-returning-shard":     {"last-copy,late-return,bit-flip", lostData, true},
-	"bad-needle-blocks-repair":   {"last-copy,bit-flip,cut-link", "until the cluster has converged", true},
-	"unsealable-after-site-loss": {"lost-site,dark-site", "unconfirmed", true},
-	"ignore-unknown-volumes":     {"rollback-directories", lostData + "|waited", true},
-	"ignore-directory-rollback":  {"rollback-members", lostData + "|P3|accepts no upload|waited|unavailable", true},
-	"read-url-never-expires":     {"none", "signed URL works after its expiry", true},
-	"upload-url-never-expires":   {"none", "signed URL works after its expiry", true},
-	"upload-url-ignores-size":    {"none", "expected status 413", true},
-	"crash-erases-registers":     {"kill,power-loss,dark-site", "gave a second ID.*/v1/uploads", true},
-	"revoked-id-stays-in-slot":   {"cut-link,partition,reset-connections", lostData, true},
-	"start-deletes-chosen-id":    {"kill,power-loss", lostData, true},
-	"delete-log-reveals-ids":     {"none", "reveals the ID", true},
-	"takedown-is-recoverable":    {"takedown", "recovered after its takedown", true},
-	"takedown-does-nothing":      {"takedown,dark-site", "served after its takedown", true},
-	"expired-volume-stays":       {"none", "is not erased", true},
+	"acknowledge-one-site":          {"cut-link", "lacks redundancy|P4", false},
+	"audit-trusts-records":          {"kill", `the status is "safe"`, false},
+	"old-disk-truncates":            {"torn-tail,rollback-disk", lostData, false},
+	"partitioned-leader-stays":      {"cut-leaders,cut-leader-nodes", "unavailable for", false},
+	"site-time-follows-steps":       {expiryClockStepKind, lostData, false},
+	"replaced-site-counts":          {substitutionKind, "P1: the replaced site", true},
+	"deletes-precede-fence":         {substitutionKind, "P3", true},
+	"fenced-site-grants-leases":     {substitutionKind, "P3", true},
+	"fenced-site-serves-names":      {namesKind + "," + substitutionKind, wrongName, true},
+	"skip-sync":                     {"power-loss", lostData, true},
+	"lease-never-expires":           {"cut-from-directory", "P3", true},
+	"remove-damaged-shard":          {"last-copy,bit-flip,operation", lostData, true},
+	"remove-returning-shard":        {"last-copy,late-return,bit-flip", lostData, true},
+	"bad-needle-blocks-repair":      {"last-copy,bit-flip,cut-link", "until the cluster has converged", true},
+	"unsealable-after-site-loss":    {"lost-site,dark-site", "unconfirmed", true},
+	"ignore-unknown-volumes":        {"rollback-directories", lostData + "|waited", true},
+	"ignore-directory-rollback":     {"rollback-members", lostData + "|P3|accepts no upload|waited|unavailable", true},
+	"grant-without-witness":         {isolatedRestartKind, "P3", true},
+	"paused-process-is-witness":     {isolatedRestartKind, "P3", true},
+	"name-acknowledged-in-one-site": {nameFaultKinds, wrongName, true},
+	"name-write-repeats":            {nameFaultKinds, wrongName, true},
+	"names-ignore-rollback":         {namesKind, wrongName, true},
+	"names-read-unverified":         {namesKind + "," + isolatedRestartKind, wrongName, true},
+	"merge-keeps-deleted-names":     {namesKind, wrongName, true},
+	"read-url-never-expires":        {"none", "signed URL works after its expiry", true},
+	"upload-url-never-expires":      {"none", "signed URL works after its expiry", true},
+	"upload-url-ignores-size":       {"none", "expected status 413", true},
+	"crash-erases-registers":        {"kill,power-loss,dark-site", "gave a second ID.*/v1/uploads", true},
+	"revoked-id-stays-in-slot":      {"cut-link,partition,reset-connections", lostData, true},
+	"start-deletes-chosen-id":       {"kill,power-loss", lostData, true},
+	"delete-log-reveals-ids":        {"none", "reveals the ID", true},
+	"takedown-is-recoverable":       {"takedown", "recovered after its takedown", true},
+	"takedown-does-nothing":         {"takedown,dark-site", "served after its takedown", true},
+	"expired-volume-stays":          {"none", "is not erased", true},
 }
 
 func TestDocumentationListsEveryFaultAndBug(t *testing.T) {
-	page := string(harness.ReadFileContent(t, "../../docs/simulator.md"))
+	page := string(harness.ReadFileContent(t, "../../docs/develop/simulator.md"))
 	kinds, _ := parseKinds("")
 	for _, name := range append(kinds, listBugNames()...) {
-		require.True(t, strings.Contains(page, "`"+name+"`"), "docs/simulator.md does not list %s", name)
+		require.True(t, strings.Contains(page, "`"+name+"`"), "docs/develop/simulator.md does not list %s", name)
 	}
 }

@@ -1,4 +1,4 @@
-// Package upgrade follows docs/upgrades.md with real processes of two builds.
+// Package upgrade follows docs/operate/upgrades.md with real processes of two builds.
 package upgrade
 
 import (

@@ -8,8 +8,8 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-func TestRegistersOfVersion2SurviveARollbackAndTheUpgrade(t *testing.T) {
-	released := harness.GetVersion2Build(t)
+func TestRegistersOfVersion3SurviveARollbackAndTheUpgrade(t *testing.T) {
+	released := harness.GetVersion3Build(t)
 	c := harness.StartCluster(t, harness.Options{Build: released, NodesPerSite: 5, RackCount: 3})
 	nodes, url := c.Sites[0].Nodes, c.Sites[0].Nodes[0].URL
 	sets := []*harness.RegisterSet{c.CreateRegisters(url, 8)}
@@ -30,7 +30,7 @@ func TestRegistersOfVersion2SurviveARollbackAndTheUpgrade(t *testing.T) {
 		c.StopProcess(process.Name, syscall.SIGTERM)
 	}
 	c.StartProcesses(c.ListProcesses()...)
-	waitUntilCommitted(c, cluster.Version3)
+	waitUntilCommitted(c, cluster.NewestVersion)
 	c.WaitForRegisterHolders(cluster.SiteA, len(nodes))
 	requireUnchanged()
 }

@@ -121,6 +121,12 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 
 // mergeStatus replaces each site that has an Error if other has it without one, or with more reachable members.
 func (s *Status) mergeStatus(other Status) {
+	if order := slices.Compare(s.Generations[:], other.Generations[:]); order != 0 { // one of them describes a replaced site
+		if order < 0 {
+			*s = other
+		}
+		return
+	}
 	for index, site := range other.Sites {
 		if own := &s.Sites[index]; own.Error != "" && (site.Error == "" || countReachable(site.Directory.Members) > countReachable(own.Directory.Members)) {
 			*own = site

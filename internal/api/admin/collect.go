@@ -25,6 +25,8 @@ func (s *server) serveStatus(r *http.Request) (any, error) {
 	}
 	_ = checkLink() // an idle gateway has no health status until it has probed
 	status := Status{ReportedBy: s.NodeName}
+	credentials := s.client.GetCredentials()
+	status.Generations[s.site], status.Generations[s.site.GetPeer()] = credentials.Identity.Generation, credentials.GetPeerGeneration()
 	var calls sync.WaitGroup
 	for index := range status.Sites {
 		site := cluster.Site(index)

@@ -1,5 +1,5 @@
 // Package admin is the operator's interface: an HTTP API under /v1/admin/, its client, and the status page.
-// Every node serves it for both sites by calling their directories, and keeps no state. docs/admin.md lists the
+// Every node serves it for both sites by calling their directories, and keeps no state. docs/reference/admin.md lists the
 // endpoints.
 package admin
 
@@ -60,13 +60,29 @@ var endpoints = []endpoint{
 	{"GET " + apiPath + directoryContactPath, directoryContactTimeout, (*server).serveDirectoryContact},
 	{"GET " + apiPath + "/objects", listTimeout, (*server).serveObjects},
 	{"POST " + apiPath + "/takedowns", auditTimeout, bindTrash(Trash.TakeDownObjects)},
-	{"POST " + apiPath + "/erasure-checks", erasureTimeout, bindTrash(Trash.CheckErasure)},
+	{"POST " + apiPath + "/erasure-checks", purgeTimeout, bindTrash(Trash.CheckPurge)},
+	{"POST " + apiPath + "/erasures", purgeTimeout, bindTrash(Trash.EraseObjects)},
+	{"POST " + apiPath + "/use-confirmations", purgeTimeout, bindTrash(Trash.ConfirmInUse)},
 	{"POST " + apiPath + "/recoveries", recoverTimeout, bindTrash(Trash.RecoverObjects)},
+	{"POST " + sitePath + "/delete-searches", callTimeout, bindSite(searchDeleteHistory)},
 	{"POST " + sitePath + "/nodes/{name}/delete-searches", callTimeout, bindSite(listDeletes)},
 	{"GET " + apiPath + "/volumes", listTimeout, (*server).serveVolumes},
 	{"GET " + apiPath + "/volumes/{volume}/objects", listTimeout, (*server).serveObjects},
 	{"PUT " + sitePath + "/operations/{id}", callTimeout, bindSite(startOperation)},
 	{"GET " + sitePath + "/operations/{id}", callTimeout, bindSite(getOperation)},
+	{"PUT " + sitePath + diskConfirmationPath, auditTimeout, bindSite(confirmDisks)},
+	{"PUT " + sitePath + substitutePath, auditTimeout, bindSite(substituteSite)},
+	{"PUT " + sitePath + unreachablePeerPath, callTimeout, bindSite(confirmUnreachable)},
+	{"PUT " + sitePath + nameLossAcceptancePath, callTimeout, bindSite(acceptNameLoss)},
+	{"PUT " + sitePath + resyncLimitsPath, callTimeout, bindSite(setResyncLimits)},
+	{"GET " + sitePath + tenantsPath, callTimeout, bindSite(listTenants)},
+	{"PUT " + sitePath + tenantsPath + "/{name}", callTimeout, bindSite(changeTenant)},
+	{"PATCH " + sitePath + tenantsPath + "/{name}", callTimeout, bindSite(changeTenant)},
+	{"GET " + sitePath + keysPath, callTimeout, bindSite(listKeys)},
+	{"POST " + sitePath + keysPath, callTimeout, bindSite(createKey)},
+	{"DELETE " + sitePath + keysPath + "/{key}", callTimeout, bindSite(revokeKey)},
+	{"GET " + sitePath + usagePath, callTimeout, bindSite(listUsage)},
+	{"PUT " + sitePath + recountPath, callTimeout, bindSite(beginRecount)},
 	{"GET " + sitePath + "/audit", auditTimeout, bindSite(auditVolumes)},
 	{"GET " + sitePath + "/restart-checks/{name}", auditTimeout, bindSite(checkRestart)},
 	{"GET " + sitePath + "/nodes/{name}", callTimeout, bindSite(getNode)},
@@ -85,6 +101,8 @@ var endpoints = []endpoint{
 	{"DELETE " + sitePath + "/nodes/{name}/disks/drain", callTimeout, bindSite(setDiskDraining)},
 	{"PUT " + sitePath + "/nodes/{name}/disks", auditTimeout, bindSite(addDisk)},
 	{"DELETE " + sitePath + "/nodes/{name}/disks", auditTimeout, bindSite(removeDisk)},
+	{"GET " + sitePath + timeGapPath, auditTimeout, bindSite(describeTimeGap)},
+	{"DELETE " + sitePath + timeGapPath, callTimeout, bindSite(confirmTime)},
 	{"PUT " + sitePath + "/members/{name}", callTimeout, bindSite(addMember)},
 	{"DELETE " + sitePath + "/members/{name}", callTimeout, bindSite(removeMember)},
 }

@@ -46,10 +46,10 @@ func TestEveryEndpointNeedsAdminToken(t *testing.T) {
 }
 
 func TestEveryEndpointIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/admin.md")
+	page, err := os.ReadFile("../../../docs/reference/admin.md")
 	require.NoError(t, err)
 	for _, e := range endpoints {
-		assert.True(t, strings.Contains(string(page), "`"+strings.Replace(e.pattern, apiPath, "", 1)+"`"), "docs/admin.md lacks %s", e.pattern)
+		assert.True(t, strings.Contains(string(page), "`"+strings.Replace(e.pattern, apiPath, "", 1)+"`"), "docs/reference/admin.md lacks %s", e.pattern)
 	}
 }
 

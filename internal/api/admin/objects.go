@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,11 +40,12 @@ type ObjectFilter struct {
 	Since, Before time.Time
 }
 
-// Object is a live object.
+// Object is a live object that has no name.
 type Object struct {
 	ID         string    `json:"id"`
 	Size       int64     `json:"size"`
 	UploadedAt time.Time `json:"uploaded_at"`
+	Tenant     string    `json:"tenant"`
 }
 
 // ObjectPage lists objects in the order of their volumes. Next is empty on the last page; any page may be empty.
@@ -62,8 +64,9 @@ type lister struct {
 	isSingleVolume bool
 	signers        map[cluster.Incarnation]*objectid.Signer
 	// isLive remembers which holders answered, so that a dead one delays a page only once.
-	isLive  map[cluster.Endpoint]bool
-	objects []Object
+	isLive      map[cluster.Endpoint]bool
+	objects     []Object
+	tenantNames map[cluster.TenantID]string
 }
 
 func (s *server) serveObjects(r *http.Request) (any, error) {
@@ -71,6 +74,11 @@ func (s *server) serveObjects(r *http.Request) (any, error) {
 	position, err := l.parseQuery(r.URL.Query())
 	if err != nil {
 		return nil, err
+	}
+	if isForeign, err := s.isCursorForeign(r.Context(), position); err != nil {
+		return nil, err
+	} else if isForeign {
+		return nil, errcode.Errorf(errcode.Invalid, "cursor %q is from another cluster", FormatPosition(position))
 	}
 	if text := r.PathValue("volume"); text != "" {
 		volume, err := parseVolume(text)
@@ -202,16 +210,35 @@ func (l *lister) addObjects(ctx context.Context, volume protocol.VolumeStatus, s
 		if clockErr != nil {
 			return 0, false, clockErr
 		}
-		if header.Kind == needle.KindPart || isExpired || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
+		if header.Kind == needle.KindPart || header.MediaCode == objectid.NamedMediaCode || isExpired || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
 			continue
 		}
-		id := signer.Sign(objectid.ID{
-			Needle: header.Key, IsManifest: header.Kind == needle.KindManifest, Size: header.ObjectSize, Checksum: header.ObjectChecksum,
-			MediaCode: header.MediaCode, MediaTypeLength: uint8(header.Layout.MediaTypeLength), ExpiresUnix: header.ExpiresUnix,
-		})
-		l.objects = append(l.objects, Object{ID: id.String(), Size: id.Size, UploadedAt: uploadedAt})
+		id := signer.Sign(objectid.FromHeader(header))
+		tenantName, err := l.findTenantName(ctx, id.Tenant)
+		if err != nil {
+			return 0, false, err
+		}
+		l.objects = append(l.objects, Object{ID: id.String(), Size: id.Size, UploadedAt: uploadedAt, Tenant: tenantName})
 	}
 	return response.Next, response.More, err
+}
+
+// findTenantName returns "#ID" for a tenant whose record is lost.
+func (l *lister) findTenantName(ctx context.Context, id cluster.TenantID) (string, error) {
+	if id == cluster.DefaultTenant {
+		return cluster.DefaultTenantName, nil
+	}
+	if l.tenantNames == nil {
+		response, err := rpc.CallDirectory(ctx, l.Directory, protocol.ListTenants, protocol.Empty{})
+		if err != nil {
+			return "", err
+		}
+		l.tenantNames = map[cluster.TenantID]string{}
+		for _, tenant := range response.Tenants {
+			l.tenantNames[tenant.ID] = tenant.Name
+		}
+	}
+	return cmp.Or(l.tenantNames[id], fmt.Sprint("#", id)), nil
 }
 
 // isExpired fails if only this node's clock says so, or only the site's time.

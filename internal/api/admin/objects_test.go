@@ -61,3 +61,11 @@ func TestClockThatIsBehindListsNoExpiredObject(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, isExpired)
 }
+
+func TestListingRefusesTheCursorOfAnotherCluster(t *testing.T) {
+	nodeURL := startListingNode(t)
+	for key, expectedStatus := range map[cluster.Key]int{{Site: cluster.SiteA}: http.StatusOK, cluster.GenerateKey(cluster.SiteB): http.StatusBadRequest} {
+		cursor := FormatPosition(cluster.NeedleKey{Volume: cluster.NewVolumeID(key.GetIncarnation(), 1)})
+		require.Equal(t, expectedStatus, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?cursor="+cursor, "Bearer "+adminToken, ""))
+	}
+}

@@ -48,7 +48,10 @@ type RestartCheck struct {
 // AuditPage lists volumes that lack shards in one site. Next is empty on the last page.
 type AuditPage struct {
 	Volumes []UnderReplicatedVolume `json:"volumes"`
-	Next    string                  `json:"next,omitempty"`
+	// UnverifiedTails and UnverifiedTailCount are those of protocol.AuditVolumesResponse.
+	UnverifiedTails     []string `json:"unverified_tails,omitempty"`
+	UnverifiedTailCount int      `json:"unverified_tail_count,omitempty"`
+	Next                string   `json:"next,omitempty"`
 }
 
 // UnderReplicatedVolume is a volume with Readable of its Nominal shards, of which reading every needle takes Required.
@@ -134,7 +137,10 @@ func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err e
 		}
 	}
 	response, err := rpc.CallDirectory(r.Context(), directory, protocol.AuditVolumes, request)
-	page := AuditPage{Volumes: []UnderReplicatedVolume{}}
+	page := AuditPage{Volumes: []UnderReplicatedVolume{}, UnverifiedTailCount: response.UnverifiedTailCount}
+	for _, id := range response.UnverifiedTails {
+		page.UnverifiedTails = append(page.UnverifiedTails, id.String())
+	}
 	for _, volume := range response.Volumes {
 		page.Volumes = append(page.Volumes, UnderReplicatedVolume{
 			Site: directory.Site.String(), Volume: volume.Volume.String(), Reason: volume.Reason, Repair: volume.Repair,

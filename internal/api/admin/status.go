@@ -9,7 +9,9 @@ import (
 
 // Status is the state of both sites. Its JSON form is a public interface.
 type Status struct {
-	Summary Summary `json:"summary"`
+	// Generations has those of sites a and b that the answering node accepts.
+	Generations [2]cluster.SiteGeneration `json:"generations,omitzero"`
+	Summary     Summary                   `json:"summary"`
 	// ReportedBy is the node that answered.
 	ReportedBy string `json:"reported_by"`
 	// GatewayOutage says why a reporting gateway refuses uploads.
@@ -41,8 +43,10 @@ type Site struct {
 	// Traffic has the sums of the gateways' rates, and the medians of their latencies.
 	Traffic Traffic `json:"traffic"`
 	Usage
-	Nodes    []Node    `json:"nodes"`
-	Warnings []Warning `json:"warnings,omitempty"`
+	// UsedShare is protocol.SiteStatus.UsedShare.
+	UsedShare *float64  `json:"used_share,omitempty"`
+	Nodes     []Node    `json:"nodes"`
+	Warnings  []Warning `json:"warnings,omitempty"`
 	// Operations has the running and failed ones first, and otherwise the newest.
 	Operations []OperationProgress `json:"operations"`
 	// UnreadableVolumes has the first IDs, in order, of the volumes that Volumes.Unreadable counts.
@@ -51,6 +55,8 @@ type Site struct {
 	UnregisteredNodes []string `json:"unregistered_nodes,omitempty"`
 	// RebuiltUnix is protocol.SiteStatus.RebuiltUnix.
 	RebuiltUnix int64 `json:"rebuilt_unix,omitempty"`
+	// Resync is protocol.SiteStatus.Resync.
+	Resync *protocol.ResyncStatus `json:"resync,omitempty"`
 }
 
 // Warning is protocol.Warning.
@@ -66,9 +72,13 @@ type Directory struct {
 	Term   uint64 `json:"term"`
 	// LeaderAgeSeconds is the time since the leader took over, or zero if that is unknown.
 	LeaderAgeSeconds float64 `json:"leader_age_seconds,omitempty"`
+	// DisksUnconfirmed is true while the site needs the other site or "admin confirm-disks" to serve.
+	DisksUnconfirmed bool `json:"disks_unconfirmed,omitempty"`
 	// Imported is false until a new directory has the other site's state.
 	Imported bool     `json:"imported"`
 	Members  []Member `json:"members"`
+	// Names is nil until the name table has started.
+	Names *NameTable `json:"names,omitempty"`
 }
 
 // Member is a directory member. One that has never answered is named by its address.
@@ -118,12 +128,14 @@ type Volumes struct {
 
 // Jobs is protocol.JobSummary.
 type Jobs struct {
-	Running     map[string]int `json:"running"`
-	Backlog     map[string]int `json:"backlog"`
-	Completed   int64          `json:"completed"`
-	Failed      int64          `json:"failed"`
-	LastFailure string         `json:"last_failure,omitempty"`
-	Oldest      []Job          `json:"oldest"`
+	Running         map[string]int `json:"running"`
+	Backlog         map[string]int `json:"backlog"`
+	WaitingForSpace map[string]int `json:"waiting_for_space"`
+	IsYielding      bool           `json:"yielding"`
+	Completed       int64          `json:"completed"`
+	Failed          int64          `json:"failed"`
+	LastFailure     string         `json:"last_failure,omitempty"`
+	Oldest          []Job          `json:"oldest"`
 }
 
 // Job is a running job.
@@ -167,7 +179,7 @@ type HealthStatus struct {
 }
 
 // IsHealthy reports whether the node or disk takes new volumes.
-func (v HealthStatus) IsHealthy() bool { return v.Health == cluster.Healthy.String() }
+func (s HealthStatus) IsHealthy() bool { return s.Health == cluster.Healthy.String() }
 
 // Node is a node and its latest heartbeat.
 type Node struct {
@@ -223,13 +235,13 @@ func convertSite(site protocol.SiteStatus) Site {
 			Up: link.Up, RoundTripSeconds: link.RoundTrip.Seconds(), SilenceSeconds: link.Silence.Seconds(),
 			UnconfirmedRecords: link.UnconfirmedCount, Problem: link.Problem,
 		},
-		Volumes: Volumes(site.Volumes),
+		Volumes: Volumes(site.Volumes), UsedShare: site.UsedShare,
 		Jobs: Jobs{
-			Running: jobs.RunningCounts, Backlog: jobs.BacklogCounts, Oldest: []Job{},
+			Running: jobs.RunningCounts, Backlog: jobs.BacklogCounts, WaitingForSpace: jobs.NoSpaceCounts, IsYielding: jobs.IsYielding, Oldest: []Job{},
 			Completed: jobs.CompletedCount, Failed: jobs.FailedCount, LastFailure: jobs.LastFailure,
 		},
 		Nodes: []Node{}, ClusterVersion: site.Versions, Operations: convertOperations(site.Operations),
-		UnregisteredNodes: site.UnregisteredNodes, RebuiltUnix: site.RebuiltUnix,
+		UnregisteredNodes: site.UnregisteredNodes, RebuiltUnix: site.RebuiltUnix, Resync: site.Resync,
 	}
 	converted.Directory.LeaderAgeSeconds = site.LeaderAge.Seconds()
 	for _, id := range site.UnreadableVolumes {
@@ -256,7 +268,8 @@ func convertSite(site protocol.SiteStatus) Site {
 }
 
 func convertDirectory(leader protocol.MemberStatus) Directory {
-	directory := Directory{Leader: leader.Leader, Term: leader.Term, Imported: leader.Imported}
+	directory := Directory{Leader: leader.Leader, Term: leader.Term, Imported: leader.Imported, DisksUnconfirmed: leader.AwaitsDiskConfirmation}
+	directory.Names = convertNameTable(leader.Table)
 	for _, member := range leader.Members {
 		state := MemberFollower
 		switch {

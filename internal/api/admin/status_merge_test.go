@@ -35,3 +35,12 @@ func requireDelayedOutage(t *testing.T, sites [2]Site, outageDelay time.Duration
 	require.NoError(t, err)
 	require.Equal(t, "no node answers", status.GatewayOutage)
 }
+
+func TestStatusOfAReplacedSiteIsIgnored(t *testing.T) {
+	var current, replaced Status
+	current.Generations[1], replaced.GatewayLinkDown = 1, true
+	for _, pair := range [][2]Status{{current, replaced}, {replaced, current}} {
+		pair[0].mergeStatus(pair[1])
+		require.Equal(t, current, pair[0])
+	}
+}

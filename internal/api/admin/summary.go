@@ -86,7 +86,21 @@ func (s Status) isBehindCut(site Site) bool {
 	return s.isLinkCut() && site.Error != "" && countReachable(site.Directory.Members) == 0
 }
 
+// describeUnconfirmedDisks returns "" unless a site awaits "admin confirm-disks".
+func describeUnconfirmedDisks(sites [2]Site) string {
+	var descriptions []string
+	for index, site := range sites {
+		if site.Directory.DisksUnconfirmed {
+			descriptions = append(descriptions, protocol.DescribeUnconfirmedDisks(cluster.Site(index)))
+		}
+	}
+	return strings.Join(descriptions, "; ")
+}
+
 func evaluateUploads(status Status) Finding {
+	if describeUnconfirmedDisks(status.Sites) != "" {
+		return Finding{"refused", SeverityCritical, "the directories cannot reach each other; deletes are refused too"}
+	}
 	if status.isLinkCut() {
 		return Finding{"refused", SeverityCritical, "the sites cannot reach each other; deletes are refused too, and reads go on"}
 	}
@@ -159,6 +173,9 @@ func describeUnreadableInBoth(sites [2]Site) string {
 }
 
 func evaluateData(sites [2]Site) Finding {
+	if description := describeUnconfirmedDisks(sites); description != "" {
+		return Finding{"unreadable", SeverityCritical, description}
+	}
 	for index, site := range sites {
 		if site.IsCutFromDirectory { // its audit counts the shards of running nodes as missing
 			sites[index].Volumes, sites[index].UnreadableVolumes = Volumes{}, nil

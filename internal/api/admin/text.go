@@ -34,6 +34,7 @@ func (s Status) WriteText(output io.Writer) error {
 	table.AddRow()
 	table.AddRow("", "site a", "site b")
 	table.AddRow("directory", describeDirectory(s.Sites[0].Directory), describeDirectory(s.Sites[1].Directory))
+	addNameTables(table, s.Sites[0].Directory.Names, s.Sites[1].Directory.Names)
 	for _, row := range siteRows {
 		cells := []string{row.label, "?", "?"}
 		for index, site := range s.Sites {
@@ -43,6 +44,7 @@ func (s Status) WriteText(output io.Writer) error {
 		}
 		table.AddRow(cells...)
 	}
+	addResyncs(table, s.Sites)
 	addUpgradeObstacles(table, s.Sites)
 	addUnhealthyParts(table, slices.Concat(s.Summary.Unhealthy, s.Summary.Warnings))
 	addOperations(table, s.Sites)
@@ -68,9 +70,7 @@ var siteRows = []struct {
 		return formatCounts(counts)
 	}},
 	{"version", describeVersions},
-	{"space", func(s Site) string {
-		return FormatBytes(s.StoredBytes) + " sealed, " + FormatBytes(s.FreeBytes) + " free"
-	}},
+	{"space", describeSpace},
 	{"volumes", func(s Site) string {
 		return fmt.Sprintf("%d open, %d replicated, %d striped", s.Volumes.Unsealed, s.Volumes.Replicated, s.Volumes.Striped)
 	}},
@@ -78,7 +78,23 @@ var siteRows = []struct {
 	{"uploads", func(s Site) string { return formatTraffic(s.Traffic.UploadsPerSecond, s.Traffic.UploadP99Seconds) }},
 	{"errors", func(s Site) string { return formatTraffic(s.Traffic.ErrorsPerSecond, 0) }},
 	{"jobs", func(s Site) string { return formatCounts(s.Jobs.Running) }},
-	{"backlog", func(s Site) string { return formatCounts(s.Jobs.Backlog) }},
+	{"backlog", describeBacklog},
+	{"needs space", func(s Site) string { return formatCounts(s.Jobs.WaitingForSpace) }},
+}
+
+func describeBacklog(site Site) string {
+	if site.Jobs.IsYielding {
+		return formatCounts(site.Jobs.Backlog) + " (yielding to the peak)"
+	}
+	return formatCounts(site.Jobs.Backlog)
+}
+
+func describeSpace(site Site) string {
+	text := FormatBytes(site.StoredBytes) + " sealed, " + FormatBytes(site.FreeBytes) + " free"
+	if site.UsedShare == nil {
+		return text
+	}
+	return fmt.Sprintf("%.0f%% full, %s", 100**site.UsedShare, text)
 }
 
 func describeDirectory(directory Directory) string {
@@ -121,21 +137,21 @@ func addUnhealthyParts(table Table, parts []UnhealthyPart) {
 	}
 }
 
-func (v HealthStatus) formatAge() string {
-	if v.HealthAgeSeconds == 0 {
+func (s HealthStatus) formatAge() string {
+	if s.HealthAgeSeconds == 0 {
 		return "-"
 	}
-	return FormatSeconds(v.HealthAgeSeconds)
+	return FormatSeconds(s.HealthAgeSeconds)
 }
 
-func (v HealthStatus) describeRepair() string {
+func (s HealthStatus) describeRepair() string {
 	switch {
-	case v.RepairDone:
+	case s.RepairDone:
 		return "has ended"
-	case v.RepairDue:
+	case s.RepairDue:
 		return "has started"
-	case v.RepairDelaySeconds > 0:
-		return "starts in " + FormatSeconds(v.RepairDelaySeconds)
+	case s.RepairDelaySeconds > 0:
+		return "starts in " + FormatSeconds(s.RepairDelaySeconds)
 	}
 	return ""
 }
@@ -182,6 +198,9 @@ func (n Node) WriteText(output io.Writer) error {
 	table.AddRow("DISK", "PATH", "FLASH", "STATE", "COPIES", "STORED", "FREE", "SYNC", "EVIDENCE")
 	for _, disk := range n.Disks {
 		state := disk.Health
+		if disk.Missing && disk.IsHealthy() { // the detector does not evaluate a missing disk without shards
+			state = "missing"
+		}
 		if disk.Draining {
 			state += ", draining"
 		}

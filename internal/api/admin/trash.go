@@ -22,7 +22,7 @@ const (
 	MaxTrashBatch = 200
 	// recoverTimeout covers the copy of an object of the largest size.
 	recoverTimeout = time.Hour
-	erasureTimeout = 2 * time.Minute
+	purgeTimeout   = 2 * time.Minute
 	// deleteTimeMargin exceeds the usual difference between the clocks of a gateway and its directory.
 	deleteTimeMargin = 2 * time.Second
 	// maxTakedownAttempts bounds the gateways of one site that may refuse a takedown.
@@ -36,7 +36,9 @@ var errNoGateway = errors.New("no gateway")
 // Trash is a gateway's service for deleted objects.
 type Trash interface {
 	TakeDownObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
-	CheckErasure(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	CheckPurge(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	EraseObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	ConfirmInUse(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
 	RecoverObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
 }
 
@@ -64,7 +66,6 @@ func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.ListsCheckpoints = r.URL.Query().Get("checkpoints") == "true"
 	status, err := rpc.CallDirectory(r.Context(), directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: r.PathValue("name")})
 	if err != nil {
 		return nil, err
@@ -153,9 +154,19 @@ func (c *Client) takeDownInGroup(ctx context.Context, group *nodeGroup, ids []st
 	}
 }
 
-// CheckErasure says whether the objects' bytes have left every disk.
-func (c *Client) CheckErasure(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
-	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/erasure-checks", erasureTimeout, idList{ids}})
+// CheckPurge says whether the objects' bytes have left every disk.
+func (c *Client) CheckPurge(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
+	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/erasure-checks", purgeTimeout, idList{ids}})
+}
+
+// EraseObjects starts the purge of deleted objects, and returns the result of CheckPurge. It may be repeated.
+func (c *Client) EraseObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
+	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/erasures", purgeTimeout, idList{ids}})
+}
+
+// ConfirmInUse records that the application has the IDs, so that they are no duplicates of deleted objects.
+func (c *Client) ConfirmInUse(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
+	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/use-confirmations", purgeTimeout, idList{ids}})
 }
 
 // RecoverObjects stores deleted objects again. It is not idempotent, so it tries another site only if the request was
@@ -195,7 +206,6 @@ func (c *Client) searchDeleteLog(ctx context.Context, site cluster.Site, node, q
 	var problem error
 	for {
 		page, err := c.getDeleteLogPage(ctx, site, node, query, filter)
-		merged.Checkpoints = append(merged.Checkpoints, page.Checkpoints...)
 		merged.IDs, merged.AlreadyDeletedIDs = append(merged.IDs, slices.DeleteFunc(page.IDs, isOmitted)...), append(merged.AlreadyDeletedIDs, page.AlreadyDeletedIDs...)
 		if page.Problem != "" {
 			merged.Problem, problem = page.Problem, errors.New(page.Problem)

@@ -35,6 +35,7 @@ type VolumePage struct {
 	DiskCount int `json:"disk_count"`
 	// IsCursorForeign is set if the cluster lacks the key of the cursor's volume.
 	IsCursorForeign bool `json:"foreign_cursor,omitempty"`
+	HasTenants      bool `json:"has_tenants,omitempty"`
 }
 
 func (s *server) serveVolumes(r *http.Request) (any, error) {
@@ -49,16 +50,23 @@ func (s *server) serveVolumes(r *http.Request) (any, error) {
 	}
 	request := protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: position.Volume, Limit: l.limit}, WrittenDuring: period}
 	response, err := rpc.CallDirectory(r.Context(), s.Directory, protocol.ListVolumes, request)
-	page := VolumePage{Volumes: []VolumeID{}, Next: VolumeID(response.Next), DiskCount: response.DiskCount}
+	page := VolumePage{Volumes: []VolumeID{}, Next: VolumeID(response.Next), DiskCount: response.DiskCount, HasTenants: response.HasTenants}
 	for _, volume := range response.Volumes {
 		page.Volumes = append(page.Volumes, VolumeID(volume.Volume.ID))
 	}
-	if err == nil && position.Volume != 0 {
-		var known protocol.GetKeysResponse
-		known, err = rpc.CallDirectory(r.Context(), s.Directory, protocol.GetKeys, protocol.Empty{})
-		page.IsCursorForeign = !slices.ContainsFunc(known.Keys, func(key cluster.Key) bool { return key.GetIncarnation() == position.Volume.GetIncarnation() })
+	if err == nil {
+		page.IsCursorForeign, err = s.isCursorForeign(r.Context(), position)
 	}
 	return page, err
+}
+
+// isCursorForeign reports whether the cluster lacks the key of the cursor's volume.
+func (s *server) isCursorForeign(ctx context.Context, position cluster.NeedleKey) (bool, error) {
+	if position.Volume == 0 {
+		return false, nil
+	}
+	known, err := rpc.CallDirectory(ctx, s.Directory, protocol.GetKeys, protocol.Empty{})
+	return !slices.ContainsFunc(known.Keys, func(key cluster.Key) bool { return key.GetIncarnation() == position.Volume.GetIncarnation() }), err
 }
 
 // ListVolumes returns a page of the volumes from start on that may have objects which match filter.

@@ -3,10 +3,17 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"math"
+	"slices"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 // Scope is a set of permitted operations.
@@ -37,10 +44,34 @@ type Grant struct {
 	// Name identifies the token in logs, and does not reveal it.
 	Name   string
 	Scopes Scope
+	// TenantID owns what the token uploads. Unless TenantName is empty, only package tenants can resolve it.
+	TenantID   cluster.TenantID
+	TenantName string
+	// IsBatch makes the token's requests yield to ordinary traffic.
+	IsBatch bool
+	// Rate is the token's limit at one gateway in requests per second, or zero without one.
+	Rate float64
+	// limiter is set by Tokens.Replace.
+	limiter *rate.Limiter
 }
+
+// AllowRequest counts a request, unless it exceeds Rate. The requests of one second may come at once.
+func (g Grant) AllowRequest() bool { return g.limiter == nil || g.limiter.Allow() }
 
 // Permits reports whether the grant has all of required.
 func (g Grant) Permits(required Scope) bool { return g.Scopes&required == required }
+
+// SetTenantName assigns the grant to a tenant.
+func (g *Grant) SetTenantName(name string) {
+	if g.TenantID, g.TenantName = cluster.UnresolvedTenant, name; name == cluster.DefaultTenantName {
+		g.TenantID, g.TenantName = cluster.DefaultTenant, ""
+	}
+}
+
+// MayAccessTenant reports whether the grant's scopes apply to the objects of tenant. An admin token's apply to all.
+func (g Grant) MayAccessTenant(tenant cluster.TenantID) bool {
+	return g.TenantID == tenant || g.Permits(ScopeAdmin)
+}
 
 // Token is one line of a token file.
 type Token struct {
@@ -50,13 +81,15 @@ type Token struct {
 
 func newToken(secret string) Token {
 	digest := sha256.Sum256([]byte(secret))
-	return Token{secret, Grant{fmt.Sprintf("sha256-%x", digest[:4]), DefaultScopes}}
+	return Token{secret, Grant{Name: fmt.Sprintf("sha256-%x", digest[:4]), Scopes: DefaultScopes}}
 }
 
 // Tokens is the set of accepted tokens. It can be replaced while requests are served.
 type Tokens struct {
 	// grants is keyed by digest, so that the time of a lookup says nothing about a token.
 	grants atomic.Pointer[map[[sha256.Size]byte]Grant]
+	// credentials has the write tokens by their S3 access keys.
+	credentials atomic.Pointer[map[string]Credential]
 	// URLSecrets sign and verify URLs.
 	URLSecrets URLSecrets
 	// HasReadFailure is set while a secret file gives I/O errors. An unknown token or signature may then be valid.
@@ -78,23 +111,45 @@ func NewTokens(write, admin []string) *Tokens {
 	return tokens
 }
 
-// Replace installs new tokens in place of all current ones.
+// Replace installs new tokens in place of all current ones. A token whose Rate is unchanged keeps its count of requests.
 func (t *Tokens) Replace(write, admin []Token) {
-	grants := map[[sha256.Size]byte]Grant{}
-	for _, token := range write {
-		grants[sha256.Sum256([]byte(token.Secret))] = token.Grant
+	grants, credentials := map[[sha256.Size]byte]Grant{}, map[string]Credential{}
+	var previous map[[sha256.Size]byte]Grant
+	if current := t.grants.Load(); current != nil {
+		previous = *current
 	}
-	for _, token := range admin {
-		grants[sha256.Sum256([]byte(token.Secret))] = Grant{token.Name, token.Scopes | ScopeAdmin}
+	for index, token := range slices.Concat(write, admin) {
+		digest := sha256.Sum256([]byte(token.Secret))
+		if index >= len(write) {
+			token.Scopes |= ScopeAdmin
+		}
+		if token.Rate == previous[digest].Rate {
+			token.limiter = previous[digest].limiter
+		} else if token.Rate > 0 {
+			token.limiter = rate.NewLimiter(rate.Limit(token.Rate), int(math.Ceil(token.Rate)))
+		}
+		if grants[digest] = token.Grant; index < len(write) {
+			credentials[DeriveAccessKey(token.Secret)] = Credential{token, cmp.Or(token.TenantName, cluster.DefaultTenantName)}
+		}
 	}
+	t.credentials.Store(&credentials)
 	t.grants.Store(&grants)
 }
 
 // GetGrant returns the grant of the token in the value of an Authorization header.
 func (t *Tokens) GetGrant(authorization []byte) Grant {
-	scheme, token, _ := bytes.Cut(authorization, []byte(" "))
-	if !bytes.EqualFold(scheme, []byte("Bearer")) {
+	token := ParseBearerToken(authorization)
+	if len(token) == 0 {
 		return Grant{}
 	}
-	return (*t.grants.Load())[sha256.Sum256(bytes.TrimSpace(token))]
+	return (*t.grants.Load())[sha256.Sum256(token)]
+}
+
+// ParseBearerToken returns the token in the value of an Authorization header, or nil.
+func ParseBearerToken(authorization []byte) []byte {
+	scheme, token, _ := bytes.Cut(authorization, []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) {
+		return nil
+	}
+	return bytes.TrimSpace(token)
 }

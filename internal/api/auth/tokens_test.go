@@ -37,10 +37,10 @@ func TestParseTokenFile(t *testing.T) {
 
 func TestTokenAttributes(t *testing.T) {
 	secret := GenerateToken()
-	tokens, err := ParseTokenFile([]byte(secret + "\tScopes=Upload,sign name=resizer # since May\r\n"))
+	tokens, err := ParseTokenFile([]byte(secret + "\tScopes=Upload,sign name=resizer priority=batch rate=0.5 # since May\r\n"))
 	require.NoError(t, err)
-	require.Equal(t, []Token{{secret, Grant{"resizer", ScopeUpload | ScopeSign}}}, tokens)
-	for _, mistake := range []string{"scope=upload", "scopes=", "scopes=upload, sign", "scopes=admin", "scopes = upload", secret} {
+	require.Equal(t, []Token{{secret, Grant{Name: "resizer", Scopes: ScopeUpload | ScopeSign, IsBatch: true, Rate: 0.5}}}, tokens)
+	for _, mistake := range []string{"priority=high", "rate=0", "rate=-1", "rate=NaN", "rate=1e99", "rate=5/s", "scope=upload", "scopes=", "scopes=upload, sign", "scopes=admin", "scopes = upload", secret} {
 		tokens, err := ParseTokenFile([]byte(secret + " " + mistake))
 		require.ErrorContains(t, err, "line 1")
 		require.NotContains(t, err.Error(), secret)

@@ -14,10 +14,12 @@ const Name = "cluster.json"
 
 // Cluster is the content of the file.
 type Cluster struct {
-	Token      string `json:"token"`
-	AdminToken string `json:"admin_token"`
-	Link       Link   `json:"link"`
-	Sites      []Site `json:"sites"`
+	Token       string `json:"token"`
+	AdminToken  string `json:"admin_token"`
+	S3AccessKey string `json:"s3_access_key"`
+	S3SecretKey string `json:"s3_secret_key"`
+	Link        Link   `json:"link"`
+	Sites       []Site `json:"sites"`
 }
 
 // Link is the process that carries all traffic between the sites.

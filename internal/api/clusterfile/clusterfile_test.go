@@ -9,7 +9,7 @@ import (
 )
 
 func TestSaveWritesTheDocumentedFields(t *testing.T) {
-	const expected = `{"token": "t", "admin_token": "u", "link": {"pid": 1}, "sites": [{"name": "a",
+	const expected = `{"token": "t", "admin_token": "u", "s3_access_key": "k", "s3_secret_key": "s", "link": {"pid": 1}, "sites": [{"name": "a",
 		"nodes":     [{"name": "a-node-0", "url": "http://127.0.0.1:1", "pid": 2, "data_dir": "n"}],
 		"directory": [{"name": "a-directory-0", "url": "http://127.0.0.1:2", "pid": 3, "data_dir": "d"}]}]}`
 	directory := t.TempDir()

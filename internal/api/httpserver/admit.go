@@ -33,7 +33,8 @@ func (o *Options) handleExpectation(request *fasthttp.RequestCtx) (status int) {
 		GetConn(request).dropParsedFields()
 		return request.Response.StatusCode()
 	}
-	GetConn(request).mustDropContinue = isAdded
+	conn := GetConn(request)
+	conn.mustDropContinue, conn.isAwaitingBody = isAdded, isAdded
 	return fasthttp.StatusContinue
 }
 
@@ -41,11 +42,16 @@ func (o *Options) handleExpectation(request *fasthttp.RequestCtx) (status int) {
 // for a longer one, but does not say so in a response whose body is a stream.
 const maxSkippedBytes = 256 << 10
 
+// CanSkipBody reports whether the connection outlasts a request of whose body the handler reads nothing.
+func CanSkipBody(request *fasthttp.RequestCtx) bool {
+	length := request.Request.Header.ContentLength()
+	return length != chunkedLength && length <= maxSkippedBytes
+}
+
 // RefuseBody announces the end of the connection, unless the request's body, of which readBytes were read, is
 // complete or can be skipped. After a partial read its position is unknown.
 func RefuseBody(request *fasthttp.RequestCtx, readBytes int64) {
-	length := int64(request.Request.Header.ContentLength())
-	if readBytes != length && (readBytes > 0 || length == chunkedLength || length > maxSkippedBytes) {
+	if readBytes != int64(request.Request.Header.ContentLength()) && (readBytes > 0 || !CanSkipBody(request)) {
 		request.SetConnectionClose()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/latency/admission"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/sys/socket"
 )
@@ -27,8 +30,14 @@ type Conn struct {
 	// Trace and Scratch are for the handler of the current request, which then needs no allocation.
 	Trace   requesttrace.Trace
 	Scratch [16]byte
-	// IsResumableUpload is for Options.HandleMalformed, which gets no header if the first byte of a body does not arrive.
+	// Ticket is that of the current request, to which the bytes of its bodies are charged.
+	Ticket admission.Ticket
+	// API and IsResumableUpload are for Options.HandleMalformed, which gets no header if the first byte of a body does not arrive.
+	API               any
 	IsResumableUpload bool
+	// Tenant and TokenName attribute the current request in metrics and logs.
+	Tenant    cluster.TenantID
+	TokenName string
 
 	// Conn is socket, or the TLS connection above it.
 	net.Conn
@@ -46,8 +55,13 @@ type Conn struct {
 	uploadErr        error
 	hasUnreadInput   atomic.Bool
 	mustDropContinue bool
+	// isAwaitingBody makes the read of a body's first byte precede checkUpload, whose failure there closes the connection.
+	// The handler can refuse a body that has arrived and keep the connection, however long this process was paused.
+	isAwaitingBody bool
 	// isUsed is set by the first byte of the first request.
 	isUsed bool
+	// hasBegunHandshake is set by the first byte of a TLS connection.
+	hasBegunHandshake bool
 	// isReadingHeader is set from a request's first byte to the end of its header.
 	isReadingHeader bool
 	// request is the object into which fasthttp parses every request of the connection, or nil before the first.
@@ -59,6 +73,9 @@ type Conn struct {
 	arrivedAt      time.Time
 	// idleSince is a timestamp of the listener, or zero while the connection may not be evicted.
 	idleSince atomic.Int64
+	// readBytes counts the socket's input. processedBytes is its value when the server last asked for more.
+	readBytes      int64
+	processedBytes atomic.Int64
 
 	output
 }
@@ -80,7 +97,10 @@ func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn)
 
 // SetReadDeadline is called by fasthttp before each request, and so ends the state of the previous one.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	c.readDeadline, c.checkUpload, c.uploadErr, c.IsResumableUpload = deadline, nil, nil, false
+	c.readDeadline, c.checkUpload, c.uploadErr, c.API, c.IsResumableUpload = deadline, nil, nil, nil, false
+	c.Tenant, c.TokenName = cluster.DefaultTenant, ""
+	c.Ticket = admission.Ticket{}
+	c.Trace.IsBatch.Store(false)
 	if c.hasUnreadInput.Load() {
 		c.hasUnreadInput.Store(false)
 	}
@@ -90,7 +110,7 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error {
 // BeginUpload puts the rest of the request under the server's Pace. Reads fail with the error of check, which is
 // called before each read and every 200 ms during one.
 func (c *Conn) BeginUpload(check func() error) {
-	c.checkUpload, c.uploadAllowance = check, c.listener.options.Pace.newUploadAllowance()
+	c.checkUpload, c.uploadAllowance, c.isAwaitingBody = check, c.listener.options.Pace.newUploadAllowance(), false
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {
@@ -103,8 +123,11 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	if c.checkUpload == nil {
 		return c.readUntil(destination, c.readDeadline)
 	}
+	c.Ticket.WaitForShare()
 	for c.uploadErr == nil {
-		if c.uploadErr = c.checkUpload(); c.uploadErr != nil {
+		if c.isAwaitingBody {
+			c.isAwaitingBody = false
+		} else if c.uploadErr = c.checkUpload(); c.uploadErr != nil {
 			break
 		}
 		start := time.Now()
@@ -114,6 +137,7 @@ func (c *Conn) Read(destination []byte) (int, error) {
 			c.uploadErr = ErrTooSlow
 		}
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.Ticket.ChargeBytes(count)
 			return count, err
 		}
 	}
@@ -151,7 +175,9 @@ func (c *Conn) readSocket(destination []byte) (int, error) {
 			c.armedDeadline = deadline
 			_ = c.socket.SetReadDeadline(deadline) // on a closed socket the read fails too
 		}
+		c.processedBytes.Store(c.readBytes)
 		count, err := c.socket.Read(destination)
+		c.readBytes += int64(count)
 		if err == nil || count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
@@ -177,6 +203,11 @@ func (c *Conn) GetState() socket.State {
 	return state
 }
 
+// hasUnprocessedInput also covers a request that has left the socket, but whose goroutine has not parsed it yet.
+func (c *Conn) hasUnprocessedInput() bool {
+	return c.processedBytes.Load() < c.socket.GetState().ReceivedBytes || c.socket.HasInput()
+}
+
 // trackState is called by fasthttp at the first byte of a request and after its response.
 func trackState(served net.Conn, state fasthttp.ConnState) {
 	c := served.(*Conn)
@@ -196,6 +227,7 @@ func (c *Conn) ExpectUnreadInput() { c.hasUnreadInput.Store(true) }
 // Close closes the socket, without TLS's closing alert: it could block, and every response has a length.
 func (c *Conn) Close() error {
 	defer c.listener.removeConn(c)
+	c.processedBytes.Store(math.MaxInt64)
 	c.idleSince.Store(c.listener.getTimestamp())
 	tcp, isTCP := c.socket.Conn.(*net.TCPConn)
 	if isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {

@@ -103,7 +103,7 @@ func TestHandshakeThatTimesOutWithUnreadInputEnds(t *testing.T) {
 	accepted, err := socketListener.Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
-	conn := newConn(accepted, &listener{options: Options{TLS: &tls.Config{}}})
+	conn := newConn(accepted, &listener{options: Options{TLS: &tls.Config{}, Scheduler: newScheduler()}})
 	require.Eventually(t, conn.socket.HasInput, time.Minute, time.Millisecond)
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(-time.Second)))
 	result := make(chan error, 1)

@@ -94,7 +94,8 @@ func (l *listener) detachIdleConn(slots chan struct{}) (oldest *Conn) {
 	defer l.mutex.Unlock()
 	oldestSince, examinedCount := l.getTimestamp()-int64(minIdleTime), 0
 	for conn, held := range l.open {
-		if since := conn.idleSince.Load(); held == slots && since != 0 && since < oldestSince && !conn.socket.HasInput() && conn.socket.CountUnsent() == 0 {
+		if since := conn.idleSince.Load(); held == slots && since != 0 && since < oldestSince &&
+			!conn.hasUnprocessedInput() && conn.socket.CountUnsent() == 0 && conn.idleSince.Load() == since {
 			oldest, oldestSince = conn, since
 		}
 		if examinedCount++; examinedCount == evictionSampleSize {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// slowClientDelay is how long a write waits before its first call of Body.TakeBack.
+	// slowClientDelay is how long a write waits before its first call of Body.SpillToSpool.
 	slowClientDelay = 20 * time.Millisecond
 	// progressInterval is how often a blocked write is tried again afterwards. The kernel reports a socket as writable only
 	// when much of its buffer has drained, which could hide a slow client's progress for longer than the Pace allows.
@@ -30,9 +31,9 @@ type Body interface {
 	// ReadPieces returns the next bytes, which stay valid until the next call. The caller may modify the list but
 	// not the bytes. An error resets the connection.
 	ReadPieces() ([][]byte, error)
-	// TakeBack is called while the client is slow, with the rest of those bytes, which may be none. If it returns true, the
-	// server stops using them, and the following results of ReadPieces start with a copy of them.
-	TakeBack(unsent [][]byte) bool
+	// SpillToSpool is called while the client is slow, with the length of the rest of those bytes, which may be zero. If it
+	// returns true, the server stops using them, and the following results of ReadPieces start with a copy of them.
+	SpillToSpool(unsentLength int) bool
 	// Close is called once, whether or not the body was sent.
 	Close()
 }
@@ -48,6 +49,8 @@ type output struct {
 	body              Body
 	bodyLength        int64
 	downloadAllowance allowance
+	// bodyCounter is set by CountBodyBytes.
+	bodyCounter *atomic.Uint64
 
 	// records, unless nil, collects the output of TLS.
 	records []byte
@@ -64,11 +67,14 @@ func SetBody(request *fasthttp.RequestCtx, body Body, length int64) {
 	conn.body, conn.bodyLength = body, length
 }
 
+// CountBodyBytes adds the bytes of the current Body to counter as the socket takes them.
+func (c *Conn) CountBodyBytes(counter *atomic.Uint64) { c.bodyCounter = counter }
+
 // bytesBody is a Body of one piece.
 type bytesBody []byte
 
 func (b bytesBody) ReadPieces() ([][]byte, error) { return [][]byte{b}, nil }
-func (bytesBody) TakeBack([][]byte) bool          { return false }
+func (bytesBody) SpillToSpool(int) bool           { return false }
 func (bytesBody) Close()                          {}
 
 // bypassWriteBuffer turns a body that fits into fasthttp's write buffer into a Body. fasthttp does not flush while
@@ -128,22 +134,31 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 			length += int64(len(piece))
 		}
 	}
-	isTakenBack := false
+	unsentLength := int(length)
+	recordProgress := func(unsent [][]byte) {
+		remaining := min(unsentLength, countBytes(unsent)) // the header may be unsent too
+		if c.bodyCounter != nil && remaining < unsentLength {
+			c.bodyCounter.Add(uint64(unsentLength - remaining))
+		}
+		unsentLength = remaining
+	}
 	offerBack := func(unsent [][]byte) [][]byte {
-		if c.body == nil || isTakenBack || !c.body.TakeBack(unsent) {
+		if recordProgress(unsent); c.body == nil || !c.body.SpillToSpool(unsentLength) {
 			return unsent
 		}
-		isTakenBack = true
-		for _, piece := range unsent {
-			length -= int64(len(piece))
+		hasUnsentHeader := countBytes(unsent) > unsentLength
+		if length, unsentLength = length-int64(unsentLength), 0; hasUnsentHeader {
+			return unsent[:1]
 		}
 		return nil
 	}
+	var unsent [][]byte
 	if c.usesTLS() {
-		err = c.writeEncrypted(c.pending, offerBack)
+		unsent, err = c.writeEncrypted(c.pending, offerBack)
 	} else {
-		err = c.writeSocket(c.pending, offerBack)
+		unsent, err = c.writeSocket(c.pending, offerBack)
 	}
+	recordProgress(unsent)
 	if err != nil {
 		c.abort()
 	}
@@ -155,8 +170,15 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 	return length, err
 }
 
-// writeEncrypted encrypts each piece before it waits for the client, so that no wait refers to a piece in unsent.
-func (c *Conn) writeEncrypted(unsent [][]byte, offerBack func([][]byte) [][]byte) error {
+func countBytes(pieces [][]byte) (byteCount int) {
+	for _, piece := range pieces {
+		byteCount += len(piece)
+	}
+	return byteCount
+}
+
+// writeEncrypted is writeSocket above TLS. It encrypts each piece before it waits for the client, so that no wait refers to a piece in unsent.
+func (c *Conn) writeEncrypted(unsent [][]byte, offerBack func([][]byte) [][]byte) ([][]byte, error) {
 	records := buffer.Get(recordBufferSize)
 	defer records.Release()
 	for len(unsent) > 0 {
@@ -164,16 +186,16 @@ func (c *Conn) writeEncrypted(unsent [][]byte, offerBack func([][]byte) [][]byte
 		_, err := c.Conn.Write(unsent[0])
 		c.tlsRecord[0], c.records, unsent = c.records, nil, unsent[1:]
 		if err == nil {
-			err = c.writeSocket(c.tlsRecord[:], func(encrypted [][]byte) [][]byte {
+			_, err = c.writeSocket(c.tlsRecord[:], func(encrypted [][]byte) [][]byte {
 				unsent = offerBack(unsent)
 				return encrypted
 			})
 		}
 		if err != nil {
-			return err
+			return unsent, err
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // discardSent returns pieces without their first count bytes. It modifies the list.
@@ -189,12 +211,12 @@ func discardSent(pieces [][]byte, count int) [][]byte {
 }
 
 // writeSocket writes all of unsent under downloadAllowance. It modifies the list. While the client is slow, it passes
-// the rest through handleStall.
-func (c *Conn) writeSocket(unsent [][]byte, handleStall func([][]byte) [][]byte) error {
+// the rest through handleStall. It returns what an error has left unsent.
+func (c *Conn) writeSocket(unsent [][]byte, handleStall func([][]byte) [][]byte) ([][]byte, error) {
 	count, _ := c.socket.TryWritePieces(unsent) // WritePieces returns any error again
 	c.downloadAllowance.recordTransfer(count, 0)
 	if unsent = discardSent(unsent, count); len(unsent) == 0 {
-		return nil
+		return nil, nil
 	}
 	defer func() { _ = c.socket.SetWriteDeadline(time.Time{}) }()
 	for interval := slowClientDelay; len(unsent) > 0; interval = progressInterval {
@@ -202,16 +224,16 @@ func (c *Conn) writeSocket(unsent [][]byte, handleStall func([][]byte) [][]byte)
 		_ = c.socket.SetWriteDeadline(start.Add(min(c.downloadAllowance.remaining, interval)))
 		count, err := c.socket.WritePieces(unsent)
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
+			return discardSent(unsent, count), err
 		}
 		if !c.downloadAllowance.recordTransfer(count, min(time.Since(start), progressInterval)) {
-			return ErrTooSlow
+			return discardSent(unsent, count), ErrTooSlow
 		}
 		if unsent = discardSent(unsent, count); len(unsent) > 0 {
 			unsent = handleStall(unsent)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // pacedSocket lies below TLS, because a TLS write cannot be resumed after a timeout.
@@ -220,7 +242,16 @@ type pacedSocket struct {
 	owner *Conn
 }
 
-func (s pacedSocket) Read(destination []byte) (int, error) { return s.owner.readSocket(destination) }
+func (s pacedSocket) Read(destination []byte) (int, error) {
+	count, err := s.owner.readSocket(destination)
+	if count > 0 && !s.owner.hasBegunHandshake {
+		s.owner.hasBegunHandshake = true
+		if s.owner.admitHandshake() != nil {
+			return 0, io.EOF
+		}
+	}
+	return count, err
+}
 
 func (s pacedSocket) Write(record []byte) (int, error) {
 	if s.owner.records != nil {
@@ -228,7 +259,7 @@ func (s pacedSocket) Write(record []byte) (int, error) {
 		return len(record), nil
 	}
 	s.owner.tlsRecord[0] = record
-	if err := s.owner.writeSocket(s.owner.tlsRecord[:], func(unsent [][]byte) [][]byte { return unsent }); err != nil {
+	if _, err := s.owner.writeSocket(s.owner.tlsRecord[:], func(unsent [][]byte) [][]byte { return unsent }); err != nil {
 		return 0, err
 	}
 	return len(record), nil
@@ -248,6 +279,7 @@ func (s *bodyStream) WriteTo(io.Writer) (sent int64, err error) {
 	conn := (*Conn)(s)
 	conn.downloadAllowance = conn.listener.options.Pace.newDownloadAllowance()
 	for sent < conn.bodyLength {
+		conn.Ticket.WaitForShare()
 		pieces, err := conn.body.ReadPieces()
 		if err != nil {
 			conn.listener.options.ReportBodyError(err)
@@ -259,6 +291,7 @@ func (s *bodyStream) WriteTo(io.Writer) (sent int64, err error) {
 			return sent, err
 		}
 		sent += length
+		conn.Ticket.ChargeBytes(int(length))
 	}
 	return sent, nil
 }
@@ -267,7 +300,7 @@ func (s *bodyStream) Close() error {
 	conn := (*Conn)(s)
 	body := conn.body
 	defer body.Close()
-	conn.body = nil
+	conn.body, conn.bodyCounter = nil, nil
 	_, err := conn.Write(nil)
 	return err
 }

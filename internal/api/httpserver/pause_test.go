@@ -1,7 +1,9 @@
 package httpserver
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -23,9 +25,9 @@ type singlePieceBody struct {
 	isOffered atomic.Bool
 }
 
-func (b *singlePieceBody) TakeBack(unsent [][]byte) bool {
+func (b *singlePieceBody) SpillToSpool(unsentLength int) bool {
 	b.isOffered.Store(true)
-	return len(unsent) == 0
+	return unsentLength == 0
 }
 
 func TestHTTPSPauseInTheLastPieceOffersTheMemoryBack(t *testing.T) {
@@ -40,7 +42,7 @@ func TestHTTPSPauseInTheLastPieceOffersTheMemoryBack(t *testing.T) {
 	response, err := (&http.Client{Transport: transport}).Get("https://" + address)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	waittest.WaitUntil(t, "TakeBack is called", body.isOffered.Load)
+	waittest.WaitUntil(t, "SpillToSpool is called", body.isOffered.Load)
 	received, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(content, received))
@@ -78,5 +80,40 @@ func TestSocketWithUnsentBytesStaysOpenUnderThePace(t *testing.T) {
 		received, err := io.ReadAll(client)
 		require.NoError(t, err)
 		require.True(t, bytes.HasSuffix(received, body))
+	}
+}
+
+func TestBodyThatArrivedDuringAPauseReachesTheHandlerAndKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	headerRead := make(chan struct{}, 1)
+	address := startServer(t, func(options *Options) {
+		options.Admit = func(request *fasthttp.RequestCtx, _ bool) bool {
+			conn := GetConn(request)
+			conn.BeginUpload(func() error { return errors.New("the link is down") })
+			for headerRead <- struct{}{}; !conn.socket.HasInput() && t.Context().Err() == nil; {
+				time.Sleep(time.Millisecond)
+			}
+			return true
+		}
+		options.Handle = func(request *fasthttp.RequestCtx) {
+			request.SetStatusCode(http.StatusServiceUnavailable)
+			PaceRefusal(request, time.Now(), true)
+		}
+	})
+	client, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer client.Close()
+	reader := bufio.NewReader(client)
+	for range 2 {
+		_, err = io.WriteString(client, "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 50000\r\n\r\n")
+		require.NoError(t, err)
+		<-headerRead
+		_, err = client.Write(content[:50_000])
+		require.NoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.False(t, response.Close)
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 	}
 }

@@ -57,8 +57,11 @@ func (o *Options) acceptHeader(request *fasthttp.RequestCtx) bool {
 	conn := GetConn(request)
 	conn.request, conn.isReadingHeader = &request.Request, false
 	conn.idleSince.Store(0)
-	err := checkHeader(&request.Request.Header)
-	if err == nil && !conn.hasRegularSlot && (!o.IsHealthCheck(request) || request.Request.Header.ContentLength() > 0) {
+	err, isHealthCheck := checkHeader(&request.Request.Header), o.IsHealthCheck(request.Path())
+	if isHealthCheck && conn.usesTLS() {
+		conn.listener.healthCheckers.addAddress(request.RemoteIP())
+	}
+	if err == nil && !conn.hasRegularSlot && (!isHealthCheck || request.Request.Header.ContentLength() > 0) {
 		err = conn.listener.promoteConn(conn)
 	}
 	if err != nil {

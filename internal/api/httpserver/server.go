@@ -17,6 +17,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/latency/admission"
 	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/sys/socket"
 )
@@ -45,11 +46,18 @@ type Options struct {
 	// ReportBodyError observes the failure of a Body, for which the connection is reset.
 	ReportBodyError func(error)
 
+	Scheduler      *admission.Scheduler
 	TLS            *tls.Config
 	MaxConnections int
-	// IsHealthCheck selects the requests that are answered beyond MaxConnections.
-	IsHealthCheck func(*fasthttp.RequestCtx) bool
-	// MaxSlotWait is how long any other request waits there before ErrTooManyConnections. Zero refuses none.
+	// IsHealthCheck selects the requests that are answered beyond MaxConnections, and first in an overload.
+	IsHealthCheck func(path []byte) bool
+	// IsOperatorRequest, if set, selects further requests that go first in an overload.
+	IsOperatorRequest func(path []byte) bool
+	// CheckLink fails while uploads have to be refused within 2 s.
+	CheckLink func() error
+	// OverloadResponse is the whole response for a connection that an overload has left unread.
+	OverloadResponse []byte
+	// MaxSlotWait is how long any other request waits for a connection slot before ErrTooManyConnections. Zero refuses none.
 	MaxSlotWait   time.Duration
 	HeaderTimeout time.Duration
 	IdleTimeout   time.Duration
@@ -61,8 +69,13 @@ type Options struct {
 
 // Serve answers requests until ctx ends. It closes socketListener, and returns after the last handler.
 func Serve(ctx context.Context, socketListener net.Listener, options Options) error {
+	var isClosed atomic.Bool
 	server := &fasthttp.Server{
-		Handler:           options.handleRequest,
+		Handler: func(request *fasthttp.RequestCtx) {
+			if options.handleRequest(request); isClosed.Load() { // Shutdown misses a connection whose goroutine has not started
+				request.SetConnectionClose()
+			}
+		},
 		HeaderReceived:    addExpectation,
 		ExpectHandler:     options.handleExpectation,
 		ErrorHandler:      options.refuseRequest,
@@ -89,8 +102,9 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 		reserve: make(chan struct{}, max(options.MaxConnections/reserveDivisor, minReserveSlots)), startedAt: time.Now(),
 	}
 	socket.DisableLoopbackPacing(socketListener)
-	defer context.AfterFunc(ctx, func() { _ = socketListener.Close() })()
+	defer context.AfterFunc(ctx, func() { socket.DrainListener(socketListener, options.ShutdownTimeout) })()
 	err := server.Serve(connections)
+	isClosed.Store(true)
 	defer time.AfterFunc(options.ShutdownTimeout, connections.abortAll).Stop()
 	_ = server.Shutdown() // fails only because the listener is already closed
 	connections.serving.Wait()
@@ -111,7 +125,8 @@ type listener struct {
 	// fullAt is when Accept last found no regular slot.
 	startedAt, fullAt time.Time
 	// waitingCount requests wait for a regular slot.
-	waitingCount atomic.Int32
+	waitingCount   atomic.Int32
+	healthCheckers healthCheckers
 
 	mutex sync.Mutex
 	// open maps each connection to the kind of slot that it holds.
@@ -120,13 +135,30 @@ type listener struct {
 
 // Accept serves connections until the listener is closed. It returns none to fasthttp, whose workers do not recover from a panic.
 func (l *listener) Accept() (net.Conn, error) {
-	for {
+	for droppedCount := 0; ; {
+		if l.options.MaxSlotWait > 0 && (droppedCount >= longAcceptQueueLength || l.options.Scheduler.IsOverloaded()) {
+			l.serveOverload()
+		}
 		conn, err := l.acceptConn()
 		if err != nil {
 			return nil, err
 		}
-		l.serving.Go(func() { l.serveConn(conn) })
+		if droppedCount++; l.shouldDropConn(conn) {
+			_ = conn.socket.Close()
+		} else if droppedCount, err = 0, l.startConn(conn); err != nil {
+			return nil, err
+		}
 	}
+}
+
+// startConn fails only if the server stops.
+func (l *listener) startConn(conn *Conn) error {
+	if err := l.addConn(conn); err != nil {
+		conn.abort()
+		return err
+	}
+	l.serving.Go(func() { l.serveConn(conn) })
+	return nil
 }
 
 // serveConn confines a panic in parsing, a handler or the writing of a response to conn.
@@ -156,16 +188,7 @@ func (l *listener) acceptConn() (*Conn, error) {
 			time.Sleep(acceptBackoff)
 			continue
 		}
-		conn := newConn(socket, l)
-		if l.shouldDropConn(conn) {
-			_ = socket.Close()
-			continue
-		}
-		if err := l.addConn(conn); err != nil {
-			conn.abort()
-			return nil, err
-		}
-		return conn, nil
+		return newConn(socket, l), nil
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/latency/admission"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -35,18 +36,21 @@ var content = needletest.GenerateContent(1, 12<<20)
 type contentBody struct {
 	unsent     []byte
 	offerCount int
+	isLent     bool
 }
 
 func (b *contentBody) ReadPieces() ([][]byte, error) {
+	b.isLent = true
 	return slices.Collect(slices.Chunk(b.unsent, 5000)), nil
 }
 
-func (b *contentBody) TakeBack(unsent [][]byte) bool {
-	if b.offerCount++; b.offerCount > 3 {
+func (b *contentBody) SpillToSpool(unsentLength int) bool {
+	if b.offerCount++; b.offerCount > 3 || !b.isLent {
 		return false
 	}
+	b.isLent = false
 	defer clear(b.unsent)
-	b.unsent = bytes.Join(unsent, nil)
+	b.unsent = bytes.Clone(b.unsent[len(b.unsent)-unsentLength:])
 	return true
 }
 
@@ -59,15 +63,20 @@ func startServer(t *testing.T, configure func(*Options)) string {
 	return serveListener(t, socketListener, configure)
 }
 
+func newScheduler() *admission.Scheduler {
+	return admission.New(admission.Options{WaitUntilIdle: func() {}})
+}
+
 func serveListener(t *testing.T, socketListener net.Listener, configure func(*Options)) string {
 	options := Options{
 		Handle: func(request *fasthttp.RequestCtx) {
 			SetBody(request, &contentBody{unsent: bytes.Clone(content)}, int64(len(content)))
 		},
 		HandleMalformed: func(*fasthttp.RequestCtx, error) {},
-		IsHealthCheck:   func(*fasthttp.RequestCtx) bool { return false },
+		CheckLink:       func() error { return nil },
+		IsHealthCheck:   func([]byte) bool { return false },
 		MaxConnections:  10, HeaderTimeout: time.Minute, IdleTimeout: time.Minute,
-		Pace: Pace{StallTimeout: time.Minute, MinBytesPerSecond: 1}, Logger: discardLogger,
+		Pace: Pace{StallTimeout: time.Minute, MinBytesPerSecond: 1}, Logger: discardLogger, Scheduler: newScheduler(),
 	}
 	configure(&options)
 	served := make(chan error)

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
@@ -21,15 +24,18 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		if member.Owner != owner.String() {
 			return fmt.Errorf("%s belongs to %s, expected %s", dataDirectory, member.Owner, owner)
 		}
-		if _, isComplete := applyCommands(member, member.Committed); !isComplete {
-			member.Tail = nil
+		_, omittedCount, err := applyCommands(member, member.Committed)
+		if err != nil {
+			return err
+		} else if omittedCount > 0 {
+			omittedCount, member.Tail = omittedCount+len(member.Tail), nil
 		}
 		view := state.View{Reader: member.State}
 		header, err := readHeader(view, owner, member.ModifiedAt)
 		if err != nil {
 			return err
 		}
-		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite}
+		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite, UnreadTail: member.UnreadTail}
 		return writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
 			totals.VolumeCount, err = copyScan(writePage, func(start metadata.ScanPosition) (metadata.SyncRecords, metadata.ScanPosition, error) {
 				return view.ReadScanPage(start, diskPageBytes)
@@ -39,24 +45,27 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 			}
 			// A delete in the tail may have been acknowledged, and may take effect if it was not. A volume there is
 			// left to the stores' reports, because its ID may have been issued again.
-			tombstones, _ := applyCommands(member, member.Tail)
-			return writePage(metadata.SyncRecords{Tombstones: tombstones})
+			tombstones, omittedTailCount, err := applyCommands(member, member.Tail)
+			totals.OmittedCommandCount = omittedCount + omittedTailCount
+			return errors.Join(err, writePage(metadata.SyncRecords{Tombstones: tombstones}))
 		})
 	})
 	return totals, err
 }
 
 // applyCommands returns the tombstones that the commands add. It stops at one that cannot be applied, after which
-// nothing was acknowledged.
-func applyCommands(member consensus.StoppedMember, commands [][]byte) (tombstones []metadata.TombstoneSet, isComplete bool) {
-	for _, command := range commands {
+// nothing was acknowledged. That does not hold if only this member's database is corrupt, which is an error.
+func applyCommands(member consensus.StoppedMember, commands [][]byte) (tombstones []metadata.TombstoneSet, omittedCount int, _ error) {
+	for index, command := range commands {
 		_, changes, err := replicated.ApplyCommand(member.State, command)
-		if err != nil {
-			return tombstones, false
+		if pebble.IsCorruptionError(err) {
+			return nil, 0, fmt.Errorf("use another member: %w", err)
+		} else if err != nil {
+			return tombstones, len(commands) - index, nil
 		}
 		tombstones = append(tombstones, changes.Tombstones...)
 	}
-	return tombstones, true
+	return tombstones, 0, nil
 }
 
 func readHeader(view state.View, owner identity.Identity, modifiedAt time.Time) (Header, error) {

@@ -1,8 +1,8 @@
 // Package backup saves the part of the directories that the stores cannot supply (keys, volumes and tombstones),
-// and restores it after both directories are lost. docs/operations.md has the runbook.
+// and restores it after both directories are lost. docs/operate/operations.md has the runbook.
 //
 // A backup is a gzip stream, whose checksum and length reveal damage and truncation, of JSON values: one Header,
-// then any number of metadata.SyncRecords. Placement is not in it, because the stores report their shards.
+// then any number of metadata.SyncRecords and of tablePage. Placement is not in it, because the stores report their shards.
 package backup
 
 import (
@@ -73,7 +73,7 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(meta
 
 // Describe verifies a backup and counts its contents.
 func Describe(input io.Reader) (header Header, totals Totals, err error) {
-	header, err = readFile(input, func(syncRecords metadata.SyncRecords) error {
+	header, err = readAllPages(input, func(syncRecords metadata.SyncRecords) error {
 		totals.VolumeCount += len(syncRecords.Volumes)
 		for _, syncRecord := range syncRecords.Volumes {
 			totals.latestRecordUnix = max(totals.latestRecordUnix, syncRecord.Volume.CreatedUnix)
@@ -82,13 +82,21 @@ func Describe(input io.Reader) (header Header, totals Totals, err error) {
 			totals.latestRecordUnix = max(totals.latestRecordUnix, deleteUnix)
 		}
 		return state.ValidateTombstones(syncRecords.Tombstones)
+	}, func(rows []protocol.TableRow) error {
+		totals.TableRowCount += len(rows)
+		return nil
 	})
 	totals.KeyCount, totals.UnlistedSite = len(header.Keys), header.UnlistedSite
 	return header, totals, err
 }
 
-// readFile passes each page to handle. The pages are verified only once it has returned nil.
-func readFile(input io.Reader, handle func(metadata.SyncRecords) error) (header Header, err error) {
+// readFile is readAllPages without the name table.
+func readFile(input io.Reader, handle func(metadata.SyncRecords) error) (Header, error) {
+	return readAllPages(input, handle, func([]protocol.TableRow) error { return nil })
+}
+
+// readAllPages passes each page to its handler. The pages are verified only once it has returned nil.
+func readAllPages(input io.Reader, handleRecords func(metadata.SyncRecords) error, handleRows func([]protocol.TableRow) error) (header Header, err error) {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
 		return header, fmt.Errorf("file is not a backup: %w", err)
@@ -101,13 +109,22 @@ func readFile(input io.Reader, handle func(metadata.SyncRecords) error) (header 
 		return header, fmt.Errorf("backup has format version %d, this build reads version %d", header.Version, formatVersion)
 	}
 	for {
-		var syncRecords metadata.SyncRecords
-		if err := decoder.Decode(&syncRecords); errors.Is(err, io.EOF) {
+		var page struct {
+			metadata.SyncRecords
+			tablePage
+		}
+		if err := decoder.Decode(&page); errors.Is(err, io.EOF) {
 			return header, nil
 		} else if err != nil {
 			return header, fmt.Errorf("backup is damaged: %w", err)
 		}
-		if err := handle(syncRecords); err != nil {
+		var rows []protocol.TableRow
+		if page.TableRows == nil {
+			err = handleRecords(page.SyncRecords)
+		} else if rows, err = page.decodeRows(); err == nil {
+			err = handleRows(rows)
+		}
+		if err != nil {
 			return header, err
 		}
 	}

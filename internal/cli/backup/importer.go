@@ -26,6 +26,8 @@ type importer struct {
 	mutex sync.Mutex
 	// page is the last one that was imported.
 	page metadata.ScanPage
+	// tableSession is the name table's latest response.
+	tableSession protocol.TableSessionResponse
 }
 
 // newImporter takes an incarnation of its own, which makes every one in the header count as replaced.
@@ -41,10 +43,10 @@ func newImporter(target *rpc.DirectoryClient, status protocol.MemberStatus, head
 func (i *importer) pushSyncRecords(ctx context.Context, syncRecords metadata.SyncRecords) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for len(syncRecords.Volumes)+len(syncRecords.Tombstones)+len(syncRecords.KnownDisks)+len(syncRecords.CopyLinks) > 0 {
-		setCount := countSetsOfPush(syncRecords.Tombstones)
-		push := metadata.SyncRecords{Volumes: syncRecords.Volumes, ErasedVolumes: syncRecords.ErasedVolumes, Tombstones: syncRecords.Tombstones[:setCount]}
-		push.KnownDisks, push.CopyLinks = syncRecords.KnownDisks, syncRecords.CopyLinks
+	syncRecords.SkippedStores = nil // finishImport sends those that still apply
+	for !syncRecords.IsEmpty() {
+		push, setCount := syncRecords, countSetsOfPush(syncRecords.Tombstones)
+		push.Tombstones = syncRecords.Tombstones[:setCount]
 		push.DeleteTimes = syncRecords.DeleteTimes[:min(setCount, len(syncRecords.DeleteTimes))]
 		// The receiver only compares positions, so a page number serves as one.
 		if err := i.pushPage(ctx, push, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {

@@ -32,9 +32,10 @@ func TestSkippedNameSelectsOneSite(t *testing.T) {
 func TestGatewayThatAnEarlierRestoreSkippedReplaysFromTheEarlierBackup(t *testing.T) {
 	absent := metadata.SkippedStore{Name: metadata.SkippedGatewayPrefix + "absent"}
 	earlier := []metadata.SkippedStore{absent, metadata.ReplayInterval{StartUnix: 100, EndUnix: 200}.EncodeRecord()}
-	r := &restore{header: Header{StartedAt: time.Now()}, latestRecordUnix: time.Now().Unix(), earlierRecords: earlier}
+	r := &restore{header: Header{StartedAt: time.Now()}, latestRecordUnix: time.Now().Unix(), earlierRecords: earlier, logProblems: map[string]string{}}
 	records := r.listGatewayRecords(nil, nil)
 	require.Equal(t, absent, records[0])
+	require.Contains(t, r.logProblems, "a=absent")
 	interval, _ := metadata.ParseReplayInterval(records[1])
 	require.EqualValues(t, 100, interval.StartUnix)
 	require.GreaterOrEqual(t, interval.EndUnix, r.latestRecordUnix)

@@ -33,7 +33,7 @@ type RestoreOptions struct {
 	// Lost is a directory that is not running, and whose credentials the restore uses. Target is the other site's,
 	// newly bootstrapped.
 	Lost, Target *rpc.DirectoryClient
-	// File is read twice, so that it is verified before it is used.
+	// File is verified before it is used, so it is read several times.
 	File io.ReadSeeker
 	// Deleted lists the objects whose tombstones may have reached no store.
 	Deleted []objectid.ID
@@ -101,7 +101,6 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	}
 	gatewayErr := r.readGateways(ctx, selectStores(gateways, r.skipped), selectStores(slices.Concat(stores, gateways), nil))
 	r.readUnlistedGateways(ctx, slices.Concat(stores, gateways))
-	r.verifyCheckpoints(ctx)
 	if err := r.checkDeletedIDs(); err != nil {
 		return totals, errors.Join(gatewayErr, err)
 	}
@@ -137,6 +136,9 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	}
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err
+	}
+	if err := r.importNames(ctx); err != nil {
+		return totals, fmt.Errorf("restore the names: %w", err)
 	}
 	gatewayRecords := r.listGatewayRecords(gateways, unreadGateways)
 	skippedStores := slices.DeleteFunc(r.skipped, func(id metadata.SkippedStore) bool {
@@ -229,6 +231,7 @@ func mergeListedVolumes(known, found protocol.ListedVolume) protocol.ListedVolum
 		merged.Tombstones, merged.Salt = nil, cmp.Or(found.Salt, known.Salt)
 	}
 	merged.ExpiresUnix = max(known.ExpiresUnix, found.ExpiresUnix)
+	merged.StoredWriter = max(known.StoredWriter, found.StoredWriter)
 	return merged
 }
 
@@ -266,7 +269,9 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 			}
 			// A damaged shard is still a source, and its report raises the length.
 			if found := r.listed[id]; found.IsIntact || found.Salt != 0 {
-				syncRecords.Volumes = append(syncRecords.Volumes, metadata.NewAdoptedVolume(id, found.Salt, found.ExpiresUnix, found.NeedleCount))
+				adopted := metadata.NewAdoptedVolume(id, found.Salt, found.ExpiresUnix, found.NeedleCount)
+				adopted.Volume.StoredWriter = found.StoredWriter
+				syncRecords.Volumes = append(syncRecords.Volumes, adopted)
 			}
 		}
 		if err := r.importer.pushSyncRecords(ctx, syncRecords); err != nil {
@@ -275,6 +280,14 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 		volumeCount += len(syncRecords.Volumes)
 	}
 	return volumeCount, nil
+}
+
+func (r *restore) importNames(ctx context.Context) error {
+	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err := readAllPages(r.File, func(metadata.SyncRecords) error { return nil }, func(rows []protocol.TableRow) error { return r.importer.pushTableRows(ctx, rows) })
+	return err
 }
 
 // sealVolume gives a volume without a final length that of its longest shard, because its write replicas, which seal

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -21,7 +22,11 @@ const (
 
 // Totals counts what was saved or restored.
 type Totals struct {
-	KeyCount, VolumeCount int
+	// OmittedCommandCount counts the commands in the log of a stopped member from the first that cannot be applied.
+	OmittedCommandCount                  int
+	KeyCount, VolumeCount, TableRowCount int
+	// UnreadTail is set if a stopped member may have had later commands than the backup.
+	UnreadTail *consensus.UnreadTail
 	// UnlistedSite is that of the backup's Header.
 	UnlistedSite *cluster.Site
 	// The other counts describe a restore. KeylessCount is that of the volumes which it has omitted.

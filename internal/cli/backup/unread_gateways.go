@@ -35,6 +35,10 @@ func (r *restore) listGatewayRecords(gateways []Store, unreadGateways []metadata
 		records = append(records, newSkippedRecord(id))
 	}
 	skippedRecords := records
+	for _, id := range skippedRecords {
+		id.Name = strings.TrimPrefix(id.Name, metadata.SkippedGatewayPrefix)
+		r.logProblems[id.String()] = "the delete log was not read"
+	}
 	for _, gateway := range r.answeredGateways {
 		if !slices.Contains(skippedRecords, newSkippedRecord(gateway.getID())) {
 			records = append(records, metadata.SkippedStore{Site: gateway.Endpoint.Site, Name: metadata.ReadGatewayPrefix + gateway.Name, IsSettled: true})

@@ -13,12 +13,17 @@ import (
 // Format is CSV with a header, or one JSON object on each line.
 type Format struct {
 	IsJSON bool
+	// HasTenants adds a column, which programs for a cluster without tenants do not expect.
+	HasTenants bool
 }
 
 // EncodeHeader returns what precedes the objects.
 func (f Format) EncodeHeader() []byte {
 	if f.IsJSON {
 		return nil
+	}
+	if f.HasTenants {
+		return []byte("id,size,uploaded_at,tenant\n")
 	}
 	return []byte("id,size,uploaded_at\n")
 }
@@ -30,7 +35,11 @@ func (f Format) EncodeObjects(objects []admin.Object) []byte {
 		if f.IsJSON {
 			_ = json.NewEncoder(&lines).Encode(object) // it was decoded from JSON
 		} else {
-			fmt.Fprintf(&lines, "%s,%d,%s\n", object.ID, object.Size, object.UploadedAt.Format("2006-01-02T15:04:05.000Z07:00"))
+			fmt.Fprintf(&lines, "%s,%d,%s", object.ID, object.Size, object.UploadedAt.Format("2006-01-02T15:04:05.000Z07:00"))
+			if f.HasTenants {
+				lines.WriteString("," + object.Tenant)
+			}
+			lines.WriteByte('\n')
 		}
 	}
 	return lines.Bytes()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -25,8 +26,10 @@ type Source interface {
 
 // Scan is one pass over the objects that match Filter.
 type Scan struct {
-	Source    Source
-	Filter    admin.ObjectFilter
+	Source Source
+	Filter admin.ObjectFilter
+	// Tenant, unless empty, selects the objects of one tenant.
+	Tenant    string
 	Partition Partition
 	// Parallelism is the number of volumes in progress. Zero means one for each disk of the site, up to MaxParallelism.
 	Parallelism int
@@ -95,6 +98,9 @@ func (s *Scan) markStarted(volume cluster.VolumeID) cluster.NeedleKey {
 func (s *Scan) scanVolume(ctx context.Context, position cluster.NeedleKey) error {
 	for {
 		page, err := s.Source.ListVolumeObjects(ctx, s.Filter, position)
+		page.Objects = slices.DeleteFunc(page.Objects, func(object admin.Object) bool {
+			return s.Tenant != "" && cmp.Or(object.Tenant, cluster.DefaultTenantName) != s.Tenant // an older node names none
+		})
 		if err == nil && s.ProcessPage != nil {
 			err = s.ProcessPage(ctx, position.Volume, page.Objects)
 		}

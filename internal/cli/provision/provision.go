@@ -29,6 +29,7 @@ const (
 	authorityCertificatePath = "authority/authority.crt"
 	authorityKeyPath         = "authority/authority.key"
 	urlSecretFileName        = "url-secrets"
+	s3CredentialsPath        = "s3-credentials"
 )
 
 // fileSet maps paths, relative to the output directory, to contents.
@@ -36,16 +37,19 @@ type fileSet map[string][]byte
 
 // bundle names the files for the processes of one role in one site.
 type bundle struct {
-	Site cluster.Site
-	Role cluster.Role
+	Site       cluster.Site
+	Role       cluster.Role
+	Generation cluster.SiteGeneration
 }
 
-var bundles = []bundle{
-	{cluster.SiteA, cluster.NodeRole}, {cluster.SiteA, cluster.DirectoryRole},
-	{cluster.SiteB, cluster.NodeRole}, {cluster.SiteB, cluster.DirectoryRole},
+var firstBundles = []bundle{
+	{cluster.SiteA, cluster.NodeRole, 0}, {cluster.SiteA, cluster.DirectoryRole, 0},
+	{cluster.SiteB, cluster.NodeRole, 0}, {cluster.SiteB, cluster.DirectoryRole, 0},
 }
 
-func (b bundle) getDirectory() string { return filepath.Join("site-"+b.Site.String(), string(b.Role)) }
+func (b bundle) getDirectory() string {
+	return filepath.Join(GetSiteDirectory("", b.Site, b.Generation), string(b.Role))
+}
 
 func (b bundle) getSecretPaths(directory string) node.SecurityConfig {
 	return node.SecurityConfig{
@@ -60,7 +64,12 @@ func (b bundle) getSecretPaths(directory string) node.SecurityConfig {
 
 // GetSecurityConfig returns the settings that use a bundle in the output of CreateCluster.
 func GetSecurityConfig(outputDirectory string, site cluster.Site, role cluster.Role) node.SecurityConfig {
-	target := bundle{site, role}
+	return GetGenerationSecurityConfig(outputDirectory, site, 0, role)
+}
+
+// GetGenerationSecurityConfig is GetSecurityConfig for any generation of site.
+func GetGenerationSecurityConfig(outputDirectory string, site cluster.Site, generation cluster.SiteGeneration, role cluster.Role) node.SecurityConfig {
+	target := bundle{site, role, generation}
 	directory := filepath.Join(outputDirectory, target.getDirectory())
 	security := target.getSecretPaths(directory)
 	if _, err := os.Stat(filepath.Join(directory, urlSecretFileName)); err == nil { // the file is optional
@@ -81,13 +90,14 @@ func CreateCluster(outputDirectory string, members [2][]string) (clusterID strin
 	if err != nil {
 		return "", err
 	}
-	files, err := issueCertificates(authority)
+	files, err := issueCertificates(authority, firstBundles)
 	if err != nil {
 		return "", err
 	}
 	files[authorityCertificatePath], files[authorityKeyPath] = authority.Certificate, authority.PrivateKey
 	token, adminToken, urlSecret := auth.GenerateToken(), auth.GenerateToken(), auth.GenerateToken()
-	for _, target := range bundles {
+	files[s3CredentialsPath] = fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", auth.DeriveAccessKey(token), token)
+	for _, target := range firstBundles {
 		paths := target.getSecretPaths(target.getDirectory())
 		files[paths.AuthorityFile] = authority.Certificate
 		files[paths.TokenFile], files[paths.AdminTokenFile] = []byte(token+"\n"), []byte(adminToken+"\n")
@@ -121,7 +131,11 @@ func RenewCertificates(clusterDirectory, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	files, err := issueCertificates(authority)
+	bundles, err := listBundles(clusterDirectory)
+	if err != nil {
+		return err
+	}
+	files, err := issueCertificates(authority, bundles)
 	if err != nil {
 		return err
 	}
@@ -141,10 +155,10 @@ func loadAuthority(clusterDirectory string) (*identity.Authority, error) {
 	return identity.ParseAuthority(identity.KeyPair{Certificate: certificate, PrivateKey: key})
 }
 
-func issueCertificates(authority *identity.Authority) (fileSet, error) {
+func issueCertificates(authority *identity.Authority, bundles []bundle) (fileSet, error) {
 	files := fileSet{}
 	for _, target := range bundles {
-		pair, err := authority.IssueKeyPair(target.Site, target.Role)
+		pair, err := authority.IssueForGeneration(target.Site, target.Generation, target.Role)
 		if err != nil {
 			return nil, err
 		}

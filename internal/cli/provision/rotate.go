@@ -28,7 +28,11 @@ func ReplaceAuthority(clusterDirectory, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	files, err := issueCertificates(authority)
+	bundles, err := listBundles(clusterDirectory)
+	if err != nil {
+		return err
+	}
+	files, err := issueCertificates(authority, bundles)
 	if err != nil {
 		return err
 	}

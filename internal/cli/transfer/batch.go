@@ -44,6 +44,8 @@ type Batch struct {
 	// TTL, IdempotencyKey and UploadURL apply to every upload, unless they are zero.
 	TTL                       time.Duration
 	IdempotencyKey, UploadURL string
+	// Headers has the client.WithHeader options of every upload.
+	Headers []client.PutOption
 	// IsResumable makes the upload of a file continue after a failure instead of starting again.
 	IsResumable bool
 }
@@ -63,8 +65,17 @@ type batchState struct {
 	unavailableCount                      int
 }
 
+// withPriority makes the transfer of several objects batch traffic.
+func withPriority(ctx context.Context, objectCount int) context.Context {
+	if objectCount > 1 {
+		return client.WithBatchPriority(ctx)
+	}
+	return ctx
+}
+
 // runTasks continues after the failure of a task, unless every other task would fail the same way.
 func (b Batch) runTasks(ctx context.Context, pastTenseVerb string, tasks []task) error {
+	ctx = withPriority(ctx, len(tasks))
 	start, progress := time.Now(), b.startProgress(tasks)
 	group, launchContext := errgroup.WithContext(ctx)
 	group.SetLimit(b.Parallelism)

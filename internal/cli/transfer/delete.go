@@ -15,6 +15,7 @@ func (b Batch) DeleteObjects(ctx context.Context, entries []Entry) error {
 		ids[index] = entry.ID
 	}
 	slices.Sort(ids)
+	ctx = withPriority(ctx, len(ids))
 	var tasks []task
 	for batch := range slices.Chunk(slices.Compact(ids), min(b.Parallelism, client.MaxDeleteBatch)) {
 		// The first task of a batch sends it.

@@ -43,6 +43,7 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	defer cancel()
 
 	options := []client.PutOption{client.WithTTL(b.TTL), client.WithIdempotencyKey(b.IdempotencyKey), client.WithUploadURL(b.UploadURL)}
+	options = append(options, b.Headers...)
 	file, _ := input.(*os.File)
 	before, err := file.Stat()
 	if err != nil || !before.Mode().IsRegular() {

@@ -34,6 +34,12 @@ const (
 	UpgradePending
 	// Hot means that a read with RefuseIfHot was not started.
 	Hot
+	// SiteFull means that enough stores of a site respond for a new volume, but too few of them have space.
+	SiteFull
+	// NamesLost means that the name table may lack acknowledged writes.
+	NamesLost
+	// FencePending means that a replaced site may still serve what the call would change.
+	FencePending
 )
 
 // Error is a failure whose code survives the transport.
@@ -50,6 +56,7 @@ var (
 	ErrNotLeader = &Error{Code: NotLeader, Message: "directory member is not the leader"}
 	ErrBusy      = &Error{Code: Busy, Message: "disk queue exceeds the read's MaxWait"}
 	ErrHot       = &Error{Code: Hot, Message: "needle is hot, and the read has RefuseIfHot"}
+	ErrSiteFull  = &Error{Code: SiteFull, Message: "site has no space for a new volume"}
 	// ErrWouldBlock is returned only within a process.
 	ErrWouldBlock = errors.New("read would block")
 )

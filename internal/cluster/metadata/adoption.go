@@ -9,17 +9,17 @@ func NewAdoptedVolume(id cluster.VolumeID, salt, expiresUnix uint32, length clus
 	return VolumeSyncRecord{Volume: cluster.Volume{ID: id, Salt: salt, ExpiresUnix: expiresUnix}, Sealed: true, FinalLength: length}
 }
 
-// IsAdopted reports whether the record comes from NewAdoptedVolume, and so names no writer and no write replica.
-func (f VolumeSyncRecord) IsAdopted() bool {
-	return f.Sealed && f.Volume == cluster.Volume{ID: f.Volume.ID, Salt: f.Volume.Salt, ExpiresUnix: f.Volume.ExpiresUnix}
+// IsAdopted reports whether the record comes from NewAdoptedVolume, and so names no writer node and no write replica.
+func (r VolumeSyncRecord) IsAdopted() bool {
+	return r.Sealed && r.Volume == cluster.Volume{ID: r.Volume.ID, Salt: r.Volume.Salt, ExpiresUnix: r.Volume.ExpiresUnix, StoredWriter: r.Volume.StoredWriter}
 }
 
 // CompleteFrom returns an adopted record with what another record of the volume knows of its creation.
-func (f VolumeSyncRecord) CompleteFrom(other VolumeSyncRecord) VolumeSyncRecord {
-	if f.IsAdopted() && !other.IsAdopted() && !f.IsSummary && !other.IsSummary {
-		if f.Volume, f.Spare = other.Volume, other.Spare; !f.IsExact {
-			f.Unanswered = allWriteReplicas
+func (r VolumeSyncRecord) CompleteFrom(other VolumeSyncRecord) VolumeSyncRecord {
+	if r.IsAdopted() && !other.IsAdopted() && !r.IsSummary && !other.IsSummary {
+		if r.Volume, r.Spare = other.Volume, other.Spare; !r.IsExact {
+			r.Unanswered = allWriteReplicas
 		}
 	}
-	return f
+	return r
 }

@@ -1,17 +1,17 @@
 package metadata
 
 // GetDeleteUnix returns the time of Tombstones[index], or zero if that is the time of the import.
-func (f SyncRecords) GetDeleteUnix(index int) int64 {
-	if index < len(f.DeleteTimes) {
-		return f.DeleteTimes[index]
+func (r SyncRecords) GetDeleteUnix(index int) int64 {
+	if index < len(r.DeleteTimes) {
+		return r.DeleteTimes[index]
 	}
 	return 0
 }
 
 // AddTombstones appends a set with its GetDeleteUnix.
-func (f *SyncRecords) AddTombstones(set TombstoneSet, deleteUnix int64) {
+func (r *SyncRecords) AddTombstones(set TombstoneSet, deleteUnix int64) {
 	if deleteUnix != 0 {
-		f.DeleteTimes = append(append(f.DeleteTimes, make([]int64, len(f.Tombstones)-len(f.DeleteTimes))...), deleteUnix)
+		r.DeleteTimes = append(append(r.DeleteTimes, make([]int64, len(r.Tombstones)-len(r.DeleteTimes))...), deleteUnix)
 	}
-	f.Tombstones = append(f.Tombstones, set)
+	r.Tombstones = append(r.Tombstones, set)
 }

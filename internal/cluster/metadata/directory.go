@@ -21,6 +21,10 @@ type ShardReport struct {
 	Omitted NeedleSet `cbor:"Omitted,omitzero" since:"2"`
 	// HasUnreadTail is set if a part of the file that cannot be read may hold needles from End on.
 	HasUnreadTail bool `cbor:"HasUnreadTail,omitempty" since:"2"`
+	// Purged describes the needles that the shard stores, or as parity encodes, as blank records.
+	Purged PurgeSummary `cbor:"Purged,omitzero" since:"4"`
+	// IsUnverified is set for a shard of a reused disk until its store has read it in full.
+	IsUnverified bool `cbor:"IsUnverified,omitempty" since:"4"`
 }
 
 // Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.

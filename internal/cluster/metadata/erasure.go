@@ -7,8 +7,15 @@ type KnownDisk struct {
 	ID   cluster.DiskID `json:"ID"`
 	Site cluster.Site   `json:"Site"`
 	Node string         `json:"Node"`
-	// IsDestroyed is set for good once an operator has confirmed that the disk's contents are gone.
+	// IsDestroyed is set once an operator has confirmed that the disk's contents are gone.
 	IsDestroyed bool `json:"IsDestroyed,omitempty"`
+	// Generation counts the confirmations that the disk has refuted by returning.
+	Generation uint32 `json:"Generation,omitempty" since:"4"`
+}
+
+// Supersedes reports whether d wins a merge with another record of the same disk.
+func (d KnownDisk) Supersedes(other KnownDisk) bool {
+	return d.Generation > other.Generation || d.Generation == other.Generation && d.IsDestroyed
 }
 
 // CopyLink says that an internal object, such as a chunk of a resumable upload, has bytes of Object.

@@ -33,9 +33,15 @@ func HashShard(report ShardReport) uint64 {
 	if report.Damaged {
 		fields[4] = 1
 	}
-	encoded := make([]byte, 0, 8*len(fields))
+	if report.IsUnverified {
+		fields[4] |= 2
+	}
+	encoded := make([]byte, 0, 8*len(fields)+8)
 	for _, field := range fields {
 		encoded = binary.LittleEndian.AppendUint64(encoded, field)
+	}
+	if purged := report.Purged; purged.Count > 0 {
+		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(encoded, purged.Count), purged.HashSum)
 	}
 	hash := fnv.New64a()
 	_, _ = hash.Write(encoded) // documented never to fail

@@ -31,6 +31,8 @@ type RegisterMember struct {
 	TransferredEpoch uint64 `cbor:"8,keyasint,omitempty"`
 	// IsLost is set if the log is gone, or its node was removed.
 	IsLost bool `cbor:"9,keyasint,omitempty"`
+	// UnverifiedEpoch is set once the node has restarted. It is the first epoch whose values the member had not transferred.
+	UnverifiedEpoch uint64 `cbor:"10,keyasint,omitempty" since:"4"`
 }
 
 // GetEpoch returns the current epoch.
@@ -61,6 +63,32 @@ func CountUntransferred(members []*RegisterMember, epoch uint64) (pendingCount, 
 		}
 	}
 	return pendingCount, lostCount
+}
+
+// FindRefillSources returns the members that may have the only copy of a value of epoch, because another one has
+// restarted, perhaps with an old log. Such a value was changed before restartUnixMilli.
+func FindRefillSources(members []*RegisterMember, epoch uint64) (sources []*RegisterMember, restartUnixMilli uint64) {
+	var restarted []*RegisterMember
+	for _, member := range members {
+		if member.IsUnverifiedIn(epoch) {
+			restarted, restartUnixMilli = append(restarted, member), max(restartUnixMilli, member.EndEpoch)
+		}
+	}
+	for _, member := range members {
+		hasOtherRestarted := len(restarted) > 1 || len(restarted) == 1 && restarted[0] != member
+		if hasOtherRestarted && !member.IsLost && member.TransferredEpoch <= epoch {
+			sources = append(sources, member)
+		}
+	}
+	if len(sources) == 0 {
+		return nil, 0
+	}
+	return sources, restartUnixMilli
+}
+
+// IsUnverifiedIn reports whether the member's log may have lost votes of epoch before it transferred them.
+func (m *RegisterMember) IsUnverifiedIn(epoch uint64) bool {
+	return m.UnverifiedEpoch != 0 && m.UnverifiedEpoch <= epoch
 }
 
 // IsSiteLoss reports whether the member stands for all logs of a site that was rebuilt at EndEpoch. It is in no epoch.

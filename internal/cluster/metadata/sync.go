@@ -15,11 +15,17 @@ type SyncRecords struct {
 	DeleteTimes []int64 `cbor:"DeleteTimes,omitempty" json:"DeleteTimes,omitempty" since:"3"`
 	// ErasedVolumes has, in a scan, those of Volumes of which the sender keeps neither a live needle nor trash.
 	ErasedVolumes []cluster.VolumeID `cbor:"ErasedVolumes,omitempty" json:"ErasedVolumes,omitempty" since:"3"`
+	DeleteRecords []DeleteRecord     `cbor:"DeleteRecords,omitempty" json:"DeleteRecords,omitempty" since:"4"`
+	Tenancy       TenancyRecords     `cbor:"Tenancy,omitzero" json:"Tenancy,omitzero" since:"4"`
+	// HistoryStartUnixMilli, unless zero, says that earlier deletes may lack their DeleteRecord.
+	HistoryStartUnixMilli int64 `cbor:"HistoryStartUnixMilli,omitempty" json:"HistoryStartUnixMilli,omitempty" since:"4"`
+	// FeedHeads has, in a scan, the position of each site's last DeleteRecord, which may have been trimmed.
+	FeedHeads [2]FeedPosition `cbor:"FeedHeads,omitzero" json:"FeedHeads,omitzero" since:"4"`
 }
 
 // IsEmpty reports whether there is no sync record.
-func (f SyncRecords) IsEmpty() bool {
-	return len(f.Volumes)+len(f.Tombstones)+len(f.SkippedStores)+len(f.KnownDisks)+len(f.CopyLinks) == 0
+func (r SyncRecords) IsEmpty() bool {
+	return len(r.Volumes)+len(r.Tombstones)+len(r.SkippedStores)+len(r.KnownDisks)+len(r.CopyLinks)+len(r.DeleteRecords) == 0 && r.HistoryStartUnixMilli == 0 && r.Tenancy.IsEmpty()
 }
 
 // VolumeSyncRecord says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.
@@ -32,8 +38,18 @@ type VolumeSyncRecord struct {
 	IsExact bool `json:"IsExact,omitempty" since:"2"`
 	// MinLength is the most needles that the writer has reported as durable. FinalLength covers them until the volume expires.
 	MinLength cluster.Sequence `json:"MinLength,omitempty" since:"3"`
+	// TracksOutcomes is set if the writer reports SettledCount. Each object below that count was acknowledged, has lost
+	// to a hedge, or is linked to its UploadOrigin.GetGroupKey.
+	TracksOutcomes bool             `json:"TracksOutcomes,omitempty" since:"4"`
+	SettledCount   cluster.Sequence `json:"SettledCount,omitempty" since:"4"`
+	// ReportedCount is the part of SettledCount that the writer has reported. A leader skips needles that it cannot read.
+	ReportedCount cluster.Sequence `json:"ReportedCount,omitempty" since:"4"`
+	// MayHaveTail is set by every seal but that of a writer whose appends have all completed.
+	MayHaveTail bool `json:"MayHaveTail,omitempty" since:"4"`
 	// Unanswered has the write replicas that may still raise a provisional length.
 	Unanswered WriteReplicaSet `json:"Unanswered,omitempty" since:"2"`
+	// Tail says whether a process has vouched for a provisional length.
+	Tail TailState `json:"Tail,omitempty" since:"4"`
 	// Unacknowledged has the needles that both sites lack, and that lay beyond every write replica that answered.
 	Unacknowledged NeedleSet `json:"Unacknowledged,omitzero" since:"2"`
 	// AcceptedLoss has the needles that an administrator has given up.
@@ -54,12 +70,12 @@ type TombstoneSet struct {
 	Bitmap []byte           `json:"Bitmap"`
 }
 
-// ScanPosition is a position in a full scan, which covers the known disks, the copy links, the volumes and then the tombstones.
+// ScanPosition is a position in a full scan, which covers the delete history, the known disks, the copy links, the volumes and then the tombstones.
 type ScanPosition struct {
 	InTombstones bool             `cbor:"InTombstones"`
 	NextVolume   cluster.VolumeID `cbor:"NextVolume"`
 	Complete     bool             `cbor:"Complete"`
-	// NextKey, unless empty, is the hexadecimal key of the next known disk or copy link.
+	// NextKey, unless empty, is the hexadecimal key of the next delete record, known disk or copy link.
 	NextKey string `cbor:"NextKey,omitempty" since:"3"`
 }
 

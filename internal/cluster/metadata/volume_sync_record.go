@@ -16,55 +16,78 @@ func NewWriteReplicaSet(site cluster.Site, index int) WriteReplicaSet {
 // Merge returns what follows from two sync records about one volume. It is commutative, associative and idempotent.
 // Every exact length covers all acknowledged needles, so the least one does. A provisional length only says that its
 // needles were seen, so the greatest one counts.
-func (f VolumeSyncRecord) Merge(other VolumeSyncRecord) VolumeSyncRecord {
+func (r VolumeSyncRecord) Merge(other VolumeSyncRecord) VolumeSyncRecord {
 	switch {
-	case !other.Sealed || f.IsExact && !other.IsExact:
-	case !f.Sealed || other.IsExact && !f.IsExact:
-		f.Sealed, f.IsExact, f.FinalLength, f.Unanswered = true, other.IsExact, other.FinalLength, other.Unanswered
-	case f.IsExact:
-		f.FinalLength = min(f.FinalLength, other.FinalLength)
+	case !other.Sealed || r.IsExact && !other.IsExact:
+	case !r.Sealed || other.IsExact && !r.IsExact:
+		r.Sealed, r.IsExact, r.FinalLength, r.Unanswered = true, other.IsExact, other.FinalLength, other.Unanswered
+	case r.IsExact:
+		r.FinalLength = min(r.FinalLength, other.FinalLength)
 	default:
-		f.FinalLength, f.Unanswered = max(f.FinalLength, other.FinalLength), f.Unanswered&other.Unanswered
+		r.FinalLength, r.Unanswered = max(r.FinalLength, other.FinalLength), r.Unanswered&other.Unanswered
 	}
-	if f.MinLength = max(f.MinLength, other.MinLength); f.Sealed {
-		f.FinalLength = max(f.FinalLength, f.MinLength)
+	if r.MinLength = max(r.MinLength, other.MinLength); r.Sealed {
+		r.FinalLength = max(r.FinalLength, r.MinLength)
 	}
-	if other.LossEpoch > f.LossEpoch {
-		f.Unacknowledged, f.AcceptedLoss, f.LossEpoch = other.Unacknowledged, other.AcceptedLoss, other.LossEpoch
-	} else if other.LossEpoch == f.LossEpoch {
-		f.Unacknowledged, f.AcceptedLoss = f.Unacknowledged.Union(other.Unacknowledged), f.AcceptedLoss.Union(other.AcceptedLoss)
+	r.TracksOutcomes, r.SettledCount = r.TracksOutcomes || other.TracksOutcomes, max(r.SettledCount, other.SettledCount)
+	r.ReportedCount = max(r.ReportedCount, other.ReportedCount)
+	r.MayHaveTail = r.MayHaveTail || other.MayHaveTail
+	if other.LossEpoch > r.LossEpoch {
+		r.Unacknowledged, r.AcceptedLoss, r.LossEpoch = other.Unacknowledged, other.AcceptedLoss, other.LossEpoch
+	} else if other.LossEpoch == r.LossEpoch {
+		r.Unacknowledged, r.AcceptedLoss = r.Unacknowledged.Union(other.Unacknowledged), r.AcceptedLoss.Union(other.AcceptedLoss)
 	}
 	// An expired volume has no needle to keep.
-	if f.ExpiryVotes |= other.ExpiryVotes; f.IsExpired() {
-		f.Sealed, f.IsExact, f.FinalLength, f.MinLength, f.Unanswered = true, true, 0, 0, 0
+	if r.ExpiryVotes |= other.ExpiryVotes; r.IsExpired() {
+		r.Sealed, r.IsExact, r.FinalLength, r.MinLength, r.Unanswered = true, true, 0, 0, 0
 	}
-	return f
+	if r.Tail = max(r.Tail, other.Tail); r.IsExact {
+		r.Tail = TailUnassessed
+	}
+	return r
 }
 
 // IsSameVolume is false if a rolled-back directory has issued the ID of the two records twice.
-func (f VolumeSyncRecord) IsSameVolume(other VolumeSyncRecord) bool {
-	if f.IsSummary || other.IsSummary {
-		return f.Volume.Salt == other.Volume.Salt && f.Volume.WriterProcess == other.Volume.WriterProcess
+func (r VolumeSyncRecord) IsSameVolume(other VolumeSyncRecord) bool {
+	if r.IsSummary || other.IsSummary {
+		return r.Volume.Salt == other.Volume.Salt && r.Volume.WriterProcess == other.Volume.WriterProcess
 	}
-	return f.Volume == other.Volume
+	return r.Volume == other.Volume
 }
 
 // HasExpiryVote reports whether a site has seen the volume's expiry pass.
-func (f VolumeSyncRecord) HasExpiryVote(site cluster.Site) bool { return f.ExpiryVotes&(1<<site) != 0 }
+func (r VolumeSyncRecord) HasExpiryVote(site cluster.Site) bool { return r.ExpiryVotes&(1<<site) != 0 }
 
 // IsExpired reports whether both sites have.
-func (f VolumeSyncRecord) IsExpired() bool {
-	return f.Volume.ExpiresUnix != 0 && f.HasExpiryVote(cluster.SiteA) && f.HasExpiryVote(cluster.SiteB)
+func (r VolumeSyncRecord) IsExpired() bool {
+	return r.Volume.ExpiresUnix != 0 && r.HasExpiryVote(cluster.SiteA) && r.HasExpiryVote(cluster.SiteB)
+}
+
+// TailState says whether needles beyond a provisional length may have been acknowledged. The greater one wins a merge.
+type TailState uint8
+
+// The states.
+const (
+	TailUnassessed TailState = iota
+	// TailUnverified means that the length rests only on disks, which may all be old.
+	TailUnverified
+	// TailVerified means that it covers the count of a process that has run since the volume's creation.
+	TailVerified
+)
+
+// HasUnverifiedTail is false once an operator has accepted the length.
+func (r VolumeSyncRecord) HasUnverifiedTail() bool {
+	return r.Tail == TailUnverified && !r.AcceptedLoss.ToBitmap().Contains(uint32(r.FinalLength))
 }
 
 // IsLengthConfirmed reports whether the length is exact, or every write replica has answered or was given up.
-func (f VolumeSyncRecord) IsLengthConfirmed() bool { return f.Sealed && f.Unanswered == 0 }
+func (r VolumeSyncRecord) IsLengthConfirmed() bool { return r.Sealed && r.Unanswered == 0 }
 
 // ListUnansweredNodes returns the nodes on which the write replicas in Unanswered were created.
-func (f VolumeSyncRecord) ListUnansweredNodes() (names []string) {
-	for site, writeReplicas := range f.Volume.WriteReplicas {
+func (r VolumeSyncRecord) ListUnansweredNodes() (names []string) {
+	for site, writeReplicas := range r.Volume.WriteReplicas {
 		for index, writeReplica := range writeReplicas {
-			if f.Unanswered&NewWriteReplicaSet(cluster.Site(site), index) != 0 {
+			if r.Unanswered&NewWriteReplicaSet(cluster.Site(site), index) != 0 {
 				names = append(names, writeReplica.Node)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"sync/atomic"
@@ -63,7 +62,7 @@ type Member[Machine consensus.StateMachine] struct {
 
 // StartCluster bootstraps and starts memberCount members, which stop when the test ends.
 func StartCluster[Machine consensus.StateMachine](t testing.TB, memberCount int, config consensus.Config, newMachine func() Machine) *Cluster[Machine] {
-	c := &Cluster[Machine]{Network: rpctest.NewCluster(t), t: t, config: config, newMachine: newMachine}
+	c := &Cluster[Machine]{Network: rpctest.NewMemoryCluster(t), t: t, config: config, newMachine: newMachine}
 	var members []consensus.Member
 	for index := range memberCount {
 		member := c.NewMember(fmt.Sprintf("member-%d", index))
@@ -99,16 +98,14 @@ func (c *Cluster[Machine]) AwaitLeader() *Member[Machine] {
 	return leader
 }
 
-// ChangeAddress gives a stopped member a new address. It has its own loopback IP address, so that no other test
-// takes the port while the member is stopped.
+// ChangeAddress gives a stopped member a new address.
 func (m *Member[Machine]) ChangeAddress() {
-	m.Address = fmt.Sprintf("127.1.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))
+	m.Address = "127.0.0.1:0"
 	m.bindListener()
 }
 
 func (m *Member[Machine]) bindListener() {
-	listener, err := net.Listen("tcp", m.Address)
-	require.NoError(m.cluster.t, err)
+	listener := m.cluster.Network.Network.Listen(m.Address)
 	m.cluster.t.Cleanup(func() { _ = listener.Close() })
 	m.listener, m.Address = listener, listener.Addr().String()
 }

@@ -104,6 +104,8 @@ func describeShardProblem(volume *state.Volume, stored state.Shard, evidence Evi
 		return "is damaged"
 	case !volume.IsComplete(stored):
 		return "lacks needles"
+	case evidence.Problem == "" && volume.IsStaleParity(stored):
+		return "has missed a purge"
 	}
 	return evidence.Problem
 }

@@ -17,5 +17,8 @@ func CompareReport(volume *state.Volume, stored state.Shard, report *metadata.Sh
 	}
 	isTruncatedFragment := stored.Stripe != nil && report.End < stored.End
 	stored.Open, stored.End, stored.Damaged = false, report.End, report.Damaged || isTruncatedFragment
+	if report.Purged.Lacks(stored.Purged) && !isInventoried { // otherwise a purge may have followed the report
+		stored.Purged = report.Purged
+	}
 	return describeShardProblem(volume, stored, Evidence{})
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// The cases in which an earlier design failed; see journal/detector.md.
+// The cases in which an earlier design failed; see journal/decisions/directory/detector.md.
 
 // newReadingSite makes every node read from all others, and avoid a peer for 2 s after a slow call, as gateways do.
 func newReadingSite(seed uint64, nodeCount int, callsPerSecond float64) *simulatedSite {

@@ -103,7 +103,7 @@ func (f *Fleet) adoptShard(ctx context.Context, shard unknownShard) error {
 	switch {
 	case err != nil || disk.Process != shard.process: // the next process sends an inventory
 		return err
-	case shard.isAttempted:
+	case shard.isAttempted && !f.options.State.GetMeta().NamesNewLostKey(shard.report): // the attempt may precede cluster version 4
 		return nil
 	case shard.report.Open && !disk.IsSettled:
 		return fmt.Errorf("node %s does not respond", disk.Node)

@@ -110,6 +110,9 @@ func (a *Audit) visitUnderReplicated(ctx context.Context, volumes *roaring64.Bit
 					evidence.Problem = "is not covered by this audit"
 				}
 				evidence.Problem = cmp.Or(evidence.Problem, a.findings[stored.Disk].shardProblems[state.DiskShardKey{Volume: id, Shard: stored.ID}])
+				if stored.IsUnverified {
+					evidence.Problem = cmp.Or(evidence.Problem, "has not been verified yet")
+				}
 				return evidence
 			})
 			if underReplication == nil {
@@ -129,6 +132,24 @@ func (a *Audit) visitUnderReplicated(ctx context.Context, volumes *roaring64.Bit
 // VisitUnderReplicated calls visit, until it returns false, for each volume from start on that is not safe.
 func (a *Audit) VisitUnderReplicated(ctx context.Context, start cluster.VolumeID, visit func(protocol.UnderReplicatedVolume) bool) error {
 	return a.visitUnderReplicated(ctx, a.suspects, start, nil, visit)
+}
+
+// ListUnverifiedTails returns the first limit volumes whose length no process has vouched for, and the count of all.
+func (a *Audit) ListUnverifiedTails(ctx context.Context, limit int) (ids []cluster.VolumeID, count int, err error) {
+	err = a.state.View(func(view state.View) error {
+		candidates, err := view.ListPendingWorkIDs(0, math.MaxInt)
+		for _, id := range candidates {
+			volume, err := view.GetVolume(id)
+			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+				return err
+			}
+			if volume.HasUnverifiedTail() {
+				ids = append(ids, id)
+			}
+		}
+		return err
+	})
+	return ids[:min(len(ids), limit)], len(ids), err
 }
 
 // VisitDependentVolumes calls visit with what would be left, without the disks, of the volumes that they hold. It may skip

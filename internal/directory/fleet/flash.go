@@ -6,6 +6,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/space"
 )
 
 // maxFlashLoad, in active volumes, is about three times the load of a flash disk in a site where every node has one.
@@ -15,7 +16,9 @@ const maxFlashLoad = 32
 // preferFlash directs a request for write replicas to the flash tier, if the site has one.
 func (f *Fleet) preferFlash(request *placement.Request, topology *replicated.Topology, now time.Time) {
 	f.listCandidates(topology, now)
-	request.PrefersFlash = f.candidates.flashNodeCount > 0
+	if f.candidates.flashNodeCount > 0 {
+		request.FlashCount = request.Count
+	}
 	request.IsEligible = func(disk *placement.Disk) bool { return !disk.IsFlash || disk.Load < maxFlashLoad }
 }
 
@@ -26,17 +29,31 @@ func (f *Fleet) isFallback(target Target) bool {
 	return !hasReported || !target.IsFlash && 2*f.candidates.flashNodeCount > f.candidates.storeCount
 }
 
-// ListFlashExcess returns how many bytes have to leave each flash disk for it to have freeShare of its capacity free,
-// and room for new volumes. It omits disks without excess.
-func (f *Fleet) ListFlashExcess(freeShare float64) map[cluster.DiskID]int64 {
-	excessBytes := map[cluster.DiskID]int64{}
+// FlashExcess is what has to leave a flash disk.
+type FlashExcess struct {
+	Bytes    int64
+	IsUrgent bool
+}
+
+// GetFlashExcess compares a flash disk's account with its thresholds. Bytes is negative if it has space to spare.
+func GetFlashExcess(account space.Disk, freeShare float64) FlashExcess {
+	thresholds := account.GetFlashThresholds(freeShare)
+	return FlashExcess{Bytes: thresholds.DemotionBytes - account.FreeBytes, IsUrgent: account.FreeBytes < thresholds.UrgentBytes}
+}
+
+// ListFlashExcess returns the flash disks that have an excess, and planner.Input.MachineCount.
+func (f *Fleet) ListFlashExcess(freeShare float64) (excessByDisk map[cluster.DiskID]FlashExcess, machineCount int) {
+	excessByDisk = map[cluster.DiskID]FlashExcess{}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		machineCount = f.machineCount
 		for id, report := range f.diskReports {
-			expectedBytes := max(int64(freeShare*float64(report.CapacityBytes)), 2*min(f.options.VolumeBytes, maxRequiredBytes))
-			if report.IsFlash && report.FreeBytes < expectedBytes && f.describeDisk(topology, id, now).IsSettled {
-				excessBytes[id] = expectedBytes - report.FreeBytes
+			if !report.IsFlash {
+				continue
+			}
+			if excess := GetFlashExcess(f.getSpace(topology, id), freeShare); excess.Bytes > 0 && f.describeDisk(topology, id, now).IsSettled {
+				excessByDisk[id] = excess
 			}
 		}
 	})
-	return excessBytes
+	return excessByDisk, machineCount
 }

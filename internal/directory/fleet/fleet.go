@@ -12,9 +12,11 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/detector"
+	"github.com/mipic/haystore/internal/directory/peak"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -50,12 +52,11 @@ type Fleet struct {
 	detector    *detector.Detector
 	heartbeats  map[string]heartbeat
 	diskReports map[cluster.DiskID]protocol.DiskReport
+	ledger      space.Ledger
 	readRates   map[cluster.VolumeID]readRate
 	drains      map[drainSubject]*drain
 	// restartUnixByNode has when a new process last replaced each gateway.
 	restartUnixByNode map[string]int64
-	// rejoinedProcesses has those that took the name of a removed node.
-	rejoinedProcesses map[string]cluster.ProcessID
 	// contenders has the time at which each process first asked for a name that is taken.
 	contenders map[cluster.ProcessID]time.Time
 	// derivedNames has the processes that are not registered under their own names.
@@ -63,16 +64,19 @@ type Fleet struct {
 	// peerReports holds reports about the other site's stores until they are forwarded.
 	peerReports  map[string][]protocol.PeerReport
 	machineCount int
-	// rackMachineCounts is replaced, never modified.
-	rackMachineCounts map[string]int
-	candidates        candidates
-	random            *rand.Rand
-	imageVolumes      imageVolumes
-	diskChanges       diskChanges
+	// rackMachines is replaced, never modified.
+	rackMachines map[string][]planner.RackMachine
+	candidates   candidates
+	random       *rand.Rand
+	imageVolumes imageVolumes
+	diskChanges  diskChanges
+	peak         peak.Detector
+	// usedShare is the result of measureUsedShare at the latest snapshot.
+	usedShare *float64
+	// appendedBytes is space.Site.AppendedBytes.
+	appendedBytes int64
 	// unknownShards has the reports that wait for AdoptUnknownVolumes.
 	unknownShards map[state.ShardKey]unknownShard
-	// Clock has its own lock.
-	Clock SiteClock
 }
 
 // heartbeat is what the leader keeps of a node's latest heartbeat.
@@ -88,6 +92,7 @@ type heartbeat struct {
 	// cutOffSince is the start of the current run of heartbeats with IsCutOff, or zero.
 	cutOffSince time.Time
 	isIsolated  bool
+	readLoad    readLoad
 }
 
 type readRate struct {
@@ -103,9 +108,9 @@ func New(options Options) *Fleet {
 		detector:          detector.New(options.Detector, options.Site, now),
 		heartbeats:        map[string]heartbeat{},
 		restartUnixByNode: map[string]int64{},
-		rejoinedProcesses: map[string]cluster.ProcessID{},
 		drains:            map[drainSubject]*drain{},
 		diskReports:       map[cluster.DiskID]protocol.DiskReport{},
+		ledger:            space.Ledger{},
 		readRates:         map[cluster.VolumeID]readRate{},
 		contenders:        map[cluster.ProcessID]time.Time{},
 		derivedNames:      map[cluster.ProcessID]string{},
@@ -126,7 +131,7 @@ func New(options Options) *Fleet {
 			}
 		}
 		f.machineCount = f.countMachines(topology, now)
-		f.rackMachineCounts = f.takeSnapshot(topology, now).rackMachineCounts
+		f.rackMachines = f.takeSnapshot(topology, now).rackMachines
 	})
 	return f
 }
@@ -178,7 +183,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	diskHealthStatus, hasHealthStatus := f.detector.GetDiskHealthStatus(id)
 	disk := Disk{Disk: planner.Disk{
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining || record.Draining,
-		IsContested: record.IsContested(), IsAbandoned: record.Abandoned, IsFlash: f.diskReports[id].IsFlash,
+		IsDrainForced: node.IsDrainForced || record.IsDrainForced, IsContested: record.IsContested(), IsAbandoned: record.Abandoned, IsFlash: f.diskReports[id].IsFlash,
 	}}
 	switch {
 	case !exists || record.Detached && (record.Abandoned || !hasHealthStatus) || nodeHealthStatus.RepairDue || diskHealthStatus.RepairDue,
@@ -220,7 +225,7 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 		if f.machineCount < planner.MinStripeMachines {
 			f.machineCount = f.countMachines(topology, now)
 		}
-		input.RackMachineCounts = f.rackMachineCounts
+		input.RackMachines = f.rackMachines
 		input.Now, input.MachineCount, input.ReadRate = now, f.machineCount, f.readRates[volume.Volume.ID].readsPerSecond
 	})
 	return input

@@ -36,11 +36,11 @@ type Listener interface {
 
 // snapshot is the state that was last reported to the listener.
 type snapshot struct {
-	disks             map[cluster.DiskID]planner.Disk
-	changedDisks      []cluster.DiskID
-	processes         map[string]cluster.ProcessID
-	machineCount      int
-	rackMachineCounts map[string]int
+	disks        map[cluster.DiskID]planner.Disk
+	changedDisks []cluster.DiskID
+	processes    map[string]cluster.ProcessID
+	machineCount int
+	rackMachines map[string][]planner.RackMachine
 }
 
 // watchHealth runs the detector, commits its health statuses so that gateways and the next leader learn them, and
@@ -54,6 +54,7 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 		var hasSnapshot bool
 		var command state.SetHealth
 		f.readSite(func(topology *replicated.Topology, now time.Time) {
+			f.observeReadLoad(now)
 			if changes = f.detector.Evaluate(now); len(changes) > 0 {
 				f.candidates.listedAt = time.Time{}
 			} else if now.Before(snapshotAt) {
@@ -62,10 +63,10 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 			hasSnapshot, snapshotAt = true, now.Add(time.Duration(len(topology.Disks))*snapshotIntervalPerDisk)
 			f.forgetRemoved(topology, now)
 			command = f.listUncommittedHealthStatuses(topology)
-			f.machineCount = f.countMachines(topology, now)
+			f.machineCount, f.usedShare = f.countMachines(topology, now), f.measureUsedShare(topology, now)
 			current = f.takeSnapshot(topology, now)
 			current.changedDisks = f.diskChanges.takeChangedDisks(current)
-			f.rackMachineCounts = current.rackMachineCounts
+			f.rackMachines = current.rackMachines
 		})
 		for _, change := range changes {
 			f.options.Logger.Info("health changed", "node", change.Node, "disk", change.Disk, "health", change.Health,
@@ -95,6 +96,7 @@ func (f *Fleet) forgetRemoved(topology *replicated.Topology, now time.Time) {
 		if !isWatched(disk) {
 			f.detector.RemoveDisk(id)
 			delete(f.diskReports, id)
+			f.ledger.RemoveEndedGrants(id, now)
 		}
 	}
 	maps.DeleteFunc(f.contenders, func(_ cluster.ProcessID, since time.Time) bool { return now.Sub(since) > absenceTimeout })
@@ -129,7 +131,7 @@ func (f *Fleet) takeSnapshot(topology *replicated.Topology, now time.Time) snaps
 	for name, node := range topology.Nodes {
 		current.processes[name] = f.getLiveProcess(node)
 	}
-	current.rackMachineCounts = current.countRackMachines()
+	current.rackMachines = f.listRackMachines(topology, current.disks)
 	return current
 }
 

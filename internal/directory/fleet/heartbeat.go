@@ -34,20 +34,20 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		}
 		for index, report := range request.Disks {
 			isRegistered = isRegistered && topology.Disks[report.Disk].ClaimedID == report.ClaimedID
-			request.Disks[index].Problem = cmp.Or(describeClash(topology, topology.Disks[report.Disk]), report.Problem)
+			request.Disks[index].Problem = cmp.Or(describeDuplicateDiskID(topology, topology.Disks[report.Disk]), report.Problem)
 		}
 		if known.Node.URL != "" && !known.Removed && known.Node.Process != node.Process {
 			f.restartUnixByNode[node.Name] = now.Unix()
 		}
 		if known.Removed {
-			f.rejoinedProcesses[node.Name] = node.Process
 			delete(f.restartUnixByNode, node.Name)
 		}
-		response.HasRejoined = f.rejoinedProcesses[node.Name] == node.Process
 		if endUnix := max(f.restartUnixByNode[node.Name], topology.Meta.RebuiltUnix); topology.Meta.IsImported() {
 			response.PredecessorUnix = &endUnix
 		}
 		f.recordHeartbeat(request, now)
+		f.refreshCandidateSpace(topology, node.Name)
+		response.IsAtPeak = f.peak.IsAtPeak()
 	})
 	if err != nil {
 		return response, err
@@ -101,9 +101,12 @@ func (f *Fleet) recordHeartbeat(request protocol.HeartbeatRequest, now time.Time
 	f.heartbeats[name] = heartbeat{
 		receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings,
 		replayedUnix: request.ReplayedRestoreUnix, disabledLogEndUnix: request.DisabledLogEndUnix, cutOffSince: cutOffSince, isIsolated: request.IsIsolated,
+		readLoad: f.measureReadLoad(request, now),
 	}
+	f.countAppendedBytes(request)
 	for _, report := range request.Disks {
 		f.diskReports[report.Disk] = report
+		f.ledger.RemoveEndedGrants(report.Disk, now)
 	}
 	for _, reported := range request.HotVolumes[:min(len(request.HotVolumes), protocol.MaxHotVolumes)] {
 		// Both replicas report, and the higher rate is kept for half of readRateLifetime.

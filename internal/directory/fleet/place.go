@@ -10,13 +10,12 @@ import (
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
-	// maxRequiredBytes is the free space that a new write replica needs. A disk that fills up only ends the volume early.
-	maxRequiredBytes = 1 << 30
 	// candidateLifetimePerDisk bounds the share of time spent listing candidates: 18,000 disks are listed at most
 	// every 1.8 s, and a small site's for nearly every choice. A new health status ends the lifetime.
 	candidateLifetimePerDisk = 100 * time.Microsecond
@@ -76,14 +75,10 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 			if !disk.isWritable {
 				continue
 			}
-			freeBytes := int64(-1)
-			if report, exists := f.diskReports[id]; exists {
-				freeBytes = max(report.FreeBytes, 0)
-			}
 			// An open volume loads both the disk and what the node's disks share.
 			cache.disks = append(cache.disks, placement.Disk{
 				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, NodeDiskCount: len(node.Node.Disks),
-				FreeBytes: freeBytes, ReserveBytes: f.diskReports[id].ReserveBytes, HasRestarted: cache.restarts.hasRestarted(name, now),
+				Space: f.getSpace(topology, id), HasRestarted: cache.restarts.hasRestarted(name, now),
 				Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsOnProbation: disk.isOnProbation, IsIdle: f.diskReports[id].IsIdle,
 			})
 		}
@@ -178,7 +173,10 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, pair protocol
 	}
 	request := placement.Request{
 		Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersRestarted: true,
-		SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: pair.Avoid, FailingCount: pair.FailingCount, Prefer: []string{preferredNode},
+		SizeBytes: f.getNewVolumeBytes(), Avoid: pair.Avoid, FailingCount: pair.FailingCount,
+	}
+	if cluster.PrefersWriterStore(len(topology.Nodes)) {
+		request.Prefer = []string{preferredNode}
 	}
 	f.preferFlash(&request, topology, now)
 	if pair.ImageWriter != "" {
@@ -187,13 +185,22 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, pair protocol
 	}
 	targets := f.chooseTargets(topology, request, now)
 	if len(targets) < request.Count {
-		return nil, errcode.Errorf(errcode.NoSpace, "site %s has %d machines with a responding store and %d free bytes, expected at least %d",
-			f.options.Site, len(targets), request.SizeBytes, request.Count)
+		return nil, f.explainShortage(topology, request, len(targets), now)
 	}
 	if pair.ImageWriter != "" {
 		f.imageVolumes.replaceVolume(pair.ImageWriter, targets)
 	}
 	return targets, nil
+}
+
+// explainShortage returns why request found only targetCount disks.
+func (f *Fleet) explainShortage(topology *replicated.Topology, request placement.Request, targetCount int, now time.Time) error {
+	request.Priority = space.Unlimited
+	if machineCount := len(f.chooseTargets(topology, request, now)); machineCount < request.Count {
+		return errcode.Errorf(errcode.NoSpace, "site %s has %d machines with a responding store and a writable disk, expected at least %d", f.options.Site, machineCount, request.Count)
+	}
+	return errcode.Errorf(errcode.SiteFull, "site %s is full: %d machines have %s of free space for a new volume, expected at least %d",
+		f.options.Site, targetCount, formatBytes(request.SizeBytes), request.Count)
 }
 
 func (f *Fleet) reserveDisk(target Target, weight int64, now time.Time) {
@@ -212,8 +219,8 @@ func (f *Fleet) ListDiskUsage() map[cluster.DiskID]planner.DiskUsage {
 	usage := map[cluster.DiskID]planner.DiskUsage{}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		for _, disk := range f.listCandidates(topology, now) {
-			if capacityBytes := f.diskReports[disk.ID].CapacityBytes; capacityBytes > 0 && !disk.Degraded && !disk.IsFlash {
-				usage[disk.ID] = planner.DiskUsage{StoredBytes: topology.Disks[disk.ID].StoredBytes, CapacityBytes: capacityBytes}
+			if capacityBytes := disk.Space.GetCapacityBytes(); capacityBytes > 0 && !disk.Space.IsUnknown && !disk.Degraded && !disk.IsFlash {
+				usage[disk.ID] = planner.DiskUsage{StoredBytes: disk.Space.StoredBytes, CapacityBytes: capacityBytes}
 			}
 		}
 	})

@@ -21,6 +21,9 @@ func (f *Fleet) FillStatus(request protocol.SiteStatusRequest, status *protocol.
 	}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		status.MassFailure, status.LeaderAge = f.detector.IsMassFailure(), now.Sub(f.startedAt)
+		if request.Node == "" {
+			f.fillSpaceStatus(topology, status, now)
+		}
 		disksByNode := map[string][]state.Disk{}
 		for _, disk := range topology.Disks {
 			if !disk.Abandoned || disk.ShardCount > 0 { // a missing disk without shards can still keep volumes unconfirmed
@@ -68,15 +71,32 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 			})
 		}
 	}
-	for _, refused := range f.heartbeats[name].refusedDisks {
-		status.Disks = append(status.Disks, protocol.DiskStatus{
-			Path: refused.Path, Missing: true, HealthStatus: protocol.HealthStatus{Health: cluster.Down, Evidence: "the store refuses this disk: " + refused.Reason},
-		})
-	}
+	status.Disks = addRefusedDisks(status.Disks, f.heartbeats[name].refusedDisks)
 	slices.SortFunc(status.Disks, func(left, right protocol.DiskStatus) int {
 		return cmp.Or(cmp.Compare(left.Path, right.Path), cmp.Compare(left.Disk, right.Disk))
 	})
 	return status
+}
+
+// addRefusedDisks merges each refused path with the missing disk that was mounted there. The path of a missing disk may be
+// unknown to this leader, and is then inferred if both are the only ones.
+func addRefusedDisks(disks []protocol.DiskStatus, refusedDisks []protocol.RefusedDisk) []protocol.DiskStatus {
+	missingCount := 0
+	for _, disk := range disks {
+		if disk.Missing {
+			missingCount++
+		}
+	}
+	for _, refused := range refusedDisks {
+		index := slices.IndexFunc(disks, func(disk protocol.DiskStatus) bool {
+			return disk.Missing && (disk.Path == refused.Path || disk.Path == "" && missingCount == 1 && len(refusedDisks) == 1)
+		})
+		if index < 0 {
+			index, disks = len(disks), append(disks, protocol.DiskStatus{Missing: true})
+		}
+		disks[index].Path, disks[index].Health, disks[index].Evidence = refused.Path, cluster.Down, "the store refuses this disk: "+refused.Reason
+	}
+	return disks
 }
 
 func convertHealthStatus(healthStatus detector.HealthStatus, now time.Time) protocol.HealthStatus {

@@ -17,7 +17,7 @@ const (
 	unsafeRemoval = "removed an acknowledged needle that lacks full redundancy"
 	falseSafety   = "both audits pass although an acknowledged needle lacks full redundancy"
 	stuckRepair   = "healing ends although an obtainable needle lacks full redundancy"
-	stuckErasure  = "healing ends although a deleted needle or a surplus shard remains"
+	stuckPurge    = "healing ends although a deleted needle or a surplus shard remains"
 	livelock      = "healing does not end"
 )
 
@@ -143,7 +143,7 @@ func (w *world) checkHealed(rules ruleSet) (violation string) {
 			return fmt.Sprintf("%s in site %s", stuckRepair, id)
 		}
 		if w.hasUnneededBytes(id) && !w.reportsObstacle(id, rules) {
-			return fmt.Sprintf("%s in site %s", stuckErasure, id)
+			return fmt.Sprintf("%s in site %s", stuckPurge, id)
 		}
 	}
 	return ""

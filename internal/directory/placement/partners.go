@@ -9,7 +9,7 @@ import (
 )
 
 // Both replicas of a volume go to machines that are partners, if possible. Two failed machines then lose a volume of
-// their site only if they are partners. See journal/partners.md.
+// their site only if they are partners. See journal/decisions/directory/partners.md.
 const (
 	// partnerShare of all pairs of machines are partners.
 	partnerShare = 0.04

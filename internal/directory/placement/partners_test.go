@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/space"
 )
 
 var volumeCountFlag = flag.Int("volumes", 70_000, "replicated volumes that the test of two failed machines places")
@@ -21,7 +22,7 @@ const machineCount = 1500
 func newRackedSite(disksPerMachine int) (disks []Disk) {
 	for index := range machineCount * disksPerMachine {
 		name := fmt.Sprintf("host-%04d", index/disksPerMachine)
-		disks = append(disks, Disk{ID: cluster.DiskID(index), Node: name, Machine: name, Rack: fmt.Sprint(index / disksPerMachine / 20), FreeBytes: 1000})
+		disks = append(disks, Disk{ID: cluster.DiskID(index), Node: name, Machine: name, Rack: fmt.Sprint(index / disksPerMachine / 20), Space: space.Disk{FreeBytes: 1000}})
 	}
 	return disks
 }

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/space"
 )
 
 const (
@@ -30,10 +31,7 @@ const (
 type Disk struct {
 	ID                  cluster.DiskID
 	Node, Machine, Rack string
-	// FreeBytes is negative if the disk has not reported to this leader yet.
-	FreeBytes int64
-	// ReserveBytes is further space for a shard that replaces one on this disk.
-	ReserveBytes int64
+	Space               space.Disk
 	// Load is the write load in open volumes.
 	Load float64
 	// Degraded marks a disk that responds but is not healthy. It is chosen only if no healthy disk is eligible.
@@ -59,6 +57,7 @@ type Request struct {
 	Count int
 	// SizeBytes is the free space that each shard needs.
 	SizeBytes int64
+	Priority  space.Priority
 	// Existing lists the other shards of the volume in this site.
 	Existing []Location
 	// Replaced lists the disks whose shards the new ones replace, so that they may use their reserve.
@@ -69,8 +68,12 @@ type Request struct {
 	Avoid []string
 	// FailingCount leading nodes of Avoid are worse than a disk on probation.
 	FailingCount int
-	// PrefersFlash selects the class of disk to use unless that breaks a rule above.
-	PrefersFlash bool
+	// The first FlashCount shards go to flash, and the others to hard disks, unless that breaks a rule above.
+	FlashCount int
+	// FlashFreeShare is the argument of space.Disk.GetFlashThresholds. Uploads do not need it.
+	FlashFreeShare float64
+	// ForbidsFlashFallback excludes flash for the later shards, and the flash that is left to uploads for all.
+	ForbidsFlashFallback bool
 	// PrefersRestarted gives restartedLoadBonus.
 	PrefersRestarted bool
 	// IsReplicated directs the second shard to a partner of the first, unless that breaks a rule above.
@@ -91,8 +94,8 @@ type Request struct {
 
 // rank orders the disks for one shard. Lower is better, and earlier fields dominate.
 type rank struct {
-	degraded, avoidance, rackUse, otherClass, busy, notPreferred int
-	score                                                        float64
+	degraded, avoidance, rackUse, otherClass, usesHeadroom, busy, notPreferred int
+	score                                                                      float64
 }
 
 func (r rank) isBetter(other rank) bool {
@@ -101,7 +104,8 @@ func (r rank) isBetter(other rank) bool {
 
 // compareViolations compares the fields that justify a search of all disks.
 func (r rank) compareViolations(other rank) int {
-	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse, r.otherClass-other.otherClass, r.busy-other.busy)
+	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse, r.otherClass-other.otherClass,
+		r.usesHeadroom-other.usesHeadroom, r.busy-other.busy)
 }
 
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
@@ -111,10 +115,13 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 		request.Nodes = NewNodeIndex(disks)
 	}
 	sample := sampleDisks(disks, request.Prefer, random)
-	means := getClassMeans(sample, request.PrefersFlash)
+	var means classMeans
 	used := slices.Clone(request.Existing)
 	var chosen []Disk
 	for len(chosen) < request.Count {
+		if len(chosen) == 0 || len(chosen) == request.FlashCount {
+			means = getClassMeans(sample, len(chosen) < request.FlashCount)
+		}
 		candidates := sample
 		if request.IsReplicated && len(used) > 0 {
 			candidates = request.Nodes.listPartnerDisks(used[0].Machine)
@@ -159,10 +166,13 @@ func FindNodeDisks(disks []Disk, node string) []Disk {
 func (r *Request) findBestDisk(disks []Disk, shardIndex int, used []Location, means classMeans, random *rand.Rand) (best *Disk, bestRank rank) {
 	for index := range disks {
 		disk := &disks[index]
-		if !r.acceptsDisk(disk, used) {
+		if r.ForbidsFlashFallback && r.isFlashFallback(disk, shardIndex) || !r.acceptsDisk(disk, used) {
 			continue
 		}
 		diskRank := r.rankDisk(disk, shardIndex, used)
+		if diskRank.score = math.Inf(-1); best != nil && !diskRank.isBetter(bestRank) { // whatever its score
+			continue
+		}
 		diskRank.score = r.drawScore(disk, means, random)
 		if best == nil || diskRank.isBetter(bestRank) {
 			best, bestRank = disk, diskRank
@@ -172,11 +182,7 @@ func (r *Request) findBestDisk(disks []Disk, shardIndex int, used []Location, me
 }
 
 func (r *Request) acceptsDisk(disk *Disk, used []Location) bool {
-	usableBytes := disk.FreeBytes
-	if slices.Contains(r.Replaced, disk.ID) {
-		usableBytes += disk.ReserveBytes
-	}
-	if disk.FreeBytes >= 0 && usableBytes < r.SizeBytes {
+	if disk.Space.GetUsableBytes(r.Priority) < r.SizeBytes && (!slices.Contains(r.Replaced, disk.ID) || disk.Space.GetReplacementBytes() < r.SizeBytes) {
 		return false
 	}
 	rackCount := 1
@@ -189,6 +195,19 @@ func (r *Request) acceptsDisk(disk *Disk, used []Location) bool {
 		}
 	}
 	return r.IsEligible == nil || r.IsEligible(disk)
+}
+
+// isFlashFallback reports whether disk is a flash disk that the shard should take only if no hard disk qualifies.
+func (r *Request) isFlashFallback(disk *Disk, shardIndex int) bool {
+	switch {
+	case !disk.IsFlash:
+		return false
+	case shardIndex >= r.FlashCount:
+		return true
+	case r.Priority == space.Upload, r.Priority == space.Unlimited, r.Priority == space.Critical && slices.Contains(r.Replaced, disk.ID):
+		return false
+	}
+	return disk.Space.FreeBytes-disk.Space.PendingBytes-r.SizeBytes < disk.Space.GetFlashThresholds(r.FlashFreeShare).UploadBytes
 }
 
 func (r *Request) isBusy(disk *Disk) bool { return r.IsBusy != nil && r.IsBusy(disk) }
@@ -208,11 +227,17 @@ func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 			result.rackUse++
 		}
 	}
-	if disk.IsFlash != r.PrefersFlash {
+	if r.isFlashFallback(disk, shardIndex) {
+		result.otherClass = 2
+	} else if !disk.IsFlash && shardIndex < r.FlashCount {
 		result.otherClass = 1
 	}
 	if r.isBusy(disk) {
 		result.busy = 1
+	}
+	// A job takes the space of uploads only if no other disk qualifies.
+	if r.Priority != space.Upload && disk.Space.GetUsableBytes(space.Background) < r.SizeBytes && !slices.Contains(r.Replaced, disk.ID) {
+		result.usesHeadroom = 1
 	}
 	if shardIndex >= len(r.Prefer) || r.Prefer[shardIndex] != disk.Node {
 		result.notPreferred = 1
@@ -224,8 +249,8 @@ func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 // falls on each with a probability proportional to its weight.
 func (r *Request) drawScore(disk *Disk, means classMeans, random *rand.Rand) float64 {
 	weight := 1.0
-	if disk.FreeBytes >= 0 && means.freeBytes > 0 {
-		weight = min(max(float64(disk.FreeBytes)/means.freeBytes, minWeight), maxWeight)
+	if !disk.Space.IsUnknown && means.freeBytes > 0 {
+		weight = min(max(float64(disk.Space.FreeBytes)/means.freeBytes, minWeight), maxWeight)
 	}
 	offset := noiseScale * math.Log(random.ExpFloat64()/weight)
 	if r.PrefersRestarted && disk.HasRestarted {
@@ -245,8 +270,8 @@ type classMeans struct {
 func getClassMeans(disks []Disk, isFlash bool) classMeans {
 	var freeBytes, load, count float64
 	for index := range disks {
-		if disk := &disks[index]; disk.FreeBytes >= 0 && disk.IsFlash == isFlash {
-			freeBytes, load, count = freeBytes+float64(disk.FreeBytes), load+disk.Load, count+1
+		if disk := &disks[index]; !disk.Space.IsUnknown && disk.IsFlash == isFlash {
+			freeBytes, load, count = freeBytes+float64(disk.Space.FreeBytes), load+disk.Load, count+1
 		}
 	}
 	return classMeans{freeBytes: freeBytes / max(count, 1), load: load / max(count, 1)}

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/space"
 )
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
@@ -21,7 +22,7 @@ func newDisks(count int) []Disk {
 	disks := make([]Disk, count)
 	for index := range disks {
 		name := fmt.Sprint(index)
-		disks[index] = Disk{ID: cluster.DiskID(index), Node: name, Machine: name, FreeBytes: 1000}
+		disks[index] = Disk{ID: cluster.DiskID(index), Node: name, Machine: name, Space: space.Disk{FreeBytes: 1000}}
 	}
 	return disks
 }
@@ -36,12 +37,13 @@ func TestShardsNeverShareAMachineAndSpreadOverRacks(t *testing.T) {
 			machine := rapid.IntRange(0, 9).Draw(t, "machine")
 			disk := &disks[index]
 			disk.Machine, disk.Rack = fmt.Sprint(machine), fmt.Sprint(machine%rackCount)
-			disk.FreeBytes, disk.Load = rapid.Int64Range(-1, 300).Draw(t, "freeBytes"), rapid.Float64Range(0, 9).Draw(t, "load")
-			if (disk.FreeBytes < 0 || disk.FreeBytes >= 100) && machine != 0 {
+			disk.Space.FreeBytes, disk.Load = rapid.Int64Range(-1, 300).Draw(t, "freeBytes"), rapid.Float64Range(0, 9).Draw(t, "load")
+			disk.Space.IsUnknown = disk.Space.FreeBytes < 0
+			if (disk.Space.IsUnknown || disk.Space.FreeBytes >= 100) && machine != 0 {
 				machines[disk.Machine], racks[disk.Rack] = true, true
 			}
 		}
-		request := Request{Count: rapid.IntRange(1, 6).Draw(t, "count"), SizeBytes: 100, Existing: []Location{{Machine: "0"}}, Prefer: []string{"3"}}
+		request := Request{Count: rapid.IntRange(1, 6).Draw(t, "count"), SizeBytes: 100, Priority: space.Critical, Existing: []Location{{Machine: "0"}}, Prefer: []string{"3"}}
 		chosen := ChooseDisks(disks, request, newRandom())
 		require.Len(t, chosen, min(request.Count, len(machines)))
 		usedRacks := map[string]bool{}
@@ -100,7 +102,7 @@ func TestOpenVolumesSpreadEvenly(t *testing.T) {
 func TestEmptyDiskFillsFasterWithoutBecomingAHotSpot(t *testing.T) {
 	for _, openCount := range []int{0, 10, 100} {
 		disks := newDisks(20)
-		disks[0].FreeBytes = 10_000
+		disks[0].Space.FreeBytes = 10_000
 		const volumeCount = 4000
 		ratio := float64(countChoices(disks, volumeCount, openCount)[0]) / (2 * volumeCount / 20)
 		t.Logf("with %d open volumes the empty disk takes %.2f times the mean", openCount, ratio)

@@ -4,13 +4,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/directory/space"
 )
 
 func TestFailingStoreRanksBetweenProbationAndSuspicion(t *testing.T) {
 	for isOnProbation, omittedNode := range map[bool]string{true: "late", false: "degraded"} {
 		var disks []Disk
 		for _, name := range []string{"degraded", "healthy", "late"} {
-			disks = append(disks, Disk{Node: name, Machine: name, FreeBytes: 1000})
+			disks = append(disks, Disk{Node: name, Machine: name, Space: space.Disk{FreeBytes: 1000}})
 		}
 		disks[0].Degraded, disks[0].IsOnProbation = true, isOnProbation
 		chosen := ChooseDisks(disks, Request{Count: 2, Avoid: []string{"late", "healthy"}, FailingCount: 1}, newRandom())

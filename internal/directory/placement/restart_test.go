@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/directory/space"
 )
 
 // restartSite restarts 75 racks in turn, and replaces each open volume that loses a replica. It returns how often a volume
@@ -16,7 +18,7 @@ func restartSite(prefersRestarted bool) (replacementsPerVolume, peakLoad float64
 	disks, random := make([]Disk, rackCount*rackSize), rand.New(rand.NewPCG(1, 1))
 	for index := range disks {
 		name := fmt.Sprintf("%04d", index)
-		disks[index] = Disk{Node: name, Machine: name, Rack: fmt.Sprint(index / rackSize), FreeBytes: 1}
+		disks[index] = Disk{Node: name, Machine: name, Rack: fmt.Sprint(index / rackSize), Space: space.Disk{FreeBytes: 1}}
 	}
 	request := Request{Count: 2, IsReplicated: true, PrefersRestarted: prefersRestarted, Nodes: NewNodeIndex(disks)}
 	addLoad := func(volume []Disk, load float64) {

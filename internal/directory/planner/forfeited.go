@@ -6,9 +6,9 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
-// ListForfeitedNeedles returns the needles that no shard is recorded to hold, and that count as unacknowledged or whose
+// ListAcceptedLostNeedles returns the needles that no shard is recorded to hold, and that count as unacknowledged or whose
 // loss is accepted.
-func ListForfeitedNeedles(volume *state.Volume) *roaring.Bitmap {
+func ListAcceptedLostNeedles(volume *state.Volume) *roaring.Bitmap {
 	forfeited := volume.AcceptedLoss.Union(volume.Unacknowledged).ToBitmap()
 	for _, stored := range volume.Shards {
 		stored.HasUnreadTail = false // an accepted loss covers the unreadable needles

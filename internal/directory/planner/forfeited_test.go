@@ -19,5 +19,5 @@ func TestOnlyNeedlesThatAStripeOmitsAreForfeited(t *testing.T) {
 		volume.Shards = append(volume.Shards, state.Shard{Stripe: stripe, Fragment: uint8(fragment), End: end})
 	}
 	volume.Shards[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(1))
-	require.Equal(t, []uint32{1}, planner.ListForfeitedNeedles(volume).ToArray())
+	require.Equal(t, []uint32{1}, planner.ListAcceptedLostNeedles(volume).ToArray())
 }

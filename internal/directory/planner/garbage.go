@@ -23,13 +23,16 @@ const trashChecksPerRetention = 16
 // GetRetention limits TrashRetention to what leaves time for the erasure.
 func (p Policy) GetRetention() time.Duration { return min(p.TrashRetention, p.EraseDeadline/2) }
 
-// getEraseCycle leaves a tenth of the deadline for a job to be dispatched and run. Merged tombstones may stay trash for
+// getPurgeCycle leaves a tenth of the deadline for a job to be dispatched and run. Merged tombstones may stay trash for
 // another half of the retention, and then at least a twentieth is left.
-func (p Policy) getEraseCycle() time.Duration {
+func (p Policy) getPurgeCycle() time.Duration {
 	retention := p.GetRetention()
 	margin := max(p.EraseDeadline/10, p.EraseDeadline/20+retention/2)
 	return (p.EraseDeadline - retention - margin).Truncate(time.Second)
 }
+
+// getLatePurgeDelay is a third of the margin of getPurgeCycle.
+func (p Policy) getLatePurgeDelay() time.Duration { return p.EraseDeadline / 30 }
 
 // GetTrashSinceUnix returns the time from which deletes belong in Input.Trash.
 func (i *Input) GetTrashSinceUnix() int64 {
@@ -39,49 +42,38 @@ func (i *Input) GetTrashSinceUnix() int64 {
 	return i.Now.Add(i.ClockCorrection - i.Policy.GetRetention()).Unix()
 }
 
-// GetLatestTrashUnix returns the time up to which they do. A delete in the future comes from a wrong clock, and its age is
-// unknown. It is kept until the volume's garbage has outlasted the erase cycle, which has by then erased all older deletes.
-// The retired shards count too, or their needles would become trash again after the rewrite that drops them.
-func (i *Input) GetLatestTrashUnix() int64 {
-	maxAge := i.Policy.EraseDeadline - i.Policy.EraseDeadline/20
-	if oldestUnix := i.Volume.GetOldestGarbageUnix(); oldestUnix == 0 || oldestUnix >= i.Now.Add(min(i.ClockCorrection, 0)-maxAge).Unix() {
-		return math.MaxInt64
-	}
-	return i.Now.Add(i.ClockCorrection + i.ClockSpread + i.Policy.GetRetention()/2).Unix()
-}
-
 // HasTrash reports whether Trash has an element.
 func (i *Input) HasTrash() bool { return i.Trash != nil && !i.Trash.IsEmpty() }
 
-// ListErasable returns the deleted needles that a job drops. The result is read-only.
-func (i *Input) ListErasable() *roaring.Bitmap {
+// ListPurgeable returns the deleted needles that a job drops. The result is read-only.
+func (i *Input) ListPurgeable() *roaring.Bitmap {
 	if !i.HasTrash() {
 		return i.Tombstones
 	}
 	return roaring.AndNot(i.Tombstones, i.Trash)
 }
 
-// GetEraseTime returns when to start erasing a volume's deleted needles, or zero if it has none. Each volume has a fixed
+// GetPurgeTime returns when to start erasing a volume's deleted needles, or zero if it has none. Each volume has a fixed
 // phase in the cycle, so a burst of deletes causes an even rate of rewrites.
-func (p Policy) GetEraseTime(volume *state.Volume) time.Time {
+func (p Policy) GetPurgeTime(volume *state.Volume) time.Time {
 	if volume.GarbageSinceUnix == 0 {
 		return time.Time{}
 	}
 	// Like the stored time, the result is in whole seconds, so a job never starts before its own phase.
-	since, cycle := time.Unix(volume.GarbageSinceUnix, 0).Add(p.GetRetention()), p.getEraseCycle()
+	since, cycle := time.Unix(volume.GarbageSinceUnix, 0).Add(p.GetRetention()), p.getPurgeCycle()
 	// Fibonacci hashing spaces consecutive IDs evenly.
 	phase, _ := bits.Mul64(uint64(volume.Volume.ID)*0x9e3779b97f4a7c15, uint64(cycle))
 	offset := time.Duration(phase).Truncate(time.Second)
 	return since.Add(-offset).Truncate(cycle).Add(cycle).Add(offset)
 }
 
-// getEraseTime converts Policy.GetEraseTime to the clock of Now. The trash that a job keeps is dated by the corrected one.
-func (i *Input) getEraseTime() time.Time {
-	eraseAt := i.Policy.GetEraseTime(i.Volume)
-	if eraseAt.IsZero() {
-		return eraseAt
+// getPurgeTime converts Policy.GetPurgeTime to the clock of Now. The trash that a job keeps is dated by the corrected one.
+func (i *Input) getPurgeTime() time.Time {
+	purgeAt := i.Policy.GetPurgeTime(i.Volume)
+	if purgeAt.IsZero() {
+		return purgeAt
 	}
-	return eraseAt.Add(-min(i.ClockCorrection, 0))
+	return purgeAt.Add(-min(i.ClockCorrection, 0))
 }
 
 // ListGarbage returns the needles that a rewrite drops.
@@ -120,19 +112,19 @@ func (l *layout) countGarbage(shards []state.Shard, deleted *roaring.Bitmap) (co
 	return count
 }
 
-// CountUnerasedDeletes returns how many deleted needles the shards that are not retired may hold.
-func CountUnerasedDeletes(input *Input) int64 {
+// CountUnpurgedDeletes returns how many deleted needles the shards that are not retired may hold.
+func CountUnpurgedDeletes(input *Input) int64 {
 	active := slices.DeleteFunc(slices.Clone(input.Volume.Shards), func(stored state.Shard) bool { return stored.Retired })
 	if slices.ContainsFunc(active, func(stored state.Shard) bool { return stored.Open }) {
 		return int64(input.Tombstones.GetCardinality())
 	}
-	return (&layout{Input: input}).countGarbage(active, input.Tombstones)
+	return (&layout{Input: input}).countUnpurged(active, input.Tombstones)
 }
 
 // getMeasurement returns what is known about the bytes of the kept shards.
 func (l *layout) getMeasurement() metadata.GarbageMeasurement {
 	// A greater count is that of a replica which a repair or move has replaced.
-	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept, l.erasable) {
+	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept, l.purgeable) {
 		return measured
 	}
 	return metadata.GarbageMeasurement{TotalBytes: l.getSizeBytes(), MaxRecordBytes: needle.MaxContentLength}
@@ -145,7 +137,7 @@ func (l *layout) isWorthCompacting(garbageBytes, totalBytes int64) bool {
 // listShardsToMeasure returns the data fragments or the replica with most garbage, once the deletes since the last
 // measurement may have made a compaction worthwhile. The directory knows no needle's size.
 func (l *layout) listShardsToMeasure() []state.Shard {
-	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept, l.erasable)
+	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept, l.purgeable)
 	maxNewBytes := (garbageCount - measured.GarbageCount) * measured.MaxRecordBytes
 	switch {
 	case !l.isFull() || !l.isSettled() || float64(maxNewBytes) < max(measurementTolerance*float64(measured.TotalBytes), 1) ||
@@ -154,5 +146,5 @@ func (l *layout) listShardsToMeasure() []state.Shard {
 	case l.stripe != nil:
 		return l.filterKept(func(stored state.Shard) bool { return stored.Fragment < cluster.DataFragments })
 	}
-	return l.filterKept(func(stored state.Shard) bool { return l.countShardGarbage(stored, l.erasable) == garbageCount })[:1]
+	return l.filterKept(func(stored state.Shard) bool { return l.countShardGarbage(stored, l.purgeable) == garbageCount })[:1]
 }

@@ -34,11 +34,11 @@ func TestErasuresAfterABurstOfDeletesAreSpreadEvenly(t *testing.T) {
 	for counter := range uint64(cycleDays * volumesPerDay) {
 		volume := state.Volume{GarbageSinceUnix: start.Unix()}
 		volume.Volume.ID = cluster.NewVolumeID(12345, counter)
-		eraseAt := policy.GetEraseTime(&volume)
-		countsByDay[eraseAt.Sub(start)/day]++
+		purgeAt := policy.GetPurgeTime(&volume)
+		countsByDay[purgeAt.Sub(start)/day]++
 		// A delete during the rewrite, which may start in the same second, waits for the next cycle.
-		volume.GarbageSinceUnix = eraseAt.Unix()
-		require.Equal(t, cycleDays*day, policy.GetEraseTime(&volume).Sub(eraseAt))
+		volume.GarbageSinceUnix = purgeAt.Unix()
+		require.Equal(t, cycleDays*day, policy.GetPurgeTime(&volume).Sub(purgeAt))
 	}
 	for _, count := range countsByDay {
 		require.InEpsilon(t, volumesPerDay, count, 0.01)
@@ -81,9 +81,9 @@ func TestNoRetentionPostponesErasureBeyondTheDeadline(t *testing.T) {
 		for id := range cluster.VolumeID(1000) {
 			volume := state.Volume{GarbageSinceUnix: since.Unix()}
 			volume.Volume.ID = id
-			eraseAt := policy.GetEraseTime(&volume)
-			require.GreaterOrEqual(t, eraseAt.Sub(since), min(retention, 15*day))
-			require.LessOrEqual(t, eraseAt.Sub(deletedAt), 29*day)
+			purgeAt := policy.GetPurgeTime(&volume)
+			require.GreaterOrEqual(t, purgeAt.Sub(since), min(retention, 15*day))
+			require.LessOrEqual(t, purgeAt.Sub(deletedAt), 29*day)
 		}
 	}
 }

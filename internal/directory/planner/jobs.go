@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
@@ -17,11 +18,14 @@ func (l *layout) planJob() (*Job, time.Time) {
 	case !l.isFull() && l.Now.Before(l.RepairsHeldUntil):
 		return nil, l.RepairsHeldUntil
 	case !l.isFull():
+		if purgeAt := l.getPurgeTime(); l.Now.Before(purgeAt) { // from when the repair is more urgent
+			return l.planRepair(), purgeAt
+		}
 		return l.planRepair(), time.Time{}
 	case l.HasFoundMissing && !l.missing.IsZero():
 		return l.planRewrite(metadata.BuildReplicas, Repair, UrgencyUnreadable), time.Time{}
 	case !l.isReachable():
-		return l.planDegradedErasure()
+		return l.planDegradedPurge()
 	}
 	job, recheckAt := l.chooseMaintenanceJob()
 	if job != nil && !l.isSettled() {
@@ -35,7 +39,7 @@ func (l *layout) planJob() (*Job, time.Time) {
 
 // planFallbackCompaction returns nil unless a compaction is due. It needs only the reserve of the volume's own disks.
 func (l *layout) planFallbackCompaction(urgency Urgency) *Job {
-	if measured := l.getMeasurement(); !l.isErasureDue() && !l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) {
+	if !l.isCompactionDue() {
 		return nil
 	}
 	job := l.planCompaction(urgency)
@@ -43,52 +47,70 @@ func (l *layout) planFallbackCompaction(urgency Urgency) *Job {
 	return job
 }
 
-func (l *layout) isErasureDue() bool {
-	eraseAt := l.getEraseTime()
-	return (l.ForceCompact || !eraseAt.IsZero() && !l.Now.Before(eraseAt)) && l.countGarbage(l.kept, l.erasable) > 0
+func (l *layout) isCompactionDue() bool {
+	measured := l.getMeasurement()
+	return l.isPurgeDue() || l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes)
 }
 
-// planDegradedErasure keeps the erase deadline while a holder is unreachable. Other work waits until it returns or is lost.
-func (l *layout) planDegradedErasure() (*Job, time.Time) {
-	eraseAt := l.getEraseTime()
+// isPurgeDue reports whether a job has to purge the volume now.
+func (l *layout) isPurgeDue() bool {
+	if l.ForceCompact || l.CannotPatch {
+		return l.countGarbage(l.listDecodableShards(), l.purgeable) > 0
+	}
+	purgeAt := l.getPurgeTime()
+	return !purgeAt.IsZero() && !l.Now.Before(purgeAt) && l.needsRewriteToPurge() && l.countUnpurged(l.listDecodableShards(), l.purgeable) > 0
+}
+
+// listDecodableShards returns the kept shards and the lost fragments of a degraded stripe, whose bytes the parity still has.
+func (l *layout) listDecodableShards() []state.Shard {
+	if l.stripe == nil || l.isFull() {
+		return l.kept
+	}
+	return slices.DeleteFunc(slices.Clone(l.Volume.Shards), func(stored state.Shard) bool { return !stored.IsInLayout(l.stripe) })
+}
+
+// getLatePurgeTime returns when a purge has used a third of the margin of getPurgeCycle, or zero without garbage.
+func (l *layout) getLatePurgeTime() time.Time {
+	purgeAt := l.getPurgeTime()
+	if purgeAt.IsZero() {
+		return purgeAt
+	}
+	return purgeAt.Add(l.Policy.getLatePurgeDelay())
+}
+
+// getPurgeUrgency returns the urgency of a purge that is due.
+func (l *layout) getPurgeUrgency() Urgency {
+	switch lateAt := l.getLatePurgeTime(); {
+	case !lateAt.IsZero() && !l.Now.Before(lateAt):
+		return UrgencyLatePurge
+	case l.ForceCompact, l.CannotPatch && l.hasPendingErasure(l.kept, l.countMarkedNeedles()):
+		return UrgencyRequested
+	}
+	return l.getScheduledUrgency()
+}
+
+// getScheduledUrgency keeps a drain or a spread from waiting behind a job that yields to a peak.
+func (l *layout) getScheduledUrgency() Urgency {
+	if l.violatesRackSpread() || slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return l.Disks[stored.Disk].Draining }) {
+		return UrgencyRequested
+	}
+	return UrgencyScheduled
+}
+
+// planDegradedPurge keeps the erase deadline while a holder is unreachable. Other work waits until it returns or is lost.
+func (l *layout) planDegradedPurge() (*Job, time.Time) {
+	purgeAt := l.getPurgeTime()
 	// An unreachable shard stays kept after the job if it alone has some needle, so its garbage would repeat the job for ever.
-	available := l.filterKept(func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })
+	unpurged := l.filterKept(func(stored state.Shard) bool {
+		return isAvailable(l.Disks[stored.Disk]) && l.hasUnpurged(stored, l.purgeable)
+	})
 	switch {
-	case eraseAt.IsZero() || l.countGarbage(available, l.erasable) == 0 || l.countShards(isAvailable) < l.requiredCount:
+	case purgeAt.IsZero() || !l.needsRewriteToPurge() || len(unpurged) == 0 || l.countShards(isAvailable) < l.requiredCount:
 		return nil, time.Time{}
-	case l.Now.Before(eraseAt):
-		return nil, eraseAt
+	case l.Now.Before(purgeAt):
+		return nil, purgeAt
 	}
-	return l.planCompaction(UrgencyRequested), time.Time{}
-}
-
-// planRepair restores the nominal number of shards.
-func (l *layout) planRepair() *Job {
-	urgency := Urgency(min(max(l.countShards(isAvailable)-l.requiredCount+1, 0), int(UrgencyDegraded)))
-	if l.stripe == nil {
-		job := l.newJob(metadata.BuildReplicas, Repair, urgency, l.kept)
-		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
-		job.Targets[len(job.Targets)-1].Replaces = listIDs(l.surplus)
-		return job
-	}
-	if !l.canRebuildFragments() {
-		return l.planRewrite(metadata.BuildReplicas, Repair, urgency)
-	}
-	job := l.newJob(metadata.RebuildFragments, Repair, urgency, l.kept)
-	for fragment := range uint8(cluster.StripeFragments) {
-		if slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return stored.Fragment == fragment }) {
-			continue
-		}
-		target := Target{Fragment: fragment}
-		for _, stored := range l.surplus {
-			if stored.IsInLayout(l.stripe) && stored.Fragment == fragment {
-				target.Replaces = append(target.Replaces, stored.ID)
-			}
-		}
-		job.Targets = append(job.Targets, target)
-	}
-	job.MinTargetCount = 1
-	return job
+	return l.planCompaction(l.getPurgeUrgency()), time.Time{}
 }
 
 func (l *layout) canRebuildFragments() bool {
@@ -98,37 +120,37 @@ func (l *layout) canRebuildFragments() bool {
 
 // chooseMaintenanceJob returns the most urgent job that is due, or else when the next may be.
 func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
-	hasGarbage, measured := l.countGarbage(l.kept, l.erasable) > 0, l.getMeasurement()
-	var eraseAt time.Time
-	if hasGarbage {
-		eraseAt = l.getEraseTime()
+	hasGarbage, measured := l.countUnpurged(l.kept, l.purgeable) > 0, l.getMeasurement()
+	var purgeAt time.Time
+	if hasGarbage && l.needsRewriteToPurge() {
+		purgeAt = l.getPurgeTime()
 	}
 	convertAt := l.getConversionTime()
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
 	draining := l.filterKept(func(stored state.Shard) bool { return l.Disks[stored.Disk].Draining })
 	moving := l.filterKept(func(stored state.Shard) bool { return stored.Disk == l.MoveFrom })
-	isOnFlash, mustErase := len(l.listFlashShards()) > 0, l.isErasureDue()
+	mustPurge := l.isPurgeDue()
 	switch {
 	case l.ForceConvert && isDue(convertAt):
 		return l.planRewrite(metadata.BuildStripe, Convert, UrgencyRequested), time.Time{}
-	case isOnFlash && (mustErase || l.IsLeavingFlash):
-		return l.planDemotion(mustErase), time.Time{}
-	case mustErase:
-		return l.planCompaction(UrgencyRequested), time.Time{}
+	case len(l.listDemotedShards()) > 0:
+		return l.planDemotion(mustPurge), time.Time{}
+	case mustPurge:
+		return l.planCompaction(l.getPurgeUrgency()), time.Time{}
 	case len(draining) > 0:
 		return l.planMove(draining, Drain, UrgencyRequested), time.Time{}
 	case l.violatesRackSpread() && l.Volume.MissingCount == 0:
 		return l.planSpread(), time.Time{}
 	case isDue(convertAt):
 		return l.planRewrite(metadata.BuildStripe, Convert, UrgencyRoutine), time.Time{}
-	case l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) && !isOnFlash: // the demotion will compact it
+	case l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes):
 		return l.planCompaction(UrgencyRoutine), time.Time{}
 	case l.HasStrandedTrash && l.HasTrash() && len(l.surplus) > 0: // that shard may have older deleted needles too
 		return l.planCompaction(UrgencyRoutine), time.Time{}
 	case len(moving) > 0 && l.Volume.MissingCount == 0:
 		return l.planRebalance(moving), time.Time{}
 	}
-	return nil, GetEarliest(eraseAt, convertAt)
+	return nil, GetEarliest(purgeAt, convertAt)
 }
 
 // GetEarliest returns the earlier of two times, of which a zero one means never.
@@ -165,6 +187,10 @@ func (l *layout) filterKept(include func(state.Shard) bool) []state.Shard {
 	return slices.DeleteFunc(slices.Clone(l.kept), func(stored state.Shard) bool { return !include(stored) })
 }
 
+func sortByFragment(shards []state.Shard) []state.Shard {
+	return slices.SortedStableFunc(slices.Values(shards), func(left, right state.Shard) int { return int(left.Fragment) - int(right.Fragment) })
+}
+
 func (l *layout) planCompaction(urgency Urgency) *Job {
 	if l.stripe != nil && l.MachineCount >= cluster.StripeFragments {
 		return l.planRewrite(metadata.BuildStripe, Compact, urgency)
@@ -184,13 +210,14 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 	}
 	job.Targets[len(job.Targets)-1].Replaces = listIDs(l.Volume.Shards)
 	job.MinTargetCount, job.Compacts = len(job.Targets), true
-	for _, stored := range slices.SortedStableFunc(slices.Values(l.kept), func(left, right state.Shard) int {
-		return int(left.Fragment) - int(right.Fragment)
-	}) {
-		if l.FailureCount < maxShardFailures { // otherwise a holder's disk may be the cause of the failures
+	for _, stored := range sortByFragment(l.kept) {
+		if l.FailureCount+l.NoSpaceCount < maxShardFailures { // otherwise a holder's disk may be the cause of the failures
 			job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
 		}
-		job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
+		// A replica is four times the fragment that it replaces, and would occupy the reserve for good.
+		if l.stripe == nil || kind == metadata.BuildStripe || purpose == Compact {
+			job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
+		}
 	}
 	return job
 }
@@ -206,11 +233,22 @@ func (l *layout) planMove(leaving []state.Shard, purpose Purpose, urgency Urgenc
 		kind = metadata.RebuildFragments
 	}
 	job := l.newJob(kind, purpose, urgency, l.filterKept(func(stored state.Shard) bool { return !slices.Contains(leaving, stored) }))
-	for _, stored := range leaving {
+	for _, stored := range sortByFragment(leaving) {
 		job.Targets = append(job.Targets, Target{Fragment: stored.Fragment, Replaces: []cluster.ShardID{stored.ID}})
 	}
 	job.MinTargetCount = len(job.Targets)
 	return job
+}
+
+func (l *layout) getSpacePriority(purpose Purpose) space.Priority {
+	isDrainForced := func(stored state.Shard) bool { return l.Disks[stored.Disk].IsDrainForced }
+	switch {
+	case purpose == Compact, purpose == Repair && l.lacksRedundancy(), purpose == Drain && slices.ContainsFunc(l.kept, isDrainForced):
+		return space.Critical
+	case purpose == Convert, purpose == Demote:
+		return space.Reclaim
+	}
+	return space.Background
 }
 
 // newJob returns a job without targets, which will avoid the machines of the staying shards.
@@ -228,7 +266,7 @@ func (l *layout) newJob(kind metadata.JobKind, purpose Purpose, urgency Urgency,
 	if kind == metadata.RebuildFragments {
 		job.Generation, job.NeedleCount = l.kept[0].Generation, l.stripe.Bounds[cluster.DataFragments]
 	}
-	job.MayUseFlash = purpose == Repair
+	job.MayUseFlash, job.Placement.Priority = purpose == Repair, l.getSpacePriority(purpose)
 	for _, stored := range staying {
 		job.Placement.Existing = append(job.Placement.Existing, l.Disks[stored.Disk].Location)
 	}

@@ -25,16 +25,16 @@ type layout struct {
 	isEmpty bool
 	// missing has the live needles that a kept shard omits.
 	missing metadata.NeedleSet
-	// erasable is Input.ListErasable.
-	erasable *roaring.Bitmap
+	// purgeable is Input.ListPurgeable.
+	purgeable *roaring.Bitmap
 }
 
 func newLayout(input *Input) *layout {
-	l := &layout{Input: input, stripe: input.Volume.FindStripe(), nominalCount: cluster.ReplicasPerSite, requiredCount: 1, erasable: input.ListErasable()}
+	l := &layout{Input: input, stripe: input.Volume.FindStripe(), nominalCount: cluster.ReplicasPerSite, requiredCount: 1, purgeable: input.ListPurgeable()}
 	if l.stripe != nil {
 		l.nominalCount, l.requiredCount = cluster.StripeFragments, cluster.DataFragments
 	}
-	if volume := input.Volume; volume.Sealed && (volume.Empty || countBelow(l.erasable, volume.FinalLength) == uint64(volume.FinalLength)) {
+	if volume := input.Volume; volume.Sealed && (volume.Empty || countBelow(l.purgeable, volume.FinalLength) == uint64(volume.FinalLength)) {
 		l.isEmpty, l.nominalCount = true, 0
 	}
 	for _, stored := range slices.SortedStableFunc(slices.Values(input.Volume.Shards), l.compareShards) {
@@ -121,5 +121,5 @@ func (l *layout) getSizeBytes() (sizeBytes int64) {
 		}
 		sizeBytes = max(sizeBytes, stored.SizeBytes)
 	}
-	return sizeBytes
+	return cmp.Or(sizeBytes, l.Resync.SizeBytes)
 }

@@ -52,7 +52,9 @@ type Disk struct {
 	Node         string
 	Availability Availability
 	Draining     bool
-	IsFlash      bool
+	// IsDrainForced lets the drain take the space that uploads need.
+	IsDrainForced bool
+	IsFlash       bool
 	// IsSettled is set if the disk responds now and its running process has reported its inventory.
 	IsSettled bool
 	// IsContested is set while another disk has the same ID. Neither gains or loses a shard then.
@@ -76,10 +78,11 @@ type Input struct {
 	Disks map[cluster.DiskID]Disk
 	// MachineCount counts the site's machines that are neither lost nor draining.
 	MachineCount int
-	// RackMachineCounts counts the machines of each labelled rack that can take shards now. It is read-only.
-	RackMachineCounts map[string]int
-	ReadRate          float64
+	// RackMachines lists the machines of each labelled rack that are in service. It is read-only.
+	RackMachines map[string][]RackMachine
+	ReadRate     float64
 	History
+	Resync ResyncInput
 	// RepairsHeldUntil lets a rebuilt directory adopt the shards that exist before it builds new ones.
 	RepairsHeldUntil time.Time
 	// ImportedGarbageUnix, unless zero, is the time of a delete from before the directory's import whose needle a shard still holds.
@@ -87,8 +90,11 @@ type Input struct {
 	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the shard on that disk.
 	ForceConvert, ForceCompact bool
 	MoveFrom                   cluster.DiskID
-	// IsLeavingFlash is set if a flash disk needs the volume's space.
-	IsLeavingFlash bool
+	// DemotedShards lists the shards whose space a flash disk needs. IsDemotionUrgent is set if that cannot wait.
+	DemotedShards    []state.ShardKey
+	IsDemotionUrgent bool
+	// CanPurgeInPlace is set from cluster version 4 on.
+	CanPurgeInPlace bool
 	// KeepsRecord prevents the drop of the volume.
 	KeepsRecord bool
 }
@@ -97,6 +103,7 @@ type Input struct {
 type Decision struct {
 	Revise  *state.ReviseVolume
 	Removal *Removal
+	Purge   *Purge
 	Job     *Job
 	// Measure lists the shards whose garbage should be counted in bytes before a job starts.
 	Measure []state.Shard
@@ -108,8 +115,8 @@ type Decision struct {
 	UnderReplicatedVolume *protocol.UnderReplicatedVolume
 	// IsCompact is set if the volume is sealed and no shard on an available disk holds a deleted needle.
 	IsCompact bool
-	// IsConfined is set if the volume is open, and has to be sealed so that it can be spread over racks.
-	IsConfined bool
+	// ViolatesRackSpread is set if the volume is open, and has to be sealed so that it can be spread over racks.
+	ViolatesRackSpread bool
 	// RecheckAt is when time alone may change the decision, or zero.
 	RecheckAt time.Time
 }
@@ -117,13 +124,19 @@ type Decision struct {
 // Urgency orders jobs, most urgent first.
 type Urgency uint8
 
-// The urgencies. The first three are repairs.
+// The urgencies. The first four are repairs.
 const (
 	UrgencyUnreadable Urgency = iota
 	UrgencyAtRisk
+	// UrgencyBeforePurge is a degraded stripe whose purge is due, and has to follow the repair.
+	UrgencyBeforePurge
 	UrgencyDegraded
-	// UrgencyRequested is work with a deadline or a waiting administrator.
+	// UrgencyLatePurge is a purge that has waited so long that it may miss the erase deadline.
+	UrgencyLatePurge
+	// UrgencyRequested is work that an administrator, the rack spread or a nearly full flash disk waits for.
 	UrgencyRequested
+	// UrgencyScheduled is a purge or a demotion that is due. It and the later urgencies can wait for the end of a peak.
+	UrgencyScheduled
 	UrgencyRoutine
 	UrgencyRebalance
 	UrgencyCount
@@ -134,7 +147,7 @@ func (u Urgency) GetPriority() metadata.JobPriority {
 	switch u {
 	case UrgencyUnreadable, UrgencyAtRisk:
 		return metadata.PriorityCritical
-	case UrgencyDegraded:
+	case UrgencyBeforePurge, UrgencyDegraded:
 		return metadata.PriorityRepair
 	}
 	return metadata.PriorityRewrite
@@ -146,6 +159,7 @@ type Purpose string
 // The purposes.
 const (
 	Repair    Purpose = "repair"
+	Resync    Purpose = "resync"
 	Drain     Purpose = "drain"
 	Convert   Purpose = "convert"
 	Compact   Purpose = "compact"
@@ -155,7 +169,10 @@ const (
 )
 
 // Purposes lists all purposes.
-var Purposes = []Purpose{Repair, Drain, Convert, Compact, Rebalance, Demote, Spread}
+var Purposes = []Purpose{Repair, Resync, Drain, Convert, Compact, Rebalance, Demote, Spread}
+
+// RestoresRedundancy reports whether the volume lacks shards until the job has completed.
+func (p Purpose) RestoresRedundancy() bool { return p == Repair || p == Resync }
 
 // Job is a job whose targets have no disks yet.
 type Job struct {
@@ -169,13 +186,13 @@ type Job struct {
 	MinTargetCount int
 	// Compacts is set if the job leaves no shard with deleted needles.
 	Compacts bool
-	// MayUseFlash permits flash disks as targets if no hard disks qualify.
+	// MayUseFlash permits any flash disk with space as a target if no other disk qualifies.
 	MayUseFlash bool
 	// MayOmit is that of protocol.Job.
 	MayOmit bool
 	// Placement lacks Count and IsEligible, which depend on the running jobs.
 	Placement placement.Request
-	// Fallback, unless nil, is a due compaction that runs instead if the site has no room for this job.
+	// Fallback, unless nil, runs instead if the site has no room for this job. It may have a Fallback too.
 	Fallback *Job
 }
 
@@ -191,14 +208,24 @@ func Decide(input Input) Decision {
 	l := newLayout(&input)
 	decision := Decision{Revise: l.planRevision(), Missing: l.missing, UnderReplicatedVolume: l.describeUnderReplication()}
 	if !input.Volume.Sealed {
-		decision.IsConfined = l.violatesRackSpread()
+		decision.ViolatesRackSpread = l.violatesRackSpread()
 		return decision
 	}
 	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })
 	decision.IsCompact = l.isFull() && l.countGarbage(l.kept, l.Tombstones) == 0 && !decision.HasSurplus
-	decision.Job, decision.RecheckAt = l.planJob()
+	if l.needsResync() {
+		decision.Job = l.planResync()
+	} else {
+		decision.Job, decision.RecheckAt = l.planJob()
+	}
+	l.assignTiers(decision.Job)
+	if lateAt := l.getLatePurgeTime(); decision.Job != nil && lateAt.After(input.Now) { // the job may still be queued then
+		decision.RecheckAt = GetEarliest(decision.RecheckAt, lateAt)
+	}
 	decision.Measure = l.listShardsToMeasure()
-	if input.HasTrash() {
+	var purgeAt time.Time
+	decision.Purge, purgeAt = l.planPurge()
+	if decision.RecheckAt = GetEarliest(decision.RecheckAt, purgeAt); input.HasTrash() {
 		decision.RecheckAt = GetEarliest(decision.RecheckAt, input.Now.Add(max(input.Policy.GetRetention()/trashChecksPerRetention, time.Second)))
 	}
 	if input.ClockCorrection < 0 && input.Volume.GarbageSinceUnix != 0 { // the correction postpones the erasure, and may end unannounced

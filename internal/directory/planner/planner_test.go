@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/protocol"
@@ -128,7 +129,7 @@ func (s *site) runJob(plan *planner.Job) bool {
 	var candidates []placement.Disk
 	for id := cluster.DiskID(1); int(id) <= len(s.input.Disks); id++ {
 		if disk := s.input.Disks[id]; disk.IsSettled && !disk.Draining && id != s.input.MoveFrom {
-			candidates = append(candidates, placement.Disk{ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, FreeBytes: -1})
+			candidates = append(candidates, placement.Disk{ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, Space: space.Disk{FreeBytes: 1 << 40}})
 		}
 	}
 	plan.Placement.Count = len(plan.Targets)
@@ -422,7 +423,7 @@ func TestFullSiteCompactsWithinItsReserve(t *testing.T) {
 	s.input.Tombstones.AddRange(0, 90)
 	var disks []placement.Disk
 	for id := cluster.DiskID(1); id <= 3; id++ {
-		disks = append(disks, placement.Disk{ID: id, Node: s.input.Disks[id].Node, Machine: s.input.Disks[id].Machine, ReserveBytes: 11 << 20})
+		disks = append(disks, placement.Disk{ID: id, Node: s.input.Disks[id].Node, Machine: s.input.Disks[id].Machine, Space: space.Disk{ReserveBytes: 11 << 20}})
 	}
 	for s.decideNext().Job == nil {
 		_, hasActed := s.takeStep()

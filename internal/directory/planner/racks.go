@@ -1,8 +1,18 @@
 package planner
 
 import (
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 )
+
+// RackMachine is a machine that a spread may move a shard to.
+type RackMachine struct {
+	Name string
+	// HardDiskBytes and AnyDiskBytes are the sizes of the largest shard that it has space for.
+	HardDiskBytes, AnyDiskBytes int64
+}
 
 // countShardsByRack returns the number of kept shards in each labelled rack, and a shard of the rack that has most.
 func (l *layout) countShardsByRack() (counts map[string]int, crowded state.Shard, maxCount int) {
@@ -17,15 +27,26 @@ func (l *layout) countShardsByRack() (counts map[string]int, crowded state.Shard
 	return counts, crowded, maxCount
 }
 
-// violatesRackSpread reports whether a rack with a free machine has at least two shards fewer than another. Each move
+// violatesRackSpread reports whether a rack that can take a shard has at least two fewer than another. Each move
 // between such racks lowers the sum of the squared counts, so the moves end.
 func (l *layout) violatesRackSpread() bool {
-	counts, _, maxCount := l.countShardsByRack()
+	counts, crowded, maxCount := l.countShardsByRack()
 	if maxCount < 2 || !l.isFull() {
 		return false
 	}
-	for rack, machineCount := range l.RackMachineCounts {
-		if counts[rack] < min(machineCount, maxCount-1) {
+	shardBytes := l.getSizeBytes()
+	if l.stripe != nil {
+		shardBytes /= cluster.DataFragments
+	}
+	canTakeShard := func(machine RackMachine) bool {
+		usableBytes := machine.HardDiskBytes
+		if l.Disks[crowded.Disk].IsFlash {
+			usableBytes = machine.AnyDiskBytes
+		}
+		return usableBytes > shardBytes && !slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return l.Disks[stored.Disk].Machine == machine.Name })
+	}
+	for rack, machines := range l.RackMachines {
+		if counts[rack] < maxCount-1 && slices.ContainsFunc(machines, canTakeShard) {
 			return true
 		}
 	}

@@ -11,12 +11,15 @@ import (
 
 // labelRacks puts the volume's holders in the rack "first", and the other disks in "second".
 func (s *site) labelRacks() {
-	s.input.RackMachineCounts = map[string]int{"first": len(s.getVolume().Shards), "second": len(s.input.Disks) - len(s.getVolume().Shards)}
 	for id := range s.input.Disks {
 		s.editDisk(id, func(disk *planner.Disk) { disk.Rack = "second" })
 	}
 	for _, stored := range s.getVolume().Shards {
 		s.editDisk(stored.Disk, func(disk *planner.Disk) { disk.Rack = "first" })
+	}
+	s.input.RackMachines = map[string][]planner.RackMachine{}
+	for _, disk := range s.input.Disks {
+		s.input.RackMachines[disk.Rack] = append(s.input.RackMachines[disk.Rack], planner.RackMachine{Name: disk.Machine, HardDiskBytes: 1 << 40})
 	}
 }
 
@@ -47,7 +50,7 @@ func TestStripeIsSpreadAsFarAsTheRacksAllow(t *testing.T) {
 func TestOpenVolumeInOneRackIsConfinedOnceAnotherRackHasAMachine(t *testing.T) {
 	s := newSite(t, 3, false)
 	s.labelRacks()
-	require.True(t, s.decideNext().IsConfined)
-	delete(s.input.RackMachineCounts, "second")
-	require.False(t, s.decideNext().IsConfined)
+	require.True(t, s.decideNext().ViolatesRackSpread)
+	delete(s.input.RackMachines, "second")
+	require.False(t, s.decideNext().ViolatesRackSpread)
 }

@@ -80,6 +80,9 @@ func listRedundantNeedles(witnesses []state.Shard, inspections Inspections) *roa
 			redundant.And(inspection.Held.ToBitmap())
 		}
 	}
+	if hasStaleParity(witnesses, inspections) {
+		return roaring.New()
+	}
 	return redundant
 }
 

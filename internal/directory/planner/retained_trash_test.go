@@ -26,6 +26,6 @@ func TestSurplusShardIsKeptForTrashThatNoAdministratorHasErased(t *testing.T) {
 	require.Empty(t, planner.ProveRemoval(volume, trash, removal, inspections).Removable)
 
 	volume.Job = &state.Job{Generation: 1, Compacts: true}
-	state.CommitJob{ErasesTrash: true}.EditVolume(volume)
+	state.CommitJob{PurgesTrash: true}.EditVolume(volume)
 	require.Len(t, planner.ProveRemoval(volume, trash, removal, inspections).Removable, 1)
 }

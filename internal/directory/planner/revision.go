@@ -83,5 +83,6 @@ func (l *layout) mayHaveGarbage(shards []state.Shard) bool {
 	isUncounted := func(stored state.Shard) bool {
 		return stored.Open || stored.HasUnreadTail || stored.Fragment >= cluster.DataFragments && !stored.IsInLayout(l.stripe)
 	}
-	return l.countGarbage(shards, l.Tombstones) > 0 || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isUncounted)
+	hasUnpurged := func(stored state.Shard) bool { return l.hasUnpurged(stored, l.Tombstones) }
+	return slices.ContainsFunc(shards, hasUnpurged) || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isUncounted)
 }

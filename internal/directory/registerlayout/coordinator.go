@@ -88,7 +88,8 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 			c.usableAt = c.joinedAt
 		}
 	}
-	if received.Layout = nil; !received.IsFailing {
+	hasRestarted := hasReported && latest.Process != received.Process // only the next report has its StartRevision
+	if received.Layout = nil; !received.IsFailing && !hasRestarted {
 		latest.votingAt = time.Now()
 	}
 	c.reports[node.Name] = report{received, latest.votingAt}
@@ -156,7 +157,7 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 		if c.awaitsEarlierNodesLocked(nodes) {
 			return nil, nil
 		}
-		RecordSiteLoss(next, c.getSiteLossUnixLocked(meta.RebuiltUnix))
+		RecordSiteLoss(next, meta.RebuiltUnix)
 	}
 	return c.layout, next
 }
@@ -174,6 +175,7 @@ func (c *Coordinator) listNodesLocked() map[string]Node {
 			nodes[name] = Node{
 				Node: node.Node, LogID: latest.LogID, TransferredEpoch: latest.TransferredEpoch, IsDraining: node.Draining, IsRemoved: node.Removed,
 				IsAbsent: c.getSilenceLocked(name) > absenceTimeout && !c.state.IsNodeReserved(node), StartRevision: latest.StartRevision,
+				IsVersion3: topology.Meta.ClusterVersion < cluster.Version4,
 			}
 		}
 	})

@@ -1,4 +1,4 @@
-// Package registerlayout decides which nodes of a site hold registers. See docs/registers.md.
+// Package registerlayout decides which nodes of a site hold registers. See docs/design/registers.md.
 package registerlayout
 
 import (
@@ -27,6 +27,8 @@ type Node struct {
 	StartRevision uint64
 	// IsAbsent is set if the node has been unable to vote for long enough to be replaced.
 	IsAbsent, IsDraining, IsRemoved bool
+	// IsVersion3 is set while the layout cannot record the node's restart.
+	IsVersion3 bool
 }
 
 // hasRestarted reports whether member predates the node's process. Its log may then have missed values, or be an old
@@ -51,8 +53,8 @@ func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnix
 			}
 		}
 	}
-	hasNewLoss := updateMembers(next, nodes, revision)
-	isEligible, isMember, hasChanged := selectEligible(nodes), map[string]bool{}, current == nil || hasNewLoss
+	needsEpoch := updateMembers(next, nodes, revision)
+	isEligible, isMember, hasChanged := selectEligible(nodes), map[string]bool{}, current == nil || needsEpoch
 	for index := range next.Members {
 		member := &next.Members[index]
 		if node, isKnown := nodes[member.Name]; member.EndEpoch != 0 {
@@ -90,7 +92,7 @@ func newMember(node Node, firstEpoch uint64) metadata.RegisterMember {
 }
 
 // updateMembers records what the nodes have reported.
-func updateMembers(layout *metadata.RegisterLayout, nodes map[string]Node, revision uint64) (hasNewLoss bool) {
+func updateMembers(layout *metadata.RegisterLayout, nodes map[string]Node, revision uint64) (needsEpoch bool) {
 	for index := range layout.Members {
 		member := &layout.Members[index]
 		node, isKnown := nodes[member.Name]
@@ -101,13 +103,16 @@ func updateMembers(layout *metadata.RegisterLayout, nodes map[string]Node, revis
 			member.LogID = node.LogID
 		}
 		if node.LogID == member.LogID {
+			if node.hasRestarted(member) && member.UnverifiedEpoch == 0 && !node.IsVersion3 {
+				member.UnverifiedEpoch, needsEpoch = max(member.TransferredEpoch, member.FirstEpoch, 1), true
+			}
 			member.TransferredEpoch = max(member.TransferredEpoch, min(node.TransferredEpoch, layout.GetEpoch()))
 		}
 		hasOnlyExpiredValues := node.IsAbsent && member.EndEpoch != 0 && revision-member.EndEpoch > uint64(maxRegisterLifetime.Milliseconds())
 		member.IsLost = node.IsRemoved || node.LogID != 0 && node.LogID != member.LogID || hasOnlyExpiredValues
-		hasNewLoss = hasNewLoss || member.IsLost
+		needsEpoch = needsEpoch || member.IsLost
 	}
-	return hasNewLoss
+	return needsEpoch
 }
 
 // selectEligible returns the condition for being a member. Absent nodes stay while they are half of the site, because
@@ -175,19 +180,46 @@ func listRefillSources(layout *metadata.RegisterLayout, nodes map[string]Node, e
 	return names
 }
 
+// findUnrefilledEpochs returns the time of the restart for each epoch with refill sources. It omits an epoch that a later one
+// of the same logs implies, so that a crash loop beside an absent member does not grow the layout.
+func findUnrefilledEpochs(layout *metadata.RegisterLayout) map[uint64]uint64 {
+	type placedLog struct {
+		id            uint64
+		machine, rack string
+	}
+	restartUnixMilliByEpoch := map[uint64]uint64{}
+	var laterEpochs []map[placedLog]bool
+	for _, epoch := range slices.Backward(layout.Epochs) {
+		members := listMembers(layout, epoch)
+		_, restartUnixMilli := metadata.FindRefillSources(members, epoch)
+		if restartUnixMilli == 0 {
+			continue
+		}
+		isUnverified := map[placedLog]bool{}
+		for _, member := range members {
+			isUnverified[placedLog{member.LogID, member.Machine, member.Rack}] = member.IsUnverifiedIn(epoch)
+		}
+		if !slices.ContainsFunc(laterEpochs, func(later map[placedLog]bool) bool { return maps.Equal(later, isUnverified) }) {
+			restartUnixMilliByEpoch[epoch], laterEpochs = restartUnixMilli, append(laterEpochs, isUnverified)
+		}
+	}
+	return restartUnixMilliByEpoch
+}
+
 // retireEpochs drops the earlier epochs whose holders no register needs, and the members of only those. It keeps
-// the record of a loss for maxRegisterLifetime.
+// the record of a loss, or of a refill that awaits an absent member, for maxRegisterLifetime.
 func retireEpochs(layout *metadata.RegisterLayout, nodes map[string]Node, nowUnixMilli uint64) {
 	isRecent := func(lossUnixMilli uint64) bool {
 		return lossUnixMilli != 0 && nowUnixMilli < lossUnixMilli+uint64(maxRegisterLifetime.Milliseconds())
 	}
-	currentEpoch := layout.GetEpoch()
+	currentEpoch, restartUnixMilliByEpoch := layout.GetEpoch(), findUnrefilledEpochs(layout)
 	layout.Epochs = slices.DeleteFunc(layout.Epochs, func(epoch uint64) bool {
 		members := listMembers(layout, epoch)
 		pendingCount, lostCount := metadata.CountUntransferred(members, epoch)
 		majority := min(len(members), minMemberCount)/2 + 1
 		return epoch != currentEpoch && (pendingCount == 0 || pendingCount+lostCount < majority) &&
-			!isRecent(metadata.GetLossUnixMilli(members, epoch, majority)) && len(listRefillSources(layout, nodes, epoch)) == 0
+			!isRecent(metadata.GetLossUnixMilli(members, epoch, majority)) && !isRecent(restartUnixMilliByEpoch[epoch]) &&
+			len(listRefillSources(layout, nodes, epoch)) == 0
 	})
 	layout.Members = slices.DeleteFunc(layout.Members, func(member metadata.RegisterMember) bool {
 		if member.IsSiteLoss() {

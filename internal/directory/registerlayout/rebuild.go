@@ -1,9 +1,6 @@
 package registerlayout
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // minUploadNodeCount is how many nodes a site needs to take uploads.
 const minUploadNodeCount = 2
@@ -33,14 +30,4 @@ func (c *Coordinator) awaitsEarlierNodesLocked(nodes map[string]Node) bool {
 	}
 	hasTimedOut := len(c.reports) >= minUploadNodeCount && time.Since(c.usableAt) >= absenceTimeout
 	return !c.hasEarlierNodes || missingCount >= len(c.reports) && !hasTimedOut
-}
-
-// getSiteLossUnixLocked returns the time from which most of the reported logs are complete. It needs a report.
-func (c *Coordinator) getSiteLossUnixLocked(rebuiltUnix int64) int64 {
-	var lossTimes []int64
-	for _, latest := range c.reports {
-		lossTimes = append(lossTimes, latest.GetLossUnix(rebuiltUnix))
-	}
-	slices.Sort(lossTimes)
-	return lossTimes[len(lossTimes)/2]
 }

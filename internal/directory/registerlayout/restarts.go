@@ -8,24 +8,20 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-var errSharedRegisters = errors.New("keys, signed paths and tus uploads need three racks and cluster version 3 to keep a quorum without a rack: restart its nodes one at a time")
+var errSharedRegisters = errors.New("keys, signed paths and tus uploads need three racks to keep a quorum without a rack: restart its nodes one at a time")
 
 // RequiresSequentialRestart reports whether two of a rack's nodes may share a register even after the next revision.
 func (c *Coordinator) RequiresSequentialRestart(rackNodes []string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.layout == nil {
-		return len(rackNodes) > 1 && c.state.GetMeta().ClusterVersion < cluster.Version3
+		return false
 	}
 	return len(rackNodes) > 1 && mayShareRegister(PlanLayout(c.layout, c.listNodesLocked(), 0), rackNodes)
 }
@@ -59,55 +55,33 @@ func (c *Coordinator) CheckRestart(ctx context.Context, stopping []string) error
 		}
 	}
 	for ; ; wakeup.Sleep(ctx, planInterval) {
-		if err := c.checkRefills(stopping); err == nil || ctx.Err() != nil || time.Since(startedAt) >= reportTimeout {
+		if err := c.checkRefills(stopping); err == nil {
+			break
+		} else if ctx.Err() != nil || time.Since(startedAt) >= reportTimeout {
 			return err
 		}
 	}
+	// Until a gateway has fetched the end of a refill, it needs the answers of its sources.
+	for refilledAt := time.Now(); ctx.Err() == nil && !c.isLayoutDistributed() && time.Since(refilledAt) < 2*protocol.HeartbeatInterval; {
+		wakeup.Sleep(ctx, pollInterval)
+	}
+	return nil
+}
+
+// isLayoutDistributed reports whether each node that votes has reported the committed layout.
+func (c *Coordinator) isLayoutDistributed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, latest := range c.reports {
+		if latest.Revision < c.layout.GetRevision() && c.getSilenceLocked(name) < reportTimeout {
+			return false
+		}
+	}
+	return true
 }
 
 func newQuorumError(stopped, other string) error {
 	return fmt.Errorf("keys, signed paths and tus uploads on %s and %s would have no quorum", stopped, other)
-}
-
-// CheckVersion2Restart is CheckRestart for cluster version 2, where any two nodes share registers, and none reports them.
-func (c *Coordinator) CheckVersion2Restart(ctx context.Context, client *rpc.Client, stopping []string) error {
-	if c.state.GetMeta().ClusterVersion != cluster.Version2 {
-		return nil
-	}
-	var stopped, reserved string
-	others := map[string]cluster.Endpoint{}
-	c.state.ReadTopology(func(topology *replicated.Topology) {
-		for name, node := range topology.Nodes {
-			switch {
-			case node.Removed:
-			case slices.Contains(stopping, name):
-				if node.Health != cluster.Down {
-					stopped = name
-				}
-			case c.state.IsNodeReserved(node):
-				reserved = name
-			default:
-				others[name] = node.Node.Endpoint
-			}
-		}
-	})
-	if stopped == "" {
-		return nil
-	} else if reserved != "" {
-		return newQuorumError(stopped, reserved)
-	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	pings, ctx := errgroup.WithContext(ctx)
-	for name, endpoint := range others {
-		pings.Go(func() error {
-			if _, err := rpc.Call(ctx, client, endpoint, protocol.Ping, protocol.Empty{}); err != nil {
-				return newQuorumError(stopped, name)
-			}
-			return nil
-		})
-	}
-	return pings.Wait()
 }
 
 // checkRefills returns an error if one of stopping votes, and may have the only copy of a value.
@@ -118,12 +92,15 @@ func (c *Coordinator) checkRefills(stopping []string) error {
 		return nil
 	}
 	nodes := c.listNodesLocked()
-	next := PlanLayout(c.layout, nodes, 0)
-	for _, epoch := range next.Epochs {
-		for _, name := range listRefillSources(next, nodes, epoch) {
-			if slices.Contains(stopping, name) && c.getSilenceLocked(name) < reportTimeout {
-				return fmt.Errorf("%s has not yet transferred its keys, signed paths and tus uploads after a node's restart", name)
-			}
+	var sources []string
+	for _, layout := range []*metadata.RegisterLayout{c.layout, PlanLayout(c.layout, nodes, 0)} {
+		for _, epoch := range layout.Epochs {
+			sources = append(sources, listRefillSources(layout, nodes, epoch)...)
+		}
+	}
+	for _, name := range stopping {
+		if slices.Contains(sources, name) && c.getSilenceLocked(name) < reportTimeout {
+			return fmt.Errorf("%s has not yet transferred its keys, signed paths and tus uploads after a node's restart", name)
 		}
 	}
 	return nil
@@ -173,7 +150,6 @@ func findLeavingNodes(layout *metadata.RegisterLayout, nodes map[string]Node) ma
 
 // checkQuorums looks for a member that does not vote, and may share a register with one of stopping.
 func checkQuorums(layout *metadata.RegisterLayout, stopping []string, isVoting map[string]bool) error {
-	// Under cluster version 2, nodes vote without reporting.
 	if mayShareRegister(layout, stopping) && (layout == nil || slices.ContainsFunc(stopping, func(name string) bool { return isVoting[name] })) {
 		return errSharedRegisters
 	} else if layout == nil {

@@ -16,6 +16,8 @@ type verification struct {
 	branchTerm uint64
 	// hasRaftBarrier is set if the member was not stuck, so that it had applied every committed command.
 	hasRaftBarrier bool
+	// awaitsConfirmation is set instead of isDone if nobody vouches for the history.
+	awaitsConfirmation bool
 	// superseded is closed by the next one.
 	superseded chan struct{}
 }
@@ -105,7 +107,7 @@ func (s *State) CheckHistory() error {
 	if found := s.GetRollback(); found != nil {
 		return newRollbackError(found)
 	}
-	return nil
+	return s.CheckGeneration()
 }
 
 func newRollbackError(found *protocol.Rollback) error {
@@ -123,6 +125,14 @@ func (s *State) SetVerified(branchTerm uint64) {
 	next := &verification{isDone: true, branchTerm: branchTerm, hasRaftBarrier: s.Group.GetStatus().StuckIndex == 0, superseded: make(chan struct{})}
 	close(s.verification.Swap(next).superseded)
 }
+
+// RequireConfirmation records that neither the other site nor a witness has answered. It holds until SetVerified.
+func (s *State) RequireConfirmation() {
+	close(s.verification.Swap(&verification{awaitsConfirmation: true, superseded: make(chan struct{})}).superseded)
+}
+
+// AwaitsConfirmation reports whether RequireConfirmation holds.
+func (s *State) AwaitsConfirmation() bool { return s.verification.Load().awaitsConfirmation }
 
 // AwaitVerification waits until IsVerified holds.
 func (s *State) AwaitVerification(ctx context.Context) error {

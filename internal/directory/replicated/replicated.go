@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -108,10 +109,13 @@ func (t *Topology) isGivenUp(writeReplica cluster.WriteReplica) bool {
 
 // State is one member's replica of the directory.
 type State struct {
+	owner identity.Identity
 	// Clock gives the commands their times. It is set before the first proposal.
 	Clock clock.Clock
-	// GetClockCorrection returns what to add to a reading of Clock for the end and the start of the trash retention.
+	// GetClockCorrection returns what to add to a reading of Clock for the end of the trash retention, and for the site's time.
 	GetClockCorrection func(wallTime time.Time) (earlier, later time.Duration)
+	// GetDeleteTime returns the date of a new tombstone.
+	GetDeleteTime func() time.Time
 	// GetSiteTime returns the time by which reservations end. It does not depend on which member leads.
 	GetSiteTime func() time.Time
 	Group       *consensus.Group
@@ -130,10 +134,11 @@ type State struct {
 
 // Open loads the member. It sets options.StateMachine and options.Collectors itself.
 func Open(options consensus.Options) (*State, error) {
-	s := &State{HistorySignal: wakeup.NewSignal(), client: options.Client}
+	s := &State{owner: options.Client.GetIdentity(), HistorySignal: wakeup.NewSignal(), client: options.Client}
 	s.verification.Store(&verification{superseded: make(chan struct{})})
 	options.StateMachine, options.Collectors = &machine{state: s}, []consensus.NewCollector{state.NewVersionCollector}
 	s.GetClockCorrection = func(time.Time) (_, _ time.Duration) { return 0, 0 }
+	s.GetDeleteTime = time.Now
 	var err error
 	if s.Group, err = consensus.Open(options); err != nil {
 		return nil, err
@@ -169,14 +174,12 @@ func (s *State) Propose(ctx context.Context, command state.Command) (state.Resul
 
 // getCommandTime leaves other commands on the leader's own clock, with which the leader compares their times.
 func (s *State) getCommandTime(command state.Command) time.Time {
-	now := s.Clock.GetWallTime()
 	deleted, _ := command.(state.DeleteNeedles)
 	imported, _ := command.(state.ImportSyncRecords)
 	if len(deleted.Tombstones)+len(imported.SyncRecords.Tombstones) > 0 {
-		_, later := s.GetClockCorrection(now)
-		return now.Add(later)
+		return s.GetDeleteTime()
 	}
-	return now
+	return s.Clock.GetWallTime()
 }
 
 // View calls read with a snapshot of the applied state.
@@ -246,6 +249,9 @@ func (s *State) GetUsableMeta() (state.Meta, error) {
 func (s *State) AwaitImportedBarrier(ctx context.Context) (state.Meta, error) {
 	if _, err := s.GetUsableMeta(); err != nil { // the barrier would outlast the caller's timeout
 		return state.Meta{}, err
+	}
+	if s.AwaitsConfirmation() {
+		return state.Meta{}, errcode.Errorf(errcode.Unavailable, "%s", protocol.DescribeUnconfirmedDisks(s.GetMeta().Incarnation.GetSite()))
 	}
 	if err := s.Group.AwaitReadBarrier(ctx); err != nil {
 		return state.Meta{}, fmt.Errorf("read barrier: %w", err)

@@ -2,48 +2,74 @@
 //
 // The evidence is a mark: a version that the other site, a store or a diverged member has seen, and that the
 // directory's history lacks. Package replicated checks each mark that arrives. A Guard runs on every member. It fetches
-// the other site's marks before the member grants anything, and passes a finding to the leader.
+// the other site's marks before the member grants anything, and passes a finding to the leader. Without the other site,
+// the member needs a witness (witness.go) or an operator's confirmation.
 package rollback
 
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus/witness"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const (
-	// markTimeout is how long a member waits for the other site's marks before it grants without them. The running
-	// stores send theirs with several heartbeats meanwhile.
-	markTimeout = 5 * time.Second
+	markTimeout = witness.MarkTimeout
 	// pollInterval separates the calls to the other site of a member that has a leader and is verified.
 	pollInterval = 10 * time.Second
 	stepInterval = time.Second
 )
 
-// Guard is the part of one member that acts on marks. Its exported fields are set before Run.
-type Guard struct {
+// Options are the settings and dependencies of a Guard.
+type Options struct {
 	State                    *replicated.State
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// SetPeerCursor gets the position up to which this directory has the other site's tombstones.
 	SetPeerCursor func(metadata.Cursor)
-	Logger        *slog.Logger
+	// IsUnattended lets the member grant without a witness.
+	IsUnattended bool
+	Clock        clock.Clock
+	Logger       *slog.Logger
+}
+
+// Guard is the part of one member that acts on marks.
+type Guard struct {
+	Options
+	witness *witness.Tracker
+
+	// The remaining fields belong to Run.
 
 	// peer is the other site's latest answer.
 	peer     protocol.DescribeDirectoryResponse
 	polledAt time.Time
+	// awaitedBranch is the last one for whose marks the member has waited, until awaitedAt.
+	awaitedBranch protocol.HistoryBranch
+	awaitedAt     time.Time
 	// hasStartedWithState is set if the member's disk had a complete import at the start.
 	hasStartedWithState bool
 }
 
+// NewGuard returns a guard, which verifies nothing before Run.
+func NewGuard(options Options) *Guard {
+	return &Guard{Options: options, witness: witness.NewTracker(options.Clock)}
+}
+
 // Run returns nil when ctx ends, and state.ErrReplaced once the member has to stop permanently.
 func (g *Guard) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var pauseChecks sync.WaitGroup
+	defer pauseChecks.Wait()
+	defer cancel()
+	pauseChecks.Go(func() { g.witness.Run(ctx) })
 	g.hasStartedWithState = g.State.GetMeta().IsImported()
 	for ; ctx.Err() == nil; g.State.HistorySignal.Wait(ctx, stepInterval) {
 		var err error
@@ -59,8 +85,10 @@ func (g *Guard) Run(ctx context.Context) error {
 		case time.Since(g.polledAt) >= pollInterval:
 			hasAnswered := g.fetchPeer(ctx, markTimeout) == nil // the sender logs an outage
 			if err = g.checkPeer(ctx); err == nil && hasAnswered && g.peer.IsLeaderless {
-				err = g.copyPeerOutboxes(ctx)
+				_, err = g.copyPeerOutboxes(ctx)
 			}
+		case !g.witness.IsWitness():
+			err = g.resumeWitnessing(ctx)
 		}
 		if err != nil {
 			g.Logger.Debug("check for a rollback is incomplete", "error", err)
@@ -97,30 +125,55 @@ func (g *Guard) checkPeer(ctx context.Context) error {
 	return err
 }
 
-// verifyHistory lets the member grant, unless a mark arrives in time that the directory lacks.
-func (g *Guard) verifyHistory(ctx context.Context) error {
-	barrierCtx, cancel := context.WithTimeout(ctx, markTimeout)
+func (g *Guard) awaitReadBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	if err := g.State.Group.AwaitReadBarrier(barrierCtx); err != nil {
+	return g.State.Group.AwaitReadBarrier(ctx)
+}
+
+// verifyHistory lets the member grant if the other site or a witness vouches for its history, and no mark arrives in
+// time that the directory lacks.
+func (g *Guard) verifyHistory(ctx context.Context) error {
+	pauseCount := g.witness.CountPauses()
+	if err := g.awaitReadBarrier(ctx); err != nil {
 		return err
 	}
-	branchTerm := g.State.Group.GetStatus().BranchTerm
-	if err := g.fetchPeer(ctx, markTimeout); err == nil {
-		if err := g.copyPeerOutboxes(ctx); err != nil {
-			return err
-		}
-		if g.hasStartedWithState && g.peer.IsUnverified { // both sites may be rolled back, which only the stores can reveal
-			wakeup.Sleep(ctx, markTimeout-time.Since(g.polledAt))
-		}
-	} else if ctx.Err() == nil && g.State.GetMeta().IsImported() {
-		g.Logger.Warn("the other site does not answer; relying on the stores to reveal a rollback of this directory", "error", err)
-		wakeup.Sleep(ctx, markTimeout-time.Since(g.polledAt))
+	branch, timeout := g.getBranch(), markTimeout
+	isRepeat := !g.awaitedAt.IsZero() && branch == g.awaitedBranch
+	if isRepeat {
+		timeout = stepInterval
 	}
-	if err := g.checkPeer(ctx); err != nil || ctx.Err() != nil {
+	needsImport := !g.State.GetMeta().IsImported()
+	isPeerRead, err := g.awaitMarks(ctx, timeout)
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	g.State.SetVerified(branchTerm)
+	if !isRepeat {
+		g.awaitedBranch, g.awaitedAt = branch, time.Now()
+	}
+	if needsImport || isPeerRead || g.isAttested(ctx, branch) {
+		g.witness.RecordEvidence(pauseCount)
+		g.State.SetVerified(branch.Term)
+	} else if time.Since(g.awaitedAt) >= witness.ConfirmationDelay && !g.State.AwaitsConfirmation() {
+		g.Logger.Error("this member grants no lease", "reason", protocol.DescribeUnconfirmedDisks(g.Directory.Site))
+		g.State.RequireConfirmation()
+	}
 	return nil
+}
+
+// awaitMarks checks the other site's marks, and gives the nodes timeout to send theirs if those may be needed. It
+// reports whether a majority of the other site's members has answered, which covers every acknowledged delete.
+func (g *Guard) awaitMarks(ctx context.Context, timeout time.Duration) (isPeerRead bool, err error) {
+	if g.fetchPeer(ctx, timeout) == nil {
+		if isPeerRead, err = g.copyPeerOutboxes(ctx); err != nil {
+			return false, err
+		}
+	}
+	// If both sites are rolled back, only the nodes can reveal it.
+	if !isPeerRead && g.State.GetMeta().IsImported() || g.hasStartedWithState && g.peer.IsUnverified {
+		wakeup.Sleep(ctx, timeout-time.Since(g.polledAt))
+	}
+	return isPeerRead, g.checkPeer(ctx)
 }
 
 // assistRecovery runs the recovery steps that can let a leaderless member find or elect a leader.

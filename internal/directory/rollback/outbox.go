@@ -19,25 +19,54 @@ var errMemberUnusable = errors.New("the member is unreachable, empty or replaced
 
 // copyPeerOutboxes checks the marks, and commits the untrimmed tombstones, of a majority of the other site's members,
 // or of all that answer.
-func (g *Guard) copyPeerOutboxes(ctx context.Context) error {
-	if meta := g.State.GetMeta(); meta.ClusterVersion < cluster.Version3 || !meta.IsImported() {
-		return nil
+func (g *Guard) copyPeerOutboxes(ctx context.Context) (hasMajority bool, _ error) {
+	if !g.State.GetMeta().IsImported() {
+		return false, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	members := g.PeerDirectory.ListMembers()
-	results := make(chan error, len(members))
-	for _, member := range members {
-		go func() { results <- g.copyOutbox(ctx, member) }()
+	type result struct {
+		status protocol.MemberStatus
+		err    error
 	}
-	for endedCount, copiedCount := 0, 0; endedCount < len(members) && copiedCount <= len(members)/2; endedCount++ {
-		if err := <-results; err == nil {
-			copiedCount++
-		} else if !errors.Is(err, errMemberUnusable) {
-			return err
+	// The list may have outdated addresses, and several of one member, so the members define the majority.
+	endpoints := g.PeerDirectory.ListMembers()
+	results := make(chan result, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			callCtx, cancel := context.WithTimeout(ctx, markTimeout)
+			defer cancel()
+			if status, err := rpc.Call(callCtx, g.PeerDirectory.Client, endpoint, protocol.GetMemberStatus, protocol.Empty{}); err != nil {
+				results <- result{err: errMemberUnusable}
+			} else {
+				results <- result{status, g.copyOutbox(ctx, endpoint)}
+			}
+		}()
+	}
+	isCopiedByVoter := map[string]bool{}
+	for range endpoints {
+		copied := <-results
+		if errors.Is(copied.err, errMemberUnusable) {
+			continue
+		} else if copied.err != nil {
+			return false, copied.err
+		}
+		copiedCount := 0
+		for _, member := range copied.status.Members {
+			if member.Voter {
+				isCopiedByVoter[member.Name] = isCopiedByVoter[member.Name] || member.Name == copied.status.Name
+			}
+		}
+		for _, isCopied := range isCopiedByVoter {
+			if isCopied {
+				copiedCount++
+			}
+		}
+		if copiedCount > len(isCopiedByVoter)/2 {
+			return true, nil
 		}
 	}
-	return nil
+	return false, nil
 }
 
 func (g *Guard) copyOutbox(ctx context.Context, member cluster.Endpoint) error {

@@ -1,29 +1,45 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
 const (
 	demotionInterval = time.Second
-	// maxDemotionLookups bounds the volume records that one pass reads to choose further volumes.
+	// maxDemotionLookups bounds the volume records that one pass reads to choose further shards.
 	maxDemotionLookups = 10_000
 )
 
-// demoter chooses the volumes that leave the flash disks: the oldest of each disk that has too little free space.
+// demoter chooses the shards that leave each flash disk that has too little free space.
 type demoter struct {
 	nextAt time.Time
-	// leaving holds the chosen volumes of each flash disk, until their shards have been removed from it.
-	leaving map[cluster.DiskID][]cluster.VolumeID
+	// chosen holds each volume's chosen shards until they have been removed.
+	chosen map[cluster.VolumeID][]planner.DemotionCandidate
+	// excess is that of the latest pass.
+	excess map[cluster.DiskID]fleet.FlashExcess
 }
 
-func (d *demoter) isLeaving(volume *state.Volume) bool {
-	return slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return slices.Contains(d.leaving[stored.Disk], volume.Volume.ID) })
+// fillInput adds the volume's chosen shards to input, and forgets those that no longer exist.
+func (d *demoter) fillInput(input *planner.Input) {
+	id := input.Volume.Volume.ID
+	chosen := slices.DeleteFunc(d.chosen[id], func(candidate planner.DemotionCandidate) bool {
+		return !slices.Contains(state.ListShardKeys(input.Volume.Shards), candidate.Shard)
+	})
+	if len(chosen) == 0 {
+		delete(d.chosen, id)
+		return
+	}
+	d.chosen[id] = chosen
+	for _, candidate := range chosen {
+		input.DemotedShards = append(input.DemotedShards, candidate.Shard)
+		input.IsDemotionUrgent = input.IsDemotionUrgent || d.excess[candidate.Shard.Disk].IsUrgent
+	}
 }
 
 func (s *Scheduler) proposeDemotions(view state.View, now time.Time) error {
@@ -32,72 +48,85 @@ func (s *Scheduler) proposeDemotions(view state.View, now time.Time) error {
 		return nil
 	}
 	d.nextAt = now.Add(demotionInterval)
-	return s.chooseDemotions(view, s.options.Fleet.ListFlashExcess(s.options.FlashFreeShare), now)
+	excess, machineCount := s.options.Fleet.ListFlashExcess(s.options.FlashFreeShare)
+	changed, err := s.chooseDemotions(view, excess, machineCount)
+	for _, id := range changed {
+		s.scheduleEntry(s.getEntry(id), now)
+	}
+	return err
 }
 
-// chooseDemotions adds volumes until those that are leaving each disk cover its excessBytes, which it consumes.
-func (s *Scheduler) chooseDemotions(view state.View, excessBytes map[cluster.DiskID]int64, now time.Time) error {
-	d, leaving := &s.demoter, map[cluster.DiskID][]cluster.VolumeID{}
-	addLeaving := func(disk cluster.DiskID, volume *state.Volume) {
-		id := volume.Volume.ID
-		leaving[disk] = append(leaving[disk], id)
-		// A volume that cannot move now frees no space, so the next one is chosen too.
-		if _, isDegraded := s.underReplicated[id]; !isDegraded && (s.entries[id] == nil || s.entries[id].failureCount == 0) {
-			excessBytes[disk] -= sumShardBytes(volume, disk)
+// volumeReader is the part of state.View that the demoter needs.
+type volumeReader interface {
+	ListDiskVolumeIDs(disk cluster.DiskID, start cluster.VolumeID, limit int) ([]cluster.VolumeID, error)
+	GetVolume(id cluster.VolumeID) (*state.Volume, error)
+}
+
+// chooseDemotions adds shards until those chosen on each disk cover its excess. It returns the volumes to examine.
+func (s *Scheduler) chooseDemotions(view volumeReader, excess map[cluster.DiskID]fleet.FlashExcess, machineCount int) (changed []cluster.VolumeID, err error) {
+	d, coveredBytes := &s.demoter, map[cluster.DiskID]int64{}
+	if d.chosen == nil {
+		d.chosen = map[cluster.VolumeID][]planner.DemotionCandidate{}
+	}
+	addCoverage := func(candidate planner.DemotionCandidate) {
+		if s.canMoveVolume(candidate.Volume) { // otherwise it frees no space, so the next shard is chosen too
+			coveredBytes[candidate.Shard.Disk] += candidate.FreedBytes
 		}
 	}
-	for disk, ids := range d.leaving {
-		volumes, err := loadSealedVolumes(view, ids, disk)
-		if err != nil {
-			return err
-		}
-		for _, volume := range volumes {
-			addLeaving(disk, volume)
+	for id, chosen := range d.chosen {
+		for _, candidate := range chosen {
+			if addCoverage(candidate); excess[candidate.Shard.Disk].IsUrgent && !d.excess[candidate.Shard.Disk].IsUrgent {
+				changed = append(changed, id)
+			}
 		}
 	}
-	d.leaving = leaving
+	d.excess = excess
 	lookupBudget := maxDemotionLookups
-	for disk := range excessBytes {
-		if excessBytes[disk] <= 0 || lookupBudget <= 0 {
+	for disk := range excess {
+		if coveredBytes[disk] >= excess[disk].Bytes || lookupBudget <= 0 {
 			continue
 		}
 		ids, err := view.ListDiskVolumeIDs(disk, 0, maxDemotionLookups)
 		if err != nil {
-			return err
+			return changed, err
 		}
 		lookupBudget -= len(ids)
-		volumes, err := loadSealedVolumes(view, slices.DeleteFunc(ids, func(id cluster.VolumeID) bool { return slices.Contains(leaving[disk], id) }), disk)
+		candidates, err := s.listDemotionCandidates(view, ids, disk, machineCount)
 		if err != nil {
-			return err
+			return changed, err
 		}
-		slices.SortFunc(volumes, func(left, right *state.Volume) int { return cmp.Compare(left.SealedUnix, right.SealedUnix) })
-		for ; len(volumes) > 0 && excessBytes[disk] > 0; volumes = volumes[1:] {
-			addLeaving(disk, volumes[0])
-			s.scheduleEntry(s.getEntry(volumes[0].Volume.ID), now)
+		for ; len(candidates) > 0 && coveredBytes[disk] < excess[disk].Bytes; candidates = candidates[1:] {
+			id := candidates[0].Volume
+			d.chosen[id], changed = append(d.chosen[id], candidates[0]), append(changed, id)
+			addCoverage(candidates[0])
 		}
 	}
-	return nil
+	return changed, nil
 }
 
-// loadSealedVolumes returns those of the volumes that are sealed and have a shard on disk.
-func loadSealedVolumes(view state.View, ids []cluster.VolumeID, disk cluster.DiskID) (volumes []*state.Volume, err error) {
+func (s *Scheduler) canMoveVolume(id cluster.VolumeID) bool {
+	_, isDegraded := s.underReplicated[id]
+	e := s.entries[id]
+	return !isDegraded && (e == nil || e.failureCount+e.history.NoSpaceCount == 0)
+}
+
+// listDemotionCandidates returns the sealed volumes' shards on disk that are not chosen yet, in the order of demotion.
+func (s *Scheduler) listDemotionCandidates(view volumeReader, ids []cluster.VolumeID, disk cluster.DiskID, machineCount int) (candidates []planner.DemotionCandidate, err error) {
 	for _, id := range ids {
 		volume, err := view.GetVolume(id)
 		if err != nil {
 			return nil, err
 		}
-		if volume != nil && volume.Sealed && slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return stored.Disk == disk }) {
-			volumes = append(volumes, volume)
+		if volume == nil || !volume.Sealed {
+			continue
+		}
+		for _, stored := range volume.Shards {
+			isSameShard := func(chosen planner.DemotionCandidate) bool { return chosen.Shard == stored.GetKey() }
+			if stored.Disk == disk && !slices.ContainsFunc(s.demoter.chosen[id], isSameShard) {
+				candidates = append(candidates, s.options.Policy.NewDemotionCandidate(volume, stored, machineCount))
+			}
 		}
 	}
-	return volumes, nil
-}
-
-func sumShardBytes(volume *state.Volume, disk cluster.DiskID) (byteCount int64) {
-	for _, stored := range volume.Shards {
-		if stored.Disk == disk {
-			byteCount += stored.SizeBytes
-		}
-	}
-	return byteCount
+	slices.SortFunc(candidates, planner.CompareDemotionCandidates)
+	return candidates, nil
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,38 +10,53 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 )
 
-func TestOldestSealedVolumesLeaveAFlashDiskUntilItsExcessIsCovered(t *testing.T) {
-	const flash, volumeBytes = cluster.DiskID(1), 100
+func TestClipsAndThenTheOldestImagesLeaveAFlashDiskUntilItsExcessIsCovered(t *testing.T) {
+	const flash, volumeBytes, imageCount, clipCount = cluster.DiskID(1), 100 << 20, 700, 25
 	machine, _ := statetest.NewPair(t)
 	machine.AddStore("one", 1, flash)
 	machine.AddStore("two", 2, 2)
 	var ids []cluster.VolumeID
-	for shardID := cluster.ShardID(1); len(ids) < 5; shardID += 2 {
-		var created cluster.Volume
+	needleCounts := []cluster.Sequence{clipCount, imageCount, clipCount, imageCount, imageCount}
+	for index, needleCount := range needleCounts {
+		created, shardID := cluster.Volume{CreatedUnix: machine.Now.Unix()}, cluster.ShardID(2*index+1)
 		created.WriteReplicas[0] = [2]cluster.WriteReplica{{Shard: shardID, Disk: flash, Process: 1}, {Shard: shardID + 1, Disk: 2, Process: 2}}
 		volume := machine.MustGetVolume(machine.MustApply(state.CreateVolume{Volume: created}).Volume)
 		report := volume.GetReport(volume.Shards[0])
-		report.Open, report.End, report.SizeBytes = false, 1, volumeBytes
+		report.Open, report.End, report.SizeBytes = false, needleCount, volumeBytes
 		machine.MustApply(state.ReportShards{Process: 1, Disk: flash, Shards: []metadata.ShardReport{report}})
 		ids = append(ids, volume.Volume.ID)
 	}
-	slices.Reverse(ids)
-	for _, id := range ids[:4] {
+	for index := len(ids) - 1; index > 0; index-- { // the first volume stays open
 		machine.Now = machine.Now.Add(time.Hour)
-		machine.MustApply(state.SealVolume{Volume: id, FinalLength: new(cluster.Sequence(1))})
+		machine.MustApply(state.SealVolume{Volume: ids[index], FinalLength: &needleCounts[index]})
 	}
+	expectedOrder := []cluster.VolumeID{ids[2], ids[4], ids[3], ids[1]}
 	s := New(t.Context(), Options{})
-	requireLeaving := func(excessBytes int64, expectedCount int) {
-		require.NoError(t, s.chooseDemotions(machine.View, map[cluster.DiskID]int64{flash: excessBytes}, machine.Now))
-		require.Equal(t, ids[:expectedCount], s.demoter.leaving[flash])
+	requireChosen := func(excess fleet.FlashExcess, expectedCount int) []cluster.VolumeID {
+		changed, err := s.chooseDemotions(machine.View, map[cluster.DiskID]fleet.FlashExcess{flash: excess}, 2)
+		require.NoError(t, err)
+		require.ElementsMatch(t, expectedOrder[:expectedCount], slices.Collect(maps.Keys(s.demoter.chosen)))
+		return changed
 	}
-	requireLeaving(volumeBytes+1, 2)
-	requireLeaving(volumeBytes+1, 2)
-	s.entries[ids[0]].failureCount++
-	requireLeaving(volumeBytes+1, 3)
-	requireLeaving(100*volumeBytes, 4)
+	requireChosen(fleet.FlashExcess{Bytes: 1}, 1)
+	requireChosen(fleet.FlashExcess{Bytes: volumeBytes + 1}, 2)
+	require.Empty(t, requireChosen(fleet.FlashExcess{Bytes: volumeBytes + 1}, 2))
+	require.ElementsMatch(t, expectedOrder[:2], requireChosen(fleet.FlashExcess{Bytes: volumeBytes + 1, IsUrgent: true}, 2))
+	s.getEntry(expectedOrder[0]).failureCount++
+	requireChosen(fleet.FlashExcess{Bytes: volumeBytes + 1}, 3)
+	requireChosen(fleet.FlashExcess{Bytes: 100 * volumeBytes, IsUrgent: true}, 4)
+
+	input := planner.Input{Volume: machine.MustGetVolume(ids[2])}
+	s.demoter.fillInput(&input)
+	require.Equal(t, state.ListShardKeys(input.Volume.Shards[:1]), input.DemotedShards)
+	require.True(t, input.IsDemotionUrgent)
+	input.Volume.Shards = input.Volume.Shards[1:]
+	s.demoter.fillInput(&input)
+	require.NotContains(t, s.demoter.chosen, ids[2])
 }

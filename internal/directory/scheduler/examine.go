@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"container/heap"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -23,9 +24,11 @@ const (
 type assessment struct {
 	planner.Input
 	planner.Decision
+	// redating is nil unless trash has a date in the future.
+	redating state.Command
 }
 
-func (a *assessment) isRepairDue() bool { return a.Job != nil && a.Job.Purpose == planner.Repair }
+func (a *assessment) isRepairDue() bool { return a.Job != nil && a.Job.Purpose.RestoresRedundancy() }
 
 // examineVolume replaces whatever was scheduled for a volume by what it needs now.
 func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
@@ -37,13 +40,18 @@ func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 	s.cancelSchedule(e)
 	if assessed == nil {
 		s.failOperations(e, "does not exist")
+		s.resync.RemoveVolume(id)
+		delete(s.demoter.chosen, id)
 		delete(s.entries, id)
 		return nil
 	}
-	s.recordAssessment(assessed)
+	s.recordAssessment(e, assessed)
 	if e.isBusy {
 		if e.preemptJob != nil && assessed.isRepairDue() {
 			e.preemptJob(errStaleDecision)
+		}
+		if e.cancelResync != nil && !assessed.isResyncDue() { // reused disks have brought the volume
+			e.cancelResync(errStaleDecision)
 		}
 		if e.cancelRemoval != nil && assessed.UnderReplicatedVolume != nil && assessed.Removal == nil {
 			e.cancelRemoval(errStaleDecision)
@@ -58,6 +66,7 @@ func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 		s.scheduleEntry(e, planner.GetEarliest(nextAt, assessed.Now.Add(operationRecheckDelay)))
 	case !nextAt.IsZero() && nextAt.Sub(assessed.Now) < timerHorizon:
 		s.scheduleEntry(e, nextAt)
+	case assessed.isResyncDue() && e.history != planner.History{}: // the next job needs that history
 	case e.queued == nil:
 		delete(s.entries, id)
 	}
@@ -82,21 +91,39 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	input.ForceConvert, input.ForceCompact = e.hasOperation(protocol.OperationConvert), e.needsCompaction()
 	earlier, later := s.options.State.GetClockCorrection(input.Now)
 	input.ClockCorrection, input.ClockSpread = earlier, later-earlier
-	if input.Tombstones, input.Trash, err = view.GetTrash(e.volume, input.GetTrashSinceUnix(), input.GetLatestTrashUnix()); err != nil {
+	if input.Tombstones, input.Trash, err = view.GetTrash(e.volume, input.GetTrashSinceUnix(), math.MaxInt64); err != nil {
 		return nil, err
 	}
-	// A time in the future would come from a wrong clock.
-	if rebuiltAt := time.Unix(s.options.State.GetMeta().RebuiltUnix, 0); !rebuiltAt.After(input.Now) {
-		input.RepairsHeldUntil = rebuiltAt.Add(s.options.AdoptionDelay)
-	}
+	input.Trash.AndNot(state.ListEraseMarks(input.Tombstones))
+	input.CanPurgeInPlace = s.options.State.GetMeta().ClusterVersion >= cluster.Version4
+	input.RepairsHeldUntil, input.Resync = s.getRepairHoldEnd(volume, input.Now), s.newResyncInput(e.volume, s.options.State.GetMeta())
 	if input.ImportedGarbageUnix, err = s.findImportedGarbageUnix(view, &input); err != nil {
 		return nil, err
 	}
 	if input.KeepsRecord, err = s.needsCopyLinks(view, volume); err != nil {
 		return nil, err
 	}
-	input.IsLeavingFlash = s.demoter.isLeaving(volume)
-	return &assessment{Input: input, Decision: planner.Decide(input)}, nil
+	s.demoter.fillInput(&input)
+	redating, err := s.planRedating(view, &input)
+	return &assessment{Input: input, Decision: planner.Decide(input), redating: redating}, err
+}
+
+// getAdoptionEnd returns until when a rebuilt directory builds no shard that a store may still report.
+func (s *Scheduler) getAdoptionEnd(now time.Time) time.Time {
+	rebuiltAt := time.Unix(s.options.State.GetMeta().RebuiltUnix, 0)
+	if rebuiltAt.After(now) { // by a wrong clock
+		return time.Time{}
+	}
+	return rebuiltAt.Add(s.options.AdoptionDelay)
+}
+
+// getRepairHoldEnd also lets the other reused disks of volume arrive, as if their nodes had been down since the last one did.
+func (s *Scheduler) getRepairHoldEnd(volume *state.Volume, now time.Time) time.Time {
+	end, reusedAt := s.getAdoptionEnd(now), time.Unix(volume.ReusedUnix, 0)
+	if graceEnd := reusedAt.Add(s.options.RepairGrace); volume.ReusedUnix != 0 && !reusedAt.After(now) && graceEnd.After(end) {
+		return graceEnd
+	}
+	return end
 }
 
 // needsCopyLinks reports whether a drop would delete the links to copies that an absent disk may still have. The sweep
@@ -108,14 +135,19 @@ func (s *Scheduler) needsCopyLinks(view state.View, volume *state.Volume) (bool,
 	if hasCopies, err := view.HasExpiringCopies(volume.Volume.ID); !hasCopies {
 		return false, err
 	}
-	obstacle, err := s.options.FindErasureObstacle(view, volume)
+	obstacle, err := s.options.FindPurgeBlocker(view, volume)
 	return obstacle != "", err
 }
 
-func (s *Scheduler) recordAssessment(assessed *assessment) {
+func (s *Scheduler) recordAssessment(e *entry, assessed *assessment) {
 	created := assessed.Volume.Volume
 	s.garbageAges.recordVolume(assessed.Volume)
-	if assessed.UnderReplicatedVolume != nil {
+	if assessed.isResyncDue() {
+		s.resync.AddVolume(created.ID)
+	} else {
+		s.resync.RemoveVolume(created.ID)
+	}
+	if assessed.UnderReplicatedVolume != nil && (!assessed.isResyncDue() || e.isBusy || e.lastFailure != "") {
 		s.underReplicated[created.ID] = *assessed.UnderReplicatedVolume
 	} else {
 		delete(s.underReplicated, created.ID)
@@ -153,6 +185,8 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	if assessed.Measure != nil {
 		nextAt = planner.GetEarliest(nextAt, e.measureAt)
 	}
+	purgeAt := s.schedulePurge(e, assessed)
+	nextAt = planner.GetEarliest(nextAt, purgeAt)
 	acceptance, isAcceptance := command.(state.SealVolume)
 	switch {
 	case isDue(recoverAt):
@@ -169,13 +203,18 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 		s.startRemoval(e, assessed)
 	case assessed.Measure != nil && !now.Before(e.measureAt):
 		s.startMeasurement(e, assessed)
+	case isDue(purgeAt):
+		s.startPurge(e, assessed)
 	case assessed.Job == nil:
 		e.clearFailures()
+		e.lacksSpace = false
 	case !removeAt.IsZero() && e.removal.attemptCount == 0 && !assessed.isRepairDue():
 		// The next job waits until the previous one has freed its space.
 	case now.Before(e.retryAt) && (e.hasRepairFailed || !assessed.isRepairDue()):
 		s.jobs.markWaiting(e, assessed.Job)
 		return planner.GetEarliest(nextAt, e.retryAt)
+	case assessed.isResyncDue():
+		s.resync.MarkReady(e.volume)
 	default:
 		s.jobs.enqueueJob(e, assessed.Job)
 	}
@@ -189,6 +228,8 @@ func (e *entry) chooseCommand(assessed *assessment) state.Command {
 		return state.AbortJob{Volume: e.volume, Job: job.ID} // an earlier leader started the job
 	case assessed.Revise != nil:
 		return *assessed.Revise
+	case assessed.redating != nil:
+		return assessed.redating
 	case e.hasOperation(protocol.OperationAcceptLoss):
 		if acceptance := assessed.planLossAcceptance(); acceptance != nil {
 			return *acceptance

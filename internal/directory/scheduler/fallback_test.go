@@ -40,12 +40,13 @@ func TestFullSiteCompactsAVolumeThatItCannotConvert(t *testing.T) {
 			assessed := assessDeletedVolume(func(input *planner.Input) {
 				disk := input.Disks[1]
 				disk.IsFlash = isOnFlash
-				input.Disks[1], input.ForceCompact = disk, isOnFlash
+				input.Disks[1], input.ForceCompact, input.DemotedShards = disk, isOnFlash, state.ListShardKeys(input.Volume.Shards)
 			})
 			s := &Scheduler{jobs: newJobTable(), options: Options{JobsPerNode: 1}}
-			require.NotNil(t, s.placeJob(0, assessed, func(request placement.Request) []fleet.Target {
+			placed, _ := s.placeJob(0, assessed, func(request placement.Request) []fleet.Target {
 				return make([]fleet.Target, min(request.Count, targetCount))
-			}))
+			})
+			require.NotNil(t, placed)
 			require.Equal(t, expectedKind, assessed.Job.Kind)
 			require.Equal(t, isOnFlash, assessed.Job.MayUseFlash)
 		}

@@ -34,7 +34,7 @@ func (s *Scheduler) startMeasurement(e *entry, assessed *assessment) {
 func (s *Scheduler) measureGarbage(assessed *assessment) error {
 	ctx, cancel := context.WithTimeout(s.term, measurementTimeout)
 	defer cancel()
-	garbage := metadata.NewNeedleSet(planner.ListGarbage(assessed.Volume, assessed.ListErasable()))
+	garbage := metadata.NewNeedleSet(planner.ListGarbage(assessed.Volume, assessed.ListPurgeable()))
 	command := state.RecordGarbage{Volume: assessed.Volume.Volume.ID, Revision: assessed.Volume.Revision}
 	var mutex sync.Mutex
 	err := s.callHolders(assessed.Measure, func(stored state.Shard, disk fleet.Disk) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
@@ -24,13 +25,16 @@ type inbox struct {
 	events       events
 	tombstoned   map[cluster.VolumeID]struct{}
 	tombstonedAt time.Time
+	// elapsedUnixMilli is the last committed time.
+	elapsedUnixMilli int64
 }
 
 type events struct {
-	volumes      []cluster.VolumeID
-	disks        []cluster.DiskID
-	nodes        []string
-	hasSiteGrown bool
+	volumes       []cluster.VolumeID
+	disks         []cluster.DiskID
+	nodes         []string
+	hasSiteGrown  bool
+	hasTimeJumped bool
 }
 
 func newInbox() *inbox {
@@ -53,6 +57,11 @@ func (i *inbox) HandleChanges(changes state.Changes) {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	elapsedUnixMilli := changes.Meta.Time.Count.UnixMilli
+	if i.elapsedUnixMilli != 0 && (time.Duration(elapsedUnixMilli-i.elapsedUnixMilli)*time.Millisecond).Abs() > sitetime.MaxShortGap {
+		i.events.hasTimeJumped = true
+	}
+	i.elapsedUnixMilli = elapsedUnixMilli
 	for _, set := range changes.Tombstones {
 		if len(i.tombstoned) < maxTombstonedQueued {
 			i.tombstoned[set.Volume] = struct{}{}
@@ -104,7 +113,7 @@ func (s *Scheduler) drainInbox(now time.Time) {
 	for _, disk := range taken.disks {
 		s.scans.addDiskScan(disk)
 	}
-	if taken.hasSiteGrown {
+	if taken.hasSiteGrown || taken.hasTimeJumped {
 		s.scans.sweep = sweep{isPartial: s.scans.sweep.next != 0, next: s.scans.sweep.next}
 	}
 }

@@ -76,10 +76,14 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 	if err != nil {
 		return err
 	}
-	result, err := rpc.Call(ctx, s.options.Client, job.targets[0].Endpoint, protocol.RunJob, s.buildRequest(job, assessed))
+	method, request := protocol.RunJob, s.buildRequest(job, assessed)
+	if job.purpose == planner.Resync { // on the disks of both sites, repairs go first
+		method, request.Priority = protocol.RunResyncJob, metadata.PriorityRewrite
+	}
+	result, err := rpc.Call(ctx, s.options.Client, job.targets[0].Endpoint, method, request)
 	if err == nil {
 		_, err = local.Propose(s.term, state.CommitJob{
-			Volume: job.volume, Job: job.record.ID, Shards: result.Shards, SuspectedTail: result.SuspectedTail, ErasesTrash: assessed.ForceCompact && job.record.Compacts,
+			Volume: job.volume, Job: job.record.ID, Shards: result.Shards, SuspectedTail: result.SuspectedTail, PurgesTrash: assessed.ForceCompact && job.record.Compacts,
 		})
 	}
 	if err != nil {
@@ -98,7 +102,8 @@ func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) protocol
 	request := protocol.Job{
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
 		Volume: job.volume, Salt: volume.Volume.Salt, ExpiresUnix: volume.Volume.ExpiresUnix, NeedleCount: record.NeedleCount, Generation: record.Generation,
-		Tombstones: metadata.EncodeBitmap(assessed.ListErasable()), Targets: record.Targets,
+		StoredWriter: volume.Volume.StoredWriter,
+		Tombstones:   metadata.EncodeBitmap(assessed.ListPurgeable()), Targets: record.Targets,
 		Sources: sources, MayOmit: job.plan.MayOmit && (hasBothSites || len(sources) > 0),
 	}
 	if assessed.HasTrash() {

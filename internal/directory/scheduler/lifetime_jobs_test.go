@@ -29,9 +29,10 @@ const (
 func (s *lifetimeSite) assessRecord(v *lifetimeVolume) *assessment {
 	input := planner.Input{
 		Policy: s.options.Policy, Now: s.now, Volume: v.Volume, Tombstones: v.listTombstones(s.now), Disks: map[cluster.DiskID]planner.Disk{},
-		MachineCount: len(s.nodes), RackMachineCounts: s.rackMachineCounts, MoveFrom: v.moveFrom, IsLeavingFlash: v.isLeavingFlash,
+		MachineCount: len(s.nodes), RackMachines: s.rackMachines, MoveFrom: v.moveFrom,
 	}
-	input.Trash = roaring.New()
+	s.demoter.fillInput(&input)
+	input.Trash, input.CanPurgeInPlace = roaring.New(), true
 	input.Trash.AddRange(uint64(v.countDeletes(s.now.Add(-trashRetention))), uint64(v.countDeletes(s.now)))
 	for _, stored := range v.Shards {
 		input.Disks[stored.Disk] = s.disks[stored.Disk].Disk
@@ -51,21 +52,29 @@ func (s *lifetimeSite) examineRecord(v *lifetimeVolume) {
 				removals = append(removals, state.UpdateShard{Volume: v.getID(), Shard: stored.GetKey(), Process: lifetimeProcess, IsRemoved: true})
 			}
 			s.applyCommand(v, removals...)
+			s.observeDelays(v)
+			v.oldestDeleteAt = v.getDeleteTime(s.countErased(v)) // the next job may wait for space
 		case assessed.Measure != nil:
 			s.applyCommand(v, state.RecordGarbage{Volume: v.getID(), Revision: v.Revision, Garbage: v.measureGarbage(assessed)})
+		case assessed.Purge != nil && !s.arePurgesStopped:
+			s.purgeRecord(v, assessed)
 		case assessed.Job == nil:
 			s.observeDelays(v)
-			v.queuedAt, v.oldestDeleteAt = time.Time{}, v.getDeleteTime(v.countErased())
+			v.queuedAt, v.oldestDeleteAt = time.Time{}, v.getDeleteTime(s.countErased(v))
 			s.scheduleExamination(v, s.getExaminationTime(v, assessed))
 			return
 		default:
 			job := assessed.Job
 			if job.Purpose == planner.Rebalance {
 				s.tryJob(v, assessed)
-			} else if v.queuedAt.IsZero() || v.queuedUrgency != job.Urgency {
+				return
+			}
+			if v.queuedAt.IsZero() || v.queuedUrgency != job.Urgency {
 				v.queuedAt, v.queuedUrgency, s.backlogs[job.Urgency] = planner.GetEarliest(v.queuedAt, s.now), job.Urgency, append(s.backlogs[job.Urgency], v)
 				s.scheduleEvent(s.now, s.dispatchBacklogs)
 			}
+			// A queued volume keeps the planner's timer, as in Scheduler.startWork.
+			s.scheduleExamination(v, s.getExaminationTime(v, assessed))
 			return
 		}
 	}
@@ -73,7 +82,7 @@ func (s *lifetimeSite) examineRecord(v *lifetimeVolume) {
 
 func (v *lifetimeVolume) measureGarbage(assessed *assessment) (measured metadata.GarbageMeasurement) {
 	for _, stored := range assessed.Measure {
-		measured = measured.Add(statetest.MeasureGarbage(v.GetReport(stored), assessed.ListErasable()))
+		measured = measured.Add(statetest.MeasureGarbage(v.GetReport(stored), assessed.ListPurgeable()))
 	}
 	for _, byteCount := range []*int64{&measured.GarbageBytes, &measured.TotalBytes, &measured.MaxRecordBytes} {
 		*byteCount = *byteCount * v.volumePool.needleBytes / statetestNeedleBytes
@@ -114,7 +123,7 @@ func (s *lifetimeSite) scheduleExamination(v *lifetimeVolume, at time.Time) {
 
 // dispatchBacklogs stands for Scheduler.dispatchJobs, with one refusal for each urgency.
 func (s *lifetimeSite) dispatchBacklogs() {
-	for urgency := range planner.UrgencyCount {
+	for urgency := range getUrgencyLimit(s.isAtPeak) {
 		for backlog := &s.backlogs[urgency]; len(*backlog) > 0; {
 			v := (*backlog)[0]
 			if *backlog = (*backlog)[1:]; v.queuedAt.IsZero() || v.queuedUrgency != urgency {
@@ -131,7 +140,7 @@ func (s *lifetimeSite) dispatchBacklogs() {
 }
 
 func (s *lifetimeSite) tryJob(v *lifetimeVolume, assessed *assessment) (isStarted bool) {
-	placed := s.placeJob(v.moveFrom, assessed, s.chooseTargets)
+	placed, _ := s.placeJob(v.moveFrom, assessed, s.chooseTargets)
 	if placed == nil {
 		return false
 	}
@@ -141,6 +150,7 @@ func (s *lifetimeSite) tryJob(v *lifetimeVolume, assessed *assessment) (isStarte
 	s.applyCommand(v, state.StartJob{Volume: v.getID(), Revision: v.Revision, Job: job.record})
 	if job.purpose == planner.Rebalance {
 		s.rebalancer.recordMove(job, v.moveFrom, shardBytes)
+		s.disks[v.moveFrom].isMoveSource = true
 	}
 	duration, restartAt := time.Second, time.Time{}
 	for disk, byteCount := range placed.diskBytes {
@@ -152,13 +162,21 @@ func (s *lifetimeSite) tryJob(v *lifetimeVolume, assessed *assessment) (isStarte
 	for _, target := range placed.targets {
 		restartAt = planner.GetEarliest(restartAt, s.getRestartTime(0, s.disks[target.ID].nodeIndex))
 		s.addUsage(target.ID, shardBytes, 0)
+		if target.IsFlash {
+			s.totals.flashWriteBytes += shardBytes
+		}
 	}
-	s.totals.jobCount++
+	if s.totals.jobCount++; s.isAtPeak {
+		s.totals.peakJobCount++
+	}
 	s.totals.networkBytes += countNetworkBytes(placed, shardBytes)
 	s.jobs.load.addJob(placed, 1)
 	s.scheduleEvent(s.now.Add(duration*time.Duration(s.sampleFactor)), func() {
 		s.jobs.load.addJob(placed, -1)
 		s.dispatchBacklogs()
+		if job.purpose == planner.Rebalance {
+			s.completeMove(job.movedFrom)
+		}
 	})
 	deletedCount := v.countDeletes(s.now.Add(-trashRetention))
 	s.scheduleEvent(s.now.Add(duration), func() { s.finishJob(v, job, deletedCount, restartAt.Before(s.now)) })
@@ -174,6 +192,7 @@ func countNetworkBytes(placed *jobPlacement, shardBytes int64) (byteCount int64)
 }
 
 func (s *lifetimeSite) finishJob(v *lifetimeVolume, job *runningJob, deletedCount cluster.Sequence, hasFailed bool) {
+	defer s.demoteExcess(v)
 	defer s.examineRecord(v)
 	for _, target := range job.targets {
 		s.addUsage(target.ID, -job.plan.Placement.SizeBytes, 0)
@@ -207,7 +226,7 @@ func (v *lifetimeVolume) buildOutput(record state.Job, deletedCount cluster.Sequ
 		report := &reports[index]
 		if report.SizeBytes = report.SizeBytes * v.volumePool.needleBytes / statetestNeedleBytes; record.Kind == metadata.RebuildFragments {
 			rebuilt := v.Shards[slices.IndexFunc(v.Shards, func(stored state.Shard) bool { return stored.Fragment == report.Info.Fragment })]
-			report.SizeBytes, report.DroppedCount = rebuilt.SizeBytes, rebuilt.DroppedCount
+			report.SizeBytes, report.DroppedCount, report.Purged = rebuilt.SizeBytes, rebuilt.DroppedCount, rebuilt.Purged
 		}
 	}
 	return reports

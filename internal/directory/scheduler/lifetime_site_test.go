@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 )
@@ -22,8 +23,10 @@ const (
 	hardDisksPerNode = 12
 	hardDiskBytes    = 20e12
 	flashDiskBytes   = 4e12
+	// reserveBytes is in addition to a disk's size. Like a volume, it is not divided by the sample factor.
+	reserveBytes = 2 * fullVolumeBytes
 	// A rack is added whenever the hard disks are fuller than maxFill.
-	maxFill            = 0.9
+	maxFill            = space.MaxPlannedShare
 	yearlyFailureShare = 0.02
 	// lifetimeProcess stands for every process. Restarts act only by ending volumes and jobs.
 	lifetimeProcess cluster.ProcessID = 1 << 62
@@ -31,6 +34,8 @@ const (
 	// siteRestartDuration is the time in which all racks restart, one after another. The other site follows.
 	siteRestartDuration = time.Hour
 	nodeRestartDuration = 30 * time.Second
+	// modelFollowUpDelay replaces followUpDelay, so that one computation of the balance covers several moves.
+	modelFollowUpDelay = 10 * time.Minute
 )
 
 var lifetimeStart = time.Unix(1_800_000_000, 0)
@@ -38,22 +43,26 @@ var lifetimeStart = time.Unix(1_800_000_000, 0)
 type lifetimeSite struct {
 	*Scheduler
 	lifetimeConfig
-	t       *testing.T
+	t       testing.TB
 	random  *rand.Rand
 	now     time.Time
 	events  eventHeap
 	machine *statetest.Machine
 	totals  lifetimeTotals
 
-	nodes             []cluster.Node
-	rackMachineCounts map[string]int
-	disks             map[cluster.DiskID]*lifetimeDisk
+	nodes        []cluster.Node
+	rackMachines map[string][]planner.RackMachine
+	disks        map[cluster.DiskID]*lifetimeDisk
 	// candidates has the working disks, sorted by node.
-	candidates []placement.Disk
-	nodeIndex  placement.NodeIndex
-	volumes    map[cluster.VolumeID]*lifetimeVolume
-	poolCount  int
-	backlogs   [planner.UrgencyCount][]*lifetimeVolume
+	candidates       []placement.Disk
+	nodeIndex        placement.NodeIndex
+	volumes          map[cluster.VolumeID]*lifetimeVolume
+	poolCount        int
+	isGrowthPaused   bool
+	isAtPeak         bool
+	arePurgesStopped bool
+	hasFollowUp      bool
+	backlogs         [planner.UrgencyCount][]*lifetimeVolume
 }
 
 type lifetimeDisk struct {
@@ -61,10 +70,11 @@ type lifetimeDisk struct {
 	nodeIndex, candidateIndex int
 	capacityBytes             int64
 	failedAt                  time.Time
+	isMoveSource              bool
 	shardCounts               map[cluster.VolumeID]int64
 }
 
-func newLifetimeSite(t *testing.T, config lifetimeConfig) *lifetimeSite {
+func newLifetimeSite(t testing.TB, config lifetimeConfig) *lifetimeSite {
 	s := &lifetimeSite{
 		Scheduler: New(t.Context(), Options{
 			Policy: planner.Policy{
@@ -73,11 +83,12 @@ func newLifetimeSite(t *testing.T, config lifetimeConfig) *lifetimeSite {
 			MaxOpenDuration: 7 * day, RebalanceTolerance: 0.1, FlashFreeShare: 0.25, JobsPerNode: config.jobsPerNode,
 		}),
 		lifetimeConfig: config, t: t, random: rand.New(rand.NewPCG(1, 1)), now: lifetimeStart,
-		rackMachineCounts: map[string]int{}, disks: map[cluster.DiskID]*lifetimeDisk{}, volumes: map[cluster.VolumeID]*lifetimeVolume{},
+		rackMachines: map[string][]planner.RackMachine{}, disks: map[cluster.DiskID]*lifetimeDisk{}, volumes: map[cluster.VolumeID]*lifetimeVolume{},
 	}
 	s.machine, _ = statetest.NewPair(t)
 	s.addNodes(config.nodeCount)
 	s.repeatEvent(func() time.Duration { return day }, s.growSite)
+	s.repeatEvent(func() time.Duration { return time.Hour }, s.updateRackMachines)
 	s.scheduleRollingRestart()
 	s.repeatEvent(func() time.Duration { return 6 * time.Hour }, s.chooseMoves)
 	s.repeatEvent(func() time.Duration {
@@ -93,7 +104,7 @@ func (s *lifetimeSite) addNodes(count int) {
 		index := len(s.nodes)
 		name, rack := fmt.Sprintf("a-node-%05d", index), fmt.Sprint("rack-", index/s.getRackSize())
 		s.nodes = append(s.nodes, cluster.Node{Name: name, Machine: name, Rack: rack, Process: lifetimeProcess})
-		s.rackMachineCounts[rack]++
+		s.rackMachines[rack] = append(s.rackMachines[rack], planner.RackMachine{Name: name, HardDiskBytes: hardDiskBytes, AnyDiskBytes: hardDiskBytes})
 		for position := range 1 + hardDisksPerNode {
 			s.candidates = append(s.candidates, placement.Disk{Node: name, Machine: name, Rack: rack, IsFlash: position == 0, NodeDiskCount: 1 + hardDisksPerNode})
 			s.installDisk(index, len(s.candidates)-1)
@@ -106,16 +117,19 @@ func (s *lifetimeSite) addNodes(count int) {
 
 func (s *lifetimeSite) installDisk(nodeIndex, candidateIndex int) {
 	candidate := &s.candidates[candidateIndex]
-	candidate.ID, candidate.FreeBytes = cluster.DiskID(s.random.Uint64()), hardDiskBytes/s.sampleFactor
+	capacityBytes := hardDiskBytes / s.sampleFactor
 	if candidate.IsFlash {
-		candidate.FreeBytes = max(flashDiskBytes/s.sampleFactor, 4*fullVolumeBytes)
+		capacityBytes = max(flashDiskBytes/s.sampleFactor, 4*fullVolumeBytes)
+	} else if s.hasMixedDisks && nodeIndex/s.getRackSize()%2 == 1 {
+		capacityBytes /= 2
 	}
+	candidate.ID, candidate.Space = cluster.DiskID(s.random.Uint64()), space.Disk{TotalBytes: capacityBytes, FreeBytes: capacityBytes, ReserveBytes: reserveBytes, NewVolumeBytes: 1 << 30}
 	s.nodes[nodeIndex].Disks = append(s.nodes[nodeIndex].Disks, candidate.ID)
 	s.disks[candidate.ID] = &lifetimeDisk{
 		Disk: planner.Disk{
 			Location: placement.Location{Machine: candidate.Machine, Rack: candidate.Rack}, Node: candidate.Node, IsFlash: candidate.IsFlash, IsSettled: true,
 		},
-		nodeIndex: nodeIndex, candidateIndex: candidateIndex, capacityBytes: candidate.FreeBytes, shardCounts: map[cluster.VolumeID]int64{},
+		nodeIndex: nodeIndex, candidateIndex: candidateIndex, capacityBytes: capacityBytes, shardCounts: map[cluster.VolumeID]int64{},
 	}
 }
 
@@ -127,7 +141,9 @@ func (s *lifetimeSite) registerNode(node cluster.Node) {
 }
 
 func (s *lifetimeSite) replaceRandomDisk() {
-	s.replaceDisk(s.candidates[s.random.IntN(len(s.candidates))].ID)
+	if id := s.candidates[s.random.IntN(len(s.candidates))].ID; s.disks[id].Availability == planner.Available {
+		s.replaceDisk(id)
+	}
 }
 
 func (s *lifetimeSite) replaceDisk(id cluster.DiskID) {
@@ -155,7 +171,8 @@ func (s *lifetimeSite) listDiskVolumes(disk cluster.DiskID) (volumes []*lifetime
 
 func (s *lifetimeSite) addUsage(id cluster.DiskID, byteCount int64, load float64) {
 	if disk := s.disks[id]; disk.Availability == planner.Available {
-		s.candidates[disk.candidateIndex].FreeBytes -= byteCount
+		s.candidates[disk.candidateIndex].Space.FreeBytes -= byteCount
+		s.candidates[disk.candidateIndex].Space.StoredBytes += byteCount
 		s.candidates[disk.candidateIndex].Load += load
 	}
 }
@@ -170,7 +187,7 @@ func (s *lifetimeSite) chooseTargets(request placement.Request) (targets []fleet
 
 // getRestartTime returns the next restart of a node of this site or, with a siteIndex of 1, of the other.
 func (s *lifetimeSite) getRestartTime(siteIndex, nodeIndex int) time.Time {
-	rackOffset := siteRestartDuration * time.Duration(nodeIndex/s.getRackSize()) / time.Duration(len(s.rackMachineCounts))
+	rackOffset := siteRestartDuration * time.Duration(nodeIndex/s.getRackSize()) / time.Duration(len(s.rackMachines))
 	offset := time.Duration(siteIndex)*siteRestartDuration + rackOffset
 	return s.now.Add(-offset).Truncate(restartInterval).Add(restartInterval + offset)
 }
@@ -212,8 +229,8 @@ func (s *lifetimeSite) drawRemoteNode() (nodeIndex int) {
 func (s *lifetimeSite) listHardDiskUsage() map[cluster.DiskID]planner.DiskUsage {
 	usage := make(map[cluster.DiskID]planner.DiskUsage, len(s.candidates))
 	for _, candidate := range s.candidates {
-		if capacityBytes := hardDiskBytes / s.sampleFactor; !candidate.IsFlash {
-			usage[candidate.ID] = planner.DiskUsage{StoredBytes: capacityBytes - candidate.FreeBytes, CapacityBytes: capacityBytes}
+		if disk := s.disks[candidate.ID]; !disk.IsFlash && disk.Availability == planner.Available {
+			usage[candidate.ID] = planner.DiskUsage{StoredBytes: candidate.Space.StoredBytes, CapacityBytes: candidate.Space.GetCapacityBytes()}
 		}
 	}
 	return usage
@@ -223,17 +240,31 @@ func (s *lifetimeSite) growSite() {
 	var storedBytes, capacityBytes float64
 	for _, usage := range s.listHardDiskUsage() {
 		storedBytes, capacityBytes = storedBytes+float64(usage.StoredBytes), capacityBytes+float64(usage.CapacityBytes)
+		s.totals.maxDiskShare = max(s.totals.maxDiskShare, usage.GetShare(0))
 	}
+	s.totals.capacityByteDays += capacityBytes
 	s.totals.nodeDays += float64(len(s.nodes))
-	if s.totals.hardDiskByteDays += storedBytes; storedBytes > maxFill*capacityBytes {
+	if s.totals.hardDiskByteDays += storedBytes; storedBytes > maxFill*capacityBytes && !s.isGrowthPaused {
 		s.addNodes(s.getRackSize())
+	}
+}
+
+// updateRackMachines stands for the fleet's snapshots.
+func (s *lifetimeSite) updateRackMachines() {
+	for _, machines := range s.rackMachines {
+		for index := range machines {
+			machines[index].HardDiskBytes = 0
+			for _, disk := range placement.FindNodeDisks(s.candidates, machines[index].Name)[1:] { // the first is flash
+				machines[index].HardDiskBytes = max(machines[index].HardDiskBytes, disk.Space.GetUsableBytes(space.Background))
+			}
+		}
 	}
 }
 
 // chooseMoves stands for Scheduler.proposeMoves.
 func (s *lifetimeSite) chooseMoves() {
 	s.rebalancer.balance = planner.NewBalance(s.listHardDiskUsage(), s.options.RebalanceTolerance)
-	sources := s.rebalancer.balance.ListSources()
+	sources := slices.DeleteFunc(s.rebalancer.balance.ListSources(), func(disk cluster.DiskID) bool { return s.disks[disk].isMoveSource })
 	for _, disk := range sources[:min(len(sources), maxProposedMoves)] {
 		if volumes := s.listDiskVolumes(disk); len(volumes) > 0 {
 			v := volumes[s.random.IntN(len(volumes))]
@@ -244,15 +275,14 @@ func (s *lifetimeSite) chooseMoves() {
 	}
 }
 
-// demoteExcess stands for Scheduler.proposeDemotions.
-func (s *lifetimeSite) demoteExcess(id cluster.DiskID) {
-	disk := s.disks[id]
-	excessBytes := int64(s.options.FlashFreeShare*float64(disk.capacityBytes)) - s.candidates[disk.candidateIndex].FreeBytes
-	for _, v := range s.listDiskVolumes(id) {
-		if v.Sealed && excessBytes > 0 {
-			v.isLeavingFlash, excessBytes = true, excessBytes-sumShardBytes(v.Volume, id)
-			s.scheduleExamination(v, s.now)
-		}
+// completeMove stands for rebalancer.recordCompletion.
+func (s *lifetimeSite) completeMove(source cluster.DiskID) {
+	if s.disks[source].isMoveSource = false; !s.hasFollowUp {
+		s.hasFollowUp = true
+		s.scheduleEvent(s.now.Add(modelFollowUpDelay), func() {
+			s.hasFollowUp = false
+			s.chooseMoves()
+		})
 	}
 }
 

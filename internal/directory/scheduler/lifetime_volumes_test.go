@@ -39,7 +39,6 @@ type lifetimeVolume struct {
 	volumePool *lifetimePool
 	// dither, from 0 to 1, rounds counts at random.
 	dither                float64
-	isLeavingFlash        bool
 	moveFrom              cluster.DiskID
 	examineAt, verifiedAt time.Time
 	queuedAt              time.Time
@@ -66,15 +65,23 @@ func (v *lifetimeVolume) getDeleteTime(count cluster.Sequence) time.Time {
 	return time.Unix(v.SealedUnix+1+int64((1/(remainder*remainder)-1)*day.Seconds()), 0)
 }
 
-// countErased returns how many of the deletes no shard holds any more. The volume must have no surplus shard.
-func (v *lifetimeVolume) countErased() cluster.Sequence {
+// countErased returns how many of the deletes no remaining disk holds any more.
+func (s *lifetimeSite) countErased(v *lifetimeVolume) cluster.Sequence {
 	count := v.FinalLength
 	for _, stored := range v.Shards {
-		if stored.Stripe == nil || stored.Fragment >= cluster.DataFragments { // simulated parity counts for its whole stripe
-			count = min(count, cluster.Sequence(stored.DroppedCount))
+		// A blank shard is the target of an aborted job. A lost disk is destroyed.
+		if end := getErasedEnd(stored); end < stored.End && !stored.IsBlank() && s.disks[stored.Disk].Availability != planner.Lost {
+			count = min(count, end)
 		}
 	}
 	return count
+}
+
+// getErasedEnd returns the first sequence of the shard's range that it has not erased. Simulated parity has the range of its
+// whole stripe.
+func getErasedEnd(stored state.Shard) cluster.Sequence {
+	start, _ := stored.GetRange()
+	return start + cluster.Sequence(stored.DroppedCount+stored.Purged.Count)
 }
 
 func (v *lifetimeVolume) listTombstones(now time.Time) *roaring.Bitmap {
@@ -83,9 +90,11 @@ func (v *lifetimeVolume) listTombstones(now time.Time) *roaring.Bitmap {
 	return tombstones
 }
 
-// addGateways keeps one for each sampleFactor nodes of both sites. They share the uploads evenly.
+// addGateways keeps one for each sampleFactor gateways of both sites that take uploads, and at least one in each site. They
+// share the uploads evenly.
 func (s *lifetimeSite) addGateways() {
-	for ; s.dailyBytes > 0 && int64(s.poolCount/4)*s.sampleFactor < int64(2*len(s.nodes)); s.poolCount += 4 {
+	gatewayCount := max(int64(min(len(s.nodes), *lifetimeUploadGatewayCount*s.nodeCount/fleetNodeCount)), s.sampleFactor)
+	for ; s.dailyBytes > 0 && int64(s.poolCount/4)*s.sampleFactor < 2*gatewayCount; s.poolCount += 4 {
 		siteIndex, nodeIndex := s.poolCount/4%2, s.random.IntN(len(s.nodes))
 		for _, class := range []lifetimePool{{needleBytes: 150e3, byteShare: 0.416}, {needleBytes: 4e6, byteShare: 0.584}} {
 			for _, share := range []float64{1 - spareShare, spareShare} {
@@ -109,18 +118,20 @@ func (s *lifetimeSite) openVolume(volumePool *lifetimePool) {
 		ID: cluster.VolumeID(v.index + 1), Salt: s.random.Uint32(), CreatedUnix: s.now.Unix(),
 		WriterNode: s.nodes[volumePool.nodeIndex].Name, WriterProcess: lifetimeProcess,
 	}
-	request := placement.Request{Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersFlash: true, PrefersRestarted: true, SizeBytes: 1 << 30}
-	request.IsEligible = func(disk *placement.Disk) bool { return disk.FreeBytes > 0 }
-	if volumePool.siteIndex == 0 && !volumePool.isSpare {
+	request := placement.Request{Count: cluster.ReplicasPerSite, IsReplicated: true, FlashCount: cluster.ReplicasPerSite, PrefersRestarted: true, SizeBytes: 1 << 30}
+	usesWriterStore := !volumePool.isSpare && cluster.PrefersWriterStore(fleetNodeCount)
+	if volumePool.siteIndex == 0 && usesWriterStore {
 		request.Prefer = []string{created.WriterNode}
 	}
 	restartAt := s.getRestartTime(volumePool.siteIndex, volumePool.nodeIndex)
-	for position, target := range s.chooseTargets(request) {
+	targets := s.chooseTargets(request)
+	require.Len(s.t, targets, request.Count, "the site has no space for a new volume")
+	for position, target := range targets {
 		writeReplica := cluster.WriteReplica{Shard: cluster.ShardID(s.random.Uint64()), Disk: target.ID, Node: target.Node, Process: lifetimeProcess}
 		created.WriteReplicas[0][position], created.WriteReplicas[1][position] = writeReplica, writeReplica
 		v.Shards = append(v.Shards, state.Shard{ID: writeReplica.Shard, Disk: target.ID, WriteReplica: true, Open: true})
 		remoteIndex := s.drawRemoteNode()
-		if volumePool.siteIndex == 1 && !volumePool.isSpare && position == 0 {
+		if volumePool.siteIndex == 1 && usesWriterStore && position == 0 {
 			remoteIndex = volumePool.nodeIndex
 		}
 		restartAt = planner.GetEarliest(restartAt, planner.GetEarliest(s.getRestartTime(0, s.disks[target.ID].nodeIndex), s.getRestartTime(1, remoteIndex)))
@@ -174,12 +185,12 @@ func (s *lifetimeSite) replaceOpenVolume(v *lifetimeVolume, cause string) {
 			s.applyCommand(v, state.UpdateShard{Volume: v.getID(), Shard: stored.GetKey(), Process: lifetimeProcess, Report: &report})
 			if s.disks[stored.Disk].IsFlash {
 				s.totals.flashWriteBytes += report.SizeBytes
-				s.demoteExcess(stored.Disk)
 			}
 		}
 	}
 	v.oldestDeleteAt = v.getDeleteTime(0)
 	s.examineRecord(v)
+	s.demoteExcess(v)
 	s.openVolume(v.volumePool)
 }
 
@@ -220,6 +231,8 @@ func editRecord(volume *state.Volume, command state.Command, nowUnix int64) {
 	case state.ReviseVolume:
 		c.EditVolume(volume, nowUnix)
 	case state.CommitJob:
+		c.EditVolume(volume)
+	case state.RecordPurge:
 		c.EditVolume(volume)
 	case state.AbortJob:
 		c.EditVolume(volume)

@@ -184,10 +184,12 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 		}
 		return isDone || obstacle != ""
 	})
+	areJobsAdvancing := len(s.jobs.running) > 0 || !e.blockedAt.IsZero() && s.jobs.completedAt.After(e.blockedAt)
 	switch {
 	case len(e.operations) == 0:
 		e.blockedAt, e.compacted = time.Time{}, nil
-	case assessed.Job != nil && len(s.jobs.running) > 0, e.removal.attemptCount == 0 && assessed.Now.Before(e.removal.dueAt):
+	case assessed.Job != nil && areJobsAdvancing, e.removal.attemptCount == 0 && assessed.Now.Before(e.removal.dueAt),
+		assessed.UnderReplicatedVolume != nil && assessed.Volume.Sealed && assessed.Now.Before(assessed.RepairsHeldUntil):
 		e.blockedAt = time.Time{}
 	case e.blockedAt.IsZero():
 		e.blockedAt = assessed.Now
@@ -219,7 +221,8 @@ func evaluateOperation(kind protocol.OperationKind, wasCompacted bool, assessed 
 // planLossAcceptance returns nil if the volume raises no alarm that an acceptance would end.
 func (a *assessment) planLossAcceptance() *state.SealVolume {
 	volume := a.Volume
-	if a.UnderReplicatedVolume == nil || volume.Sealed && a.UnderReplicatedVolume.MissingCount == 0 && !a.UnderReplicatedVolume.IsUnconfirmed {
+	hasAlarm := a.UnderReplicatedVolume != nil && (!volume.Sealed || a.UnderReplicatedVolume.MissingCount > 0 || a.UnderReplicatedVolume.IsUnconfirmed)
+	if !hasAlarm && !volume.HasUnverifiedTail() {
 		return nil
 	}
 	command := planner.PlanLossAcceptance(a.Input)
@@ -246,7 +249,9 @@ func explainBlockage(e *entry, assessed *assessment) string {
 // creditOperations applies a job's result to its operations. One compaction suffices even if deletes continue, and
 // maxJobFailures consecutive failures fail the operation for the volume.
 func (s *Scheduler) creditOperations(e *entry, served []*operation, job *runningJob, err error) {
-	e.blockedAt = time.Time{}
+	if !e.lacksSpace {
+		e.blockedAt = time.Time{}
+	}
 	if e.failureCount >= maxJobFailures {
 		s.failOperations(e, e.lastFailure)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
@@ -24,12 +25,25 @@ const (
 	// repairSourceFactor multiplies the limit for the source of a repair. All sources of a lost disk's replicas are on the
 	// partners of its machine, a 25th of the site, while the targets are anywhere.
 	repairSourceFactor = 2
+	// latePurgeFactor multiplies the limits for planner.UrgencyLatePurge. A rewrite needs slots on six nodes at once, and
+	// would otherwise lose each free slot of a busy node to a job that needs fewer.
+	latePurgeFactor = 2
 )
 
-// slot counts the jobs of one class on one node. Repairs have their own, so they never wait for a rewrite.
+// slot counts the jobs of one class on one node. Repairs and resyncs have their own, so no class waits for another.
 type slot struct {
-	node               string
-	isRepair, isSource bool
+	node string
+	// class is empty for all other purposes.
+	class planner.Purpose
+	// isSource is also set for the coordinator of a resync.
+	isSource bool
+}
+
+func newSlot(job *planner.Job, node string, isSource bool) slot {
+	if !job.Purpose.RestoresRedundancy() {
+		return slot{node: node, isSource: isSource}
+	}
+	return slot{node: node, class: job.Purpose, isSource: isSource}
 }
 
 // jobPlacement says where a job reads and writes.
@@ -86,6 +100,12 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 			fragments = append(fragments, stored)
 		}
 	}
+	if job.Kind == metadata.RebuildFragments && len(job.Targets) == 1 { // a fragment that still exists is copied
+		if index := slices.IndexFunc(fragments, func(stored state.Shard) bool { return stored.Fragment == job.Targets[0].Fragment }); index >= 0 {
+			placed.diskBytes[fragments[index].Disk] = job.Placement.SizeBytes
+			return placed
+		}
+	}
 	if len(replicas) == 0 {
 		// A coordinator reads the first four fragments that exist.
 		slices.SortFunc(fragments, func(left, right state.Shard) int { return cmp.Compare(left.Fragment, right.Fragment) })
@@ -99,7 +119,7 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 	}
 	slices.SortStableFunc(replicas, func(left, right state.Shard) int { return cmp.Compare(l.diskBytes[left.Disk], l.diskBytes[right.Disk]) })
 	for _, stored := range replicas {
-		if occupied := (slot{node: assessed.Disks[stored.Disk].Node, isRepair: assessed.isRepairDue(), isSource: true}); l.slotCounts[occupied] < slotLimit {
+		if occupied := newSlot(job, assessed.Disks[stored.Disk].Node, true); l.slotCounts[occupied] < slotLimit {
 			placed.source, placed.slots, placed.diskBytes[stored.Disk] = stored.ID, []slot{occupied}, readBytes
 			return placed
 		}
@@ -107,38 +127,63 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 	return nil
 }
 
-func getTargetLimit(kind metadata.JobKind, disk *placement.Disk, slotLimit int64) int64 {
-	if kind != metadata.BuildStripe {
+// chooseCoordinator moves the target that coordinates the fewest resyncs to the front. All bytes of a job cross its network.
+func (l jobLoad) chooseCoordinator(job *planner.Job, placed *jobPlacement) {
+	targets := placed.targets
+	for index := range targets {
+		if l.slotCounts[newSlot(job, targets[index].Node, true)] < l.slotCounts[newSlot(job, targets[0].Node, true)] {
+			targets[0], targets[index] = targets[index], targets[0]
+		}
+	}
+	placed.slots = append(placed.slots, newSlot(job, targets[0].Node, true))
+}
+
+// getTargetLimit gives a demoted fragment the limit of a new stripe. With less, it would find slots only on the nodes
+// with the fewest rewrites, and fill their smaller disks.
+func getTargetLimit(job *planner.Job, disk *placement.Disk, slotLimit int64) int64 {
+	if job.Kind != metadata.BuildStripe && (job.Kind != metadata.RebuildFragments || job.Purpose != planner.Demote) {
 		return slotLimit
 	}
 	factor := max(disk.NodeDiskCount/disksPerStripeLimit, 1)
-	if disk.IsIdle {
+	if disk.IsIdle || job.Purpose == planner.Resync { // which mostly waits for the link
 		factor = max(factor, idleStripeFactor)
 	}
 	return int64(factor) * slotLimit
 }
 
-// placeJob returns nil if the job cannot start now. It replaces assessed.Job by its fallback if even an idle site has no
-// room for it.
-func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) *jobPlacement {
-	placed := s.placeJobUnderLoad(s.jobs.load, moveFrom, assessed, chooseTargets)
-	if placed != nil || assessed.Job.Fallback == nil || s.placeJobUnderLoad(newJobLoad(), moveFrom, assessed, chooseTargets) != nil {
-		return placed
+// placeJob returns nil if the job cannot start now, and lacksSpace if only more free space would change that. It replaces
+// assessed.Job by the first of its fallbacks that an idle site has room for, if there is none for the job itself.
+func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) (_ *jobPlacement, lacksSpace bool) {
+	preferred := assessed.Job
+	for ; assessed.Job != nil; assessed.Job = assessed.Job.Fallback {
+		placed := s.placeJobUnderLoad(s.jobs.load, moveFrom, assessed, chooseTargets)
+		if job := assessed.Job; placed == nil && job.Purpose == planner.Repair && job.Urgency <= planner.UrgencyAtRisk && job.Placement.Priority == space.Background && job.Fallback != nil {
+			continue // a stripe without redundancy does not queue for the few disks that have most space
+		}
+		if placed != nil || preferred.Purpose == planner.Rebalance || s.placeJobUnderLoad(jobLoad{}, moveFrom, assessed, chooseTargets) != nil {
+			return placed, false
+		}
 	}
-	assessed.Job = assessed.Job.Fallback
-	return s.placeJobUnderLoad(s.jobs.load, moveFrom, assessed, chooseTargets)
+	assessed.Job = preferred
+	return nil, s.placeJobUnderLoad(jobLoad{}, moveFrom, assessed, func(request placement.Request) []fleet.Target {
+		request.Priority = space.Unlimited
+		return chooseTargets(request)
+	}) != nil
 }
 
 // placeJobUnderLoad chooses the source and the targets whose disks have the least work.
 func (s *Scheduler) placeJobUnderLoad(load jobLoad, moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) *jobPlacement {
-	job, slotLimit, isRepair := assessed.Job, int64(s.options.JobsPerNode), assessed.isRepairDue()
+	job, slotLimit, isRepair := assessed.Job, int64(s.options.JobsPerNode), assessed.Job.Purpose == planner.Repair
+	if job.Urgency == planner.UrgencyLatePurge {
+		slotLimit *= latePurgeFactor
+	}
 	placed := load.chooseSource(assessed, slotLimit)
 	if placed == nil {
 		return nil
 	}
 	request := job.Placement
 	targetBytes := targetPasses * max(request.SizeBytes, 1)
-	request.Count = len(job.Targets)
+	request.Count, request.FlashFreeShare, request.ForbidsFlashFallback = len(job.Targets), s.options.FlashFreeShare, !job.MayUseFlash
 	// The first target coordinates the job, and reads its own replica if it has one.
 	if placed.source != 0 {
 		if index := slices.Index(request.Prefer, placed.slots[0].node); index > 0 {
@@ -150,23 +195,23 @@ func (s *Scheduler) placeJobUnderLoad(load jobLoad, moveFrom cluster.DiskID, ass
 	}
 	// Only a repair passes over a busy node of the right rack. Any other job waits, or its shard would have to move again.
 	request.IsBusy = func(disk *placement.Disk) bool {
-		return load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] >= getTargetLimit(job.Kind, disk, slotLimit)
+		return load.slotCounts[newSlot(job, disk.Node, false)] >= getTargetLimit(job, disk, slotLimit)
 	}
 	request.IsEligible = func(disk *placement.Disk) bool {
 		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(moveFrom, disk.ID, request.SizeBytes) {
 			return false
 		}
-		if disk.IsFlash && !job.MayUseFlash {
-			return false
-		}
-		canWait := job.Urgency > planner.UrgencyRequested
+		canWait := job.Urgency > planner.UrgencyScheduled
 		return (!canWait || !disk.Degraded) && (!isRepair || !request.IsBusy(disk))
 	}
 	if placed.targets = chooseTargets(request); len(placed.targets) < job.MinTargetCount {
 		return nil
 	}
+	if job.Purpose == planner.Resync {
+		load.chooseCoordinator(job, placed)
+	}
 	for _, target := range placed.targets {
-		placed.slots = append(placed.slots, slot{node: target.Node, isRepair: isRepair})
+		placed.slots = append(placed.slots, newSlot(job, target.Node, false))
 		placed.diskBytes[target.ID] += targetBytes
 	}
 	return placed

@@ -1,11 +1,13 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -24,6 +26,14 @@ type rebalancer struct {
 	cursors map[cluster.DiskID]cluster.VolumeID
 	// moves holds the entry whose moveFrom is each disk.
 	moves map[cluster.DiskID]*entry
+	// completedMoves has those whose source may still count the shard.
+	completedMoves []completedMove
+}
+
+type completedMove struct {
+	source    cluster.DiskID
+	sizeBytes int64
+	expiresAt time.Time
 }
 
 func (r *rebalancer) recordMove(job *runningJob, source cluster.DiskID, sizeBytes int64) {
@@ -34,6 +44,18 @@ func (r *rebalancer) recordMove(job *runningJob, source cluster.DiskID, sizeByte
 func (r *rebalancer) endMove(e *entry) {
 	delete(r.moves, e.moveFrom)
 	e.moveFrom = 0
+}
+
+func (r *rebalancer) recordCompletion(job *runningJob, removalDelay time.Duration) {
+	r.completedMoves = append(r.completedMoves, completedMove{job.movedFrom, job.movedBytes, time.Now().Add(removalDelay + protocol.HeartbeatInterval)})
+	r.scheduleFollowUp()
+}
+
+// recordRefusal has the disk's next volume proposed soon, as long as some moves succeed.
+func (r *rebalancer) recordRefusal() {
+	if len(r.completedMoves) > 0 {
+		r.scheduleFollowUp()
+	}
 }
 
 func (r *rebalancer) scheduleFollowUp() {
@@ -49,8 +71,12 @@ func (s *Scheduler) proposeMoves(view state.View, now time.Time) error {
 	r.balance = planner.NewBalance(s.options.Fleet.ListDiskUsage(), s.options.RebalanceTolerance)
 	for _, job := range s.jobs.running {
 		if job.purpose == planner.Rebalance {
-			r.balance.RecordMove(job.movedFrom, job.targets[0].ID, job.movedBytes)
+			r.balance.AddBytes(job.movedFrom, -job.movedBytes) // the target's usage includes its grant
 		}
+	}
+	r.completedMoves = slices.DeleteFunc(r.completedMoves, func(move completedMove) bool { return now.After(move.expiresAt) })
+	for _, move := range r.completedMoves {
+		r.balance.AddBytes(move.source, -move.sizeBytes)
 	}
 	proposedCount := 0
 	for _, disk := range r.balance.ListSources() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/sealing"
@@ -25,21 +26,21 @@ const (
 
 // getSealDeadline returns when an open volume is sealed for its age, or to erase its deleted needles.
 func (s *Scheduler) getSealDeadline(volume *state.Volume) time.Time {
-	return planner.GetEarliest(time.Unix(volume.GetCreatedUnix()+1, 0).Add(s.options.MaxOpenDuration), s.options.Policy.GetEraseTime(volume))
+	return planner.GetEarliest(time.Unix(volume.GetCreatedUnix()+1, 0).Add(s.options.MaxOpenDuration), s.options.Policy.GetPurgeTime(volume))
 }
 
 // scheduleRecovery returns when the volume needs seal recovery, or zero for never.
 func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 	volume, now := assessed.Volume, assessed.Now
 	deadline := s.getSealDeadline(volume)
-	if assessed.IsConfined && assessed.Revise == nil { // a revision may correct the time of creation
+	if assessed.ViolatesRackSpread && assessed.Revise == nil { // a revision may correct the time of creation
 		deadline = planner.GetEarliest(deadline, s.confinements.scheduleSeal(volume, s.options.SealDelay))
 	}
 	need := sealing.AssessVolume(volume, sealing.Situation{
 		IsWriterGone: !volume.Sealed && s.options.Fleet.IsWriterGone(volume.Volume),
 		IsReachable:  func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
 		IsDraining:   func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
-		IsOverdue:    !now.Before(deadline) || e.hasOperation(protocol.OperationSeal),
+		IsOverdue:    !now.Before(deadline) || e.hasOperation(protocol.OperationSeal) || !volume.Sealed && !assessed.ListMarkedNeedles().IsEmpty(),
 	})
 	switch {
 	case need == sealing.NotNeeded:
@@ -60,7 +61,12 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	s.actionCount++
 	s.startAction(e, func() func() {
-		result := s.commitSeal(volume, sealing.DecideSeal(volume, s.options.Site, s.fenceWriteReplicas(volume, true)))
+		results := s.fenceWriteReplicas(volume, true)
+		command := sealing.DecideSeal(volume, s.options.Site, results)
+		if command != nil && s.options.State.GetMeta().ClusterVersion >= cluster.Version4 {
+			command.Tail, command.MayHaveTail = results.AssessTail(), !volume.IsExact
+		}
+		result := s.commitSeal(volume, command)
 		s.options.Recoveries.WithLabelValues(result).Inc()
 		return func() {
 			s.actionCount--
@@ -80,6 +86,7 @@ func (s *Scheduler) VerifyWriterSeal(volume *state.Volume, request protocol.Seal
 			break
 		}
 	}
+	command.Tail, command.MayHaveTail = metadata.TailVerified, request.AppendedCount > *command.FinalLength
 	return command
 }
 

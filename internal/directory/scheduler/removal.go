@@ -129,8 +129,8 @@ func (a *removalAttempt) listUnverified(proof planner.Proof) []state.Shard {
 // proveRemoval returns a valid proof even with an error, which describes the stores that did not answer.
 func (a *removalAttempt) proveRemoval(ctx context.Context) (planner.Proof, planner.Inspections, error) {
 	removal, inspections := *a.assessed.Removal, planner.Inspections{}
-	isTrashErased := a.assessed.Volume.Empty && a.hasCompactionMark(a.assessed)
-	if !isTrashErased && a.options.State.GetMeta().ClusterVersion >= cluster.Version3 { // which records state.Volume.TrashFreeGeneration
+	isTrashPurged := a.assessed.Volume.Empty && a.hasCompactionMark(a.assessed)
+	if !isTrashPurged && a.options.State.GetMeta().ClusterVersion >= cluster.Version3 { // which records state.Volume.TrashFreeGeneration
 		removal.Trash = a.assessed.Trash
 	}
 	// planner.Removal explains why the order matters.

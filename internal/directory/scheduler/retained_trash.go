@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"math"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -26,7 +28,7 @@ func (s *Scheduler) MeasureRetainedTrash(view state.View, disk cluster.DiskID) (
 		} else if assessed.Volume == nil || !assessed.Volume.Empty {
 			continue
 		}
-		if assessed.Tombstones, assessed.Trash, err = view.GetTrash(id, assessed.GetTrashSinceUnix(), assessed.GetLatestTrashUnix()); err != nil {
+		if assessed.Tombstones, assessed.Trash, err = view.GetTrash(id, assessed.GetTrashSinceUnix(), math.MaxInt64); err != nil {
 			return usage, err
 		} else if s.hasCompactionMark(&assessed) || assessed.Trash.CardinalityInRange(0, uint64(assessed.Volume.FinalLength)) == 0 {
 			continue

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/resync"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -49,8 +50,10 @@ type Options struct {
 	JobsPerNode        int
 	// AdoptionDelay is how long a rebuilt directory waits for inventories before it repairs.
 	AdoptionDelay time.Duration
-	// FindErasureObstacle describes a file of the volume that no store can be asked about, or returns "".
-	FindErasureObstacle func(state.View, *state.Volume) (string, error)
+	// RepairGrace is how long a volume with a shard from a reused disk waits for further ones.
+	RepairGrace time.Duration
+	// FindPurgeBlocker describes a file of the volume that no store can be asked about, or returns "".
+	FindPurgeBlocker func(state.View, *state.Volume) (string, error)
 
 	State  *replicated.State
 	Fleet  *fleet.Fleet
@@ -86,6 +89,8 @@ type Scheduler struct {
 	underReplicated           map[cluster.VolumeID]protocol.UnderReplicatedVolume
 	actionCount, removalCount int
 	jobs                      jobTable
+	purges                    purgeTable
+	resync                    *resync.Controller
 	rebalancer                rebalancer
 	operations                map[protocol.OperationID]*operation
 	garbageAges               garbageAges
@@ -100,13 +105,15 @@ type entry struct {
 	heapIndex int
 	// isBusy is set while an action runs, after which the volume is examined again.
 	isBusy bool
-	// preemptJob is set while a job other than a repair runs, and cancelRemoval while a removal does.
-	preemptJob, cancelRemoval context.CancelCauseFunc
+	// preemptJob is set while a job other than a repair runs, and the others while a removal or a resync does.
+	preemptJob, cancelRemoval, cancelResync context.CancelCauseFunc
 
 	// purpose is set while a job waits for capacity, at queued in the backlog of urgency, or for retryAt.
 	purpose planner.Purpose
 	urgency planner.Urgency
 	queued  *list.Element
+	// lacksSpace is set if the latest attempt at a job found no space. It changes only while purpose is empty.
+	lacksSpace bool
 
 	commandRetryAt, measureAt time.Time
 	// failureCount counts the consecutive failures of jobs.
@@ -120,6 +127,7 @@ type entry struct {
 	recoverAt     time.Time
 	recoveryCount int
 
+	purge   purgeProgress
 	removal removalProgress
 	search  searchProgress
 
@@ -139,7 +147,9 @@ func New(term context.Context, options Options) *Scheduler {
 		writers:         map[string]map[cluster.VolumeID]struct{}{},
 		underReplicated: map[cluster.VolumeID]protocol.UnderReplicatedVolume{},
 		jobs:            newJobTable(),
+		purges:          newPurgeTable(),
 		confinements:    confinementTable{},
+		resync:          resync.NewController(),
 		garbageAges:     newGarbageAges(options.Policy.EraseDeadline),
 		rebalancer:      rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
 		operations:      map[protocol.OperationID]*operation{},
@@ -156,6 +166,7 @@ func (s *Scheduler) Run() {
 	s.mutex.Lock()
 	s.startScans()
 	s.mutex.Unlock()
+	s.actions.Go(s.runSurveys)
 	for s.term.Err() == nil {
 		delay := maxRoundInterval
 		if s.options.State.GetMeta().IsImported() {
@@ -199,6 +210,9 @@ func (s *Scheduler) getRoundDelay() time.Duration {
 		return 0
 	}
 	nextAt := planner.GetEarliest(time.Now().Add(maxRoundInterval), s.rebalancer.nextAt)
+	if s.resync.CountVolumes() > 0 {
+		nextAt = planner.GetEarliest(nextAt, s.jobs.dispatchAt)
+	}
 	if len(s.timers) > 0 {
 		nextAt = planner.GetEarliest(nextAt, s.timers[0].dueAt)
 	}
@@ -234,7 +248,7 @@ func (s *Scheduler) startAction(e *entry, act func() (finish func())) {
 		finish := act()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		e.isBusy, e.preemptJob, e.cancelRemoval = false, nil, nil
+		e.isBusy, e.preemptJob, e.cancelRemoval, e.cancelResync = false, nil, nil, nil
 		finish()
 		s.scheduleEntry(e, time.Now())
 		s.inbox.signal.Notify()

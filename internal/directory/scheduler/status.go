@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,7 +11,10 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-const maxListedJobs = 100
+const (
+	maxListedJobs   = 100
+	waitingForSpace = "waiting for space"
+)
 
 // FillStatus sets the fields of status that concern redundancy and jobs.
 func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
@@ -18,15 +22,23 @@ func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status.Volumes.IsCounting = s.scans.isCounting()
-	for _, underReplication := range s.underReplicated {
-		status.Volumes.AddUnderReplication(underReplication)
+	for id, underReplication := range s.underReplicated {
+		if !s.resync.HasVolume(id) {
+			status.Volumes.AddUnderReplication(underReplication)
+		}
 	}
 	summary := protocol.JobSummary{
-		RunningCounts: map[string]int{}, BacklogCounts: map[string]int{},
-		CompletedCount: s.jobs.completedCount, FailedCount: s.jobs.failedCount, LastFailure: s.jobs.lastFailure,
+		RunningCounts: map[string]int{}, BacklogCounts: map[string]int{}, NoSpaceCounts: map[string]int{},
+		CompletedCount: s.jobs.completedCount, FailedCount: s.jobs.failedCount, LastFailure: s.jobs.lastFailure, IsYielding: s.options.Fleet.ShouldJobsYield(),
 	}
 	for _, purpose := range planner.Purposes {
 		summary.RunningCounts[string(purpose)], summary.BacklogCounts[string(purpose)] = 0, s.jobs.waitingCounts[purpose]
+		summary.NoSpaceCounts[string(purpose)] = s.jobs.noSpaceCounts[purpose]
+	}
+	for index, o := range status.Operations {
+		if count := s.jobs.noSpaceCounts[planner.Drain]; count > 0 && o.Kind == protocol.OperationDrain && !o.Finished {
+			status.Operations[index].Problems = append(status.Operations[index].Problems, fmt.Sprintf("%d of the site's drain jobs are %s", count, waitingForSpace))
+		}
 	}
 	oldestFirst := func(left, right *runningJob) int { return left.startedAt.Compare(right.startedAt) }
 	for _, job := range slices.SortedFunc(maps.Values(s.jobs.running), oldestFirst) {
@@ -40,6 +52,7 @@ func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
 		}
 	}
 	status.Jobs = summary
+	s.fillResyncStatus(status)
 }
 
 // ListOperations returns the running and recent operations of this term.
@@ -67,6 +80,8 @@ func (s *Scheduler) ListUnderReplicated(start cluster.VolumeID, limit int) (resp
 		case e == nil:
 		case e.isBusy:
 			underReplication.Repair = "running"
+		case e.lacksSpace:
+			underReplication.Repair = waitingForSpace
 		case e.lastFailure != "":
 			underReplication.Repair = e.lastFailure
 		case e.queued != nil:

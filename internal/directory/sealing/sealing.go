@@ -57,6 +57,14 @@ func (r FenceResults) FindLeastExactCount(site cluster.Site) (least *cluster.Seq
 	return least
 }
 
+// AssessTail returns the state of a provisional length that covers the results.
+func (r FenceResults) AssessTail() metadata.TailState {
+	if r.FindLeastExactCount(cluster.SiteA) == nil && r.FindLeastExactCount(cluster.SiteB) == nil {
+		return metadata.TailUnverified
+	}
+	return metadata.TailVerified
+}
+
 // DecideSeal returns the command that records the results in site, or nil if the volume may still take appends.
 func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *state.SealVolume {
 	var exactCounts []cluster.Sequence

@@ -7,6 +7,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus/sitestream"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -86,7 +87,7 @@ func readDigests(view state.View, start cluster.VolumeID) (digests []protocol.To
 func (s *Sender) resendTombstones(ctx context.Context, peer metadata.PeerIdentity, view state.View, volumes []cluster.VolumeID) error {
 	for len(volumes) > 0 {
 		request := metadata.SyncBatch{IsRepair: true}
-		for byteCount := 0; len(volumes) > 0 && byteCount < maxPushBytes; volumes = volumes[1:] {
+		for byteCount := 0; len(volumes) > 0 && byteCount < sitestream.MaxPushBytes; volumes = volumes[1:] {
 			page, _, err := view.ReadScanPage(metadata.ScanPosition{InTombstones: true, NextVolume: volumes[0]}, 1) // one volume
 			if err != nil {
 				return err

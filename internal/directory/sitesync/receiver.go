@@ -28,6 +28,7 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, request met
 	if err == nil {
 		err = reconcileExpiredSummaries(local, request)
 	}
+	request.MarkHistoryGap(local.GetLatestTime())
 	if err == nil && (request.IsRepair || request.Page != nil && local.GetMeta().Origin != 0) {
 		request.SyncRecords, err = local.SelectNewSyncRecords(request.SyncRecords)
 	}

@@ -4,53 +4,36 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus/sitestream"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-const (
-	probeInterval = 300 * time.Millisecond
-	retryDelay    = 100 * time.Millisecond
-	// The outbox is trimmed every trimInterval if it has minTrimEntries that are confirmed, and otherwise after
-	// maxTrimInterval. The next leader sends the untrimmed ones again.
-	trimInterval    = time.Second
-	maxTrimInterval = 5 * time.Second
-	minTrimEntries  = 32
-	// A push may take baseTimeout plus the time for its size at minBytesPerSecond.
-	baseTimeout       = 2 * time.Second
-	minBytesPerSecond = 256 << 10
-
-	// maxPushesInFlight covers a record every 5 ms over a round trip of 160 ms.
-	maxPushesInFlight = 32
-	// maxPushBytes bounds how long one import occupies the receiver's Raft goroutine. One outbox entry may exceed it.
-	maxPushBytes = 128 << 10
-	maxPageBytes = 512 << 10
-)
+// LinkTimeout is how long the other directory may confirm nothing before the link counts as down.
+const LinkTimeout = sitestream.LinkTimeout
 
 // Sender pushes sync records to the other site during one term of leadership.
 type Sender struct {
-	*Link
+	*sitestream.Stream
 	local                *replicated.State
 	peer                 *rpc.DirectoryClient
 	logger               *slog.Logger
-	signal               wakeup.Signal
 	peerPlacementProblem atomic.Value
 	hasNodeChanges       atomic.Bool
 }
 
 // NewSender returns a sender, which assumes that the link is up for the first LinkTimeout.
 func NewSender(local *replicated.State, peer *rpc.DirectoryClient, logger *slog.Logger) *Sender {
-	return &Sender{Link: newLink(local.GetMeta().OutboxStart), local: local, peer: peer, logger: logger, signal: wakeup.NewSignal()}
+	s := &Sender{local: local, peer: peer, logger: logger}
+	s.Stream = sitestream.NewStream(s, logger)
+	return s
 }
 
 // AwaitConfirmation returns once a quorum in each site has durably applied the outbox entries below end, or the link is down.
@@ -58,7 +41,7 @@ func (s *Sender) AwaitConfirmation(ctx context.Context, end uint64) error {
 	if err := s.local.Group.AwaitAppliedQuorum(ctx); err != nil {
 		return err
 	}
-	return s.awaitStatus(ctx, func(status Status) bool { return status.ConfirmedEnd >= end })
+	return s.AwaitConfirmedEnd(ctx, end)
 }
 
 // HandleChanges wakes the sender for new outbox entries.
@@ -66,7 +49,7 @@ func (s *Sender) HandleChanges(changes state.Changes) {
 	if len(changes.Nodes) > 0 {
 		s.hasNodeChanges.Store(true)
 	}
-	s.signal.Notify()
+	s.Signal.Notify()
 }
 
 // HandleRestore does nothing, because a leader installs no snapshot.
@@ -75,19 +58,7 @@ func (s *Sender) HandleRestore() {}
 // Run pushes until ctx ends.
 func (s *Sender) Run(ctx context.Context) {
 	defer s.local.AddObserver(s)()
-	var trimmer sync.WaitGroup
-	defer trimmer.Wait()
-	trimmer.Go(func() { s.trimOutbox(ctx) })
-	for {
-		err := s.runSession(ctx)
-		if ctx.Err() != nil {
-			return
-		}
-		if s.recordFailure(err) {
-			s.logger.Warn("sync with the other site is interrupted", "error", err)
-		}
-		wakeup.Sleep(ctx, retryDelay)
-	}
+	s.RunSessions(ctx, s.runSession)
 }
 
 // runSession serves one epoch of the peer until the first failure.
@@ -106,9 +77,10 @@ func (s *Sender) runSession(ctx context.Context) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	pushes := make(chan *push, maxPushesInFlight-1)
-	group.Go(func() error { return s.startPushes(ctx, group, peer, pushes) })
-	group.Go(func() error { return s.confirmPushes(ctx, pushes) })
+	announcer := gatewayAnnouncer{Sender: s}
+	group.Go(func() error {
+		return s.PushOutbox(ctx, s.GetStatus().ConfirmedEnd, func(start uint64) (sitestream.Push, error) { return s.preparePush(peer, &announcer, start) })
+	})
 	group.Go(func() error {
 		s.compareTombstones(ctx, peer)
 		return nil
@@ -127,15 +99,18 @@ func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch
 	if err != nil {
 		return protocol.PushSyncRecordsResponse{}, err
 	}
-	if mark := s.GetStatus().ConfirmedBy; mark.Incarnation == request.Sender.Peer {
+	if mark := s.GetStatus().ConfirmedBy; mark.History == uint64(request.Sender.Peer) {
 		request.Sender.Marks.Confirmed = max(request.Sender.Marks.Confirmed, mark.Version)
 	}
-	const approximateVolumeBytes, approximateSetBytes = 400, 16
+	const approximateVolumeBytes, approximateSetBytes, approximateRecordBytes = 400, 16, 40
 	byteCount := approximateVolumeBytes * len(request.SyncRecords.Volumes)
 	for _, set := range request.SyncRecords.Tombstones {
 		byteCount += approximateSetBytes + len(set.Bitmap)
 	}
-	ctx, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
+	for _, record := range request.SyncRecords.DeleteRecords {
+		byteCount += approximateRecordBytes + len(record.Request.IDs)
+	}
+	ctx, cancel := context.WithTimeout(ctx, sitestream.GetPushTimeout(byteCount))
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, s.peer, protocol.PushSyncRecords, request)
 	s.peerPlacementProblem.Store(response.PlacementProblem)
@@ -168,12 +143,12 @@ func (s *Sender) sendScan(ctx context.Context, peer metadata.PeerIdentity, posit
 		return err
 	}
 	s.logger.Info("sending all sync records to the other site's directory", "peer_incarnation", peer.Incarnation)
-	s.recordScan()
+	s.RecordScan()
 	for !position.Complete {
 		page := metadata.ScanPage{Receiver: peer.Incarnation, Start: position}
 		var syncRecords metadata.SyncRecords
 		err := s.local.View(func(view state.View) (err error) {
-			syncRecords, page.End, err = view.ReadScanPage(position, maxPageBytes)
+			syncRecords, page.End, err = view.ReadScanPage(position, sitestream.MaxPageBytes)
 			return err
 		})
 		if err != nil {
@@ -188,87 +163,39 @@ func (s *Sender) sendScan(ctx context.Context, peer metadata.PeerIdentity, posit
 	return nil
 }
 
-// push is a request for the outbox entries below end. done is closed once it has succeeded.
-type push struct {
-	end         uint64
-	confirmedBy metadata.Cursor
-	roundTrip   time.Duration
-	done        chan struct{}
-}
-
-// startPushes sends new outbox entries at once, and a probe when there are none. Entries that arrive while the
-// pipeline is full share a request.
-func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer metadata.PeerIdentity, pushes chan<- *push) error {
-	next, announcer := s.GetStatus().ConfirmedEnd, gatewayAnnouncer{Sender: s}
-	for sentAt := (time.Time{}); ctx.Err() == nil; {
-		var syncRecords metadata.SyncRecords
-		if s.local.GetMeta().OutboxEnd > next {
-			err := s.local.View(func(view state.View) (err error) {
-				syncRecords, next, err = view.ReadOutbox(next, maxPushBytes)
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		} else if delay := probeInterval - time.Since(sentAt); delay > 0 {
-			s.signal.Wait(ctx, delay)
-			continue
-		}
-		gatewayDisks, err := announcer.listNewDisks()
-		if err != nil {
-			return err
-		}
-		syncRecords.KnownDisks = append(syncRecords.KnownDisks, gatewayDisks...)
-		sentAt = time.Now()
-		started, startedAt := &push{end: next, done: make(chan struct{})}, sentAt
-		group.Go(func() error {
-			response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords})
-			if err == nil {
-				started.roundTrip = time.Since(startedAt)
-				started.confirmedBy = metadata.Cursor{Incarnation: peer.Incarnation, Version: response.Receiver.Version}
-				close(started.done)
-			}
+func (s *Sender) preparePush(peer metadata.PeerIdentity, announcer *gatewayAnnouncer, start uint64) (sitestream.Push, error) {
+	push := sitestream.Push{End: start}
+	var syncRecords metadata.SyncRecords
+	if s.local.GetMeta().OutboxEnd > start {
+		err := s.local.View(func(view state.View) (err error) {
+			syncRecords, push.End, err = view.ReadOutbox(start, sitestream.MaxPushBytes)
 			return err
 		})
-		select {
-		case pushes <- started:
-		case <-ctx.Done():
+		if err != nil {
+			return push, err
 		}
 	}
-	return ctx.Err()
+	gatewayDisks, err := announcer.listNewDisks()
+	syncRecords.KnownDisks = append(syncRecords.KnownDisks, gatewayDisks...)
+	push.Send = func(ctx context.Context) (sitestream.Position, error) {
+		response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords})
+		return sitestream.Position{History: uint64(peer.Incarnation), Version: response.Receiver.Version}, err
+	}
+	return push, err
 }
 
-// confirmPushes advances the confirmed position in the order of sending.
-func (s *Sender) confirmPushes(ctx context.Context, pushes <-chan *push) error {
-	for {
-		var oldest *push
-		select {
-		case oldest = <-pushes:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		select {
-		case <-oldest.done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if s.recordProgress(oldest.end, oldest.confirmedBy, oldest.roundTrip) {
-			s.logger.Info("in sync with the other site", "round_trip", oldest.roundTrip)
-		}
-	}
+// GetOutboxBounds implements sitestream.Outbox.
+func (s *Sender) GetOutboxBounds() (start, end uint64) {
+	meta := s.local.GetMeta()
+	return meta.OutboxStart, meta.OutboxEnd
 }
 
-// trimOutbox also commits the mark of the confirmations, so it continues while the link is down.
-func (s *Sender) trimOutbox(ctx context.Context) {
-	for trimmedAt := (time.Time{}); ctx.Err() == nil; wakeup.Sleep(ctx, trimInterval) {
-		meta, status := s.local.GetMeta(), s.GetStatus()
-		start, end := meta.OutboxStart, status.ConfirmedEnd
-		isDue := end >= start+minTrimEntries || end > start && time.Since(trimmedAt) >= maxTrimInterval
-		if isDue && status.ConfirmedBy.Incarnation == meta.Peer {
-			trimmedAt = time.Now()
-			if _, err := s.local.Propose(ctx, state.TrimOutbox{Peer: meta.Peer, End: end, PeerVersion: status.ConfirmedBy.Version}); err != nil {
-				s.logger.Debug("cannot trim the outbox", "error", err)
-			}
-		}
+// TrimOutbox implements sitestream.Outbox.
+func (s *Sender) TrimOutbox(ctx context.Context, end uint64, confirmedBy sitestream.Position) error {
+	peer := s.local.GetMeta().Peer
+	if confirmedBy.History != uint64(peer) {
+		return fmt.Errorf("directory %#x confirmed the entries, expected %#x", confirmedBy.History, peer)
 	}
+	_, err := s.local.Propose(ctx, state.TrimOutbox{Peer: peer, End: end, PeerVersion: confirmedBy.Version})
+	return err
 }

@@ -28,6 +28,30 @@ var kindVersions = map[string]cluster.Version{
 	"AddIncompleteManifests": cluster.Version3,
 	"SetCollectionBlocked":   cluster.Version3,
 	"RaiseMinLengths":        cluster.Version3,
+
+	"RecordBackup":     cluster.Version4,
+	"RecordPurge":      cluster.Version4,
+	"RecordTableGroup": cluster.Version4,
+
+	"MergeDeployments": cluster.Version4,
+
+	"TrimHistory": cluster.Version4,
+
+	"BeginRecount":    cluster.Version4,
+	"InitializeUsage": cluster.Version4,
+	"MergeTenancy":    cluster.Version4,
+	"PublishUsage":    cluster.Version4,
+	"RecountUsage":    cluster.Version4,
+
+	"SetResyncLimits": cluster.Version4,
+
+	"ForgetLinks":         cluster.Version4,
+	"MarkVolumesExamined": cluster.Version4,
+	"RecordDuplicates":    cluster.Version4,
+	"SettleNeedles":       cluster.Version4,
+
+	"RecordTime":       cluster.Version4,
+	"RedateTombstones": cluster.Version4,
 }
 
 // GetKindVersion returns the first cluster version under which a kind of command is proposed.
@@ -46,8 +70,14 @@ func (c RaiseClusterVersion) applyTo(t *transaction) error {
 		if t.meta.ClusterVersion == cluster.Version2 {
 			t.migrateToVersion2()
 		}
-		if t.meta.ClusterVersion == cluster.Version3 {
+		if t.meta.ClusterVersion == cluster.Version3 || t.meta.ClusterVersion == cluster.Version4 {
 			t.publishAllDisks()
+		}
+		if t.meta.ClusterVersion == cluster.Version4 {
+			t.trackOpenVolumes()
+		}
+		if t.meta.ClusterVersion == cluster.Version4 {
+			t.beginHistory()
 		}
 	}
 	return nil

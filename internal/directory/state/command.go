@@ -93,7 +93,7 @@ func ApplyCommand(batch *pebble.Batch, entry []byte) (Result, Changes, error) {
 		return Result{}, Changes{}, err
 	}
 	meta.ClusterVersion = cmp.Or(meta.ClusterVersion, cluster.Version(entry[0]))
-	t := transaction{view: view, batch: batch, nowUnix: timeUnix, meta: meta, disks: map[cluster.DiskID]*Disk{}}
+	t := transaction{view: view, batch: batch, proposedVersion: cluster.Version(entry[0]), nowUnix: timeUnix, meta: meta, disks: map[cluster.DiskID]*Disk{}}
 	if rejection := command.applyTo(&t); rejection != nil {
 		return Result{Rejection: rejection}, Changes{Meta: meta, PreviousVersion: meta.Version}, t.err
 	}

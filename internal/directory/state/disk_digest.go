@@ -10,7 +10,7 @@ func (v View) DigestDisk(disk cluster.DiskID) (digest metadata.InventoryDigest, 
 	err = v.ScanDiskShards(disk, 0, func(key DiskShardKey, summary ShardSummary) bool {
 		digest.AddShard(metadata.ShardReport{
 			Info: cluster.ShardInfo{Volume: key.Volume, Shard: key.Shard},
-			End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged,
+			End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged, Purged: summary.Purged, IsUnverified: summary.IsUnverified,
 		})
 		return true
 	})

@@ -14,7 +14,7 @@ import (
 
 // A volume that will never need a shard again is dropped: a summary replaces its record and route. The summary lets the
 // site remove a file that an old disk brings back, and recognize a reissued ID. It permits nothing that the record did
-// not: a removal still needs its proof, and not-found still needs a tombstone. See journal/dropped-volumes.md.
+// not: a removal still needs its proof, and not-found still needs a tombstone. See journal/decisions/directory/dropped-volumes.md.
 
 // volumeSummary is stored as its fields in order, big-endian.
 type volumeSummary struct {
@@ -38,13 +38,16 @@ func (v *Volume) ReduceToSummary() { *v = *v.getSummary().toVolume(v.Volume.ID) 
 
 func (v *Volume) getSummary() volumeSummary {
 	return volumeSummary{
-		Salt: v.Volume.Salt, FinalLength: v.FinalLength, WriterProcess: v.Volume.WriterProcess,
+		Salt: v.Volume.Salt, FinalLength: v.FinalLength, WriterProcess: v.Volume.GetWriter(),
 		CreatedUnix: uint32(v.GetCreatedUnix()), SealedUnix: uint32(v.SealedUnix),
 	}
 }
 
 func (s volumeSummary) toVolume(id cluster.VolumeID) *Volume {
 	created := cluster.Volume{ID: id, Salt: s.Salt, WriterProcess: s.WriterProcess, CreatedUnix: int64(s.CreatedUnix)}
+	if s.CreatedUnix == 0 { // adopted
+		created.WriterProcess, created.StoredWriter = 0, s.WriterProcess
+	}
 	return &Volume{
 		VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: created, IsSummary: true, Sealed: true, IsExact: true, FinalLength: s.FinalLength},
 		SealedUnix:       int64(s.SealedUnix), Empty: true,

@@ -118,6 +118,8 @@ func (c MergeBranch) applyTo(t *transaction) error {
 	t.mergeSkippedStores(merged.SkippedStores)
 	merged.KnownDisks = t.mergeKnownDisks(merged.KnownDisks)
 	t.mergeCopyLinks(merged.CopyLinks)
+	t.mergeTenancy(merged.Tenancy)
+	merged.DeleteRecords = t.mergeHistory(merged)
 	for _, syncRecord := range c.SyncRecords.Volumes {
 		if t.findReissuedVolume(syncRecord) == nil {
 			t.mergeVolumeSyncRecord(syncRecord)

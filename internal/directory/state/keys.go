@@ -20,6 +20,17 @@
 //	u volume disk         empty: the disk was abandoned with a shard of the volume
 //	j object copy         metadata.CopyLink; each needle is a volume and a sequence number
 //	b copy object         the key of that link, if the copy expires
+//	h time digest         metadata.DeleteRecord
+//	H                     HistorySummary
+//	T tenant              metadata.Tenant
+//	K access key          metadata.Credential
+//	C gen. expiry tenant  metadata.Usage of one generation of counters
+//	q                     UsageStatus
+//	G                     metadata.ClusterUsage
+//	U volume              UnsettledVolume
+//	E volume              UnexaminedVolume
+//	N needle              metadata.UnacknowledgedNeedle whose idempotency record may still choose a winner
+//	W needle              metadata.Duplicate whose winner is live
 //	O                     SetOperations: the running and failed operations
 //	r disk volume shard    only in cluster version 1: a removal order that is not acknowledged
 //	x shard                only in cluster version 1: the shard is retired
@@ -53,8 +64,21 @@ const (
 	prefixRemoval      = 'r'
 	prefixRetired      = 'x'
 
+	prefixUnsettledVolume  = 'U'
+	prefixUndecidedNeedle  = 'N'
+	prefixUnexaminedVolume = 'E'
+	prefixDuplicate        = 'W'
+
 	prefixRegisterLayout = 'y'
 	prefixOperations     = 'O'
+	prefixHistory        = 'h'
+	prefixHistorySummary = 'H'
+
+	prefixTenant       = 'T'
+	prefixCredential   = 'K'
+	prefixUsageCounter = 'C'
+	prefixUsageStatus  = 'q'
+	prefixClusterUsage = 'G'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {

@@ -9,14 +9,31 @@ import (
 
 const knownDisksPerOutboxEntry = 1000
 
+func makeKnownDiskKey(site cluster.Site, id cluster.DiskID) []byte {
+	return makeKey(prefixKnownDisk, uint64(site), uint64(id))
+}
+
 func (t *transaction) mergeKnownDisks(disks []metadata.KnownDisk) (changed []metadata.KnownDisk) {
 	for _, disk := range disks {
-		if key := makeKey(prefixKnownDisk, uint64(disk.Site), uint64(disk.ID)); disk.IsDestroyed || !t.hasKey(key) {
+		key := makeKnownDiskKey(disk.Site, disk.ID)
+		known, err := getRecord[metadata.KnownDisk](t.view, key)
+		if t.recordError(err); known == nil || disk.Supersedes(*known) {
 			t.setRecord(key, disk)
-			changed = append(changed, disk)
+			known, changed = &disk, append(changed, disk)
 		}
+		t.refuteDestruction(*known)
 	}
 	return changed
+}
+
+// refuteDestruction begins a new generation of a disk that counts as destroyed, although a node of this site has it.
+func (t *transaction) refuteDestruction(known metadata.KnownDisk) {
+	if !known.IsDestroyed || known.Site != t.meta.Incarnation.GetSite() || t.meta.ClusterVersion < cluster.Version4 {
+		return
+	}
+	if disk := t.getDisk(known.ID); disk != nil && !disk.Abandoned {
+		t.publishKnownDisks([]metadata.KnownDisk{{ID: known.ID, Site: known.Site, Node: disk.Node, Generation: known.Generation + 1}})
+	}
 }
 
 func (t *transaction) publishKnownDisks(disks []metadata.KnownDisk) {
@@ -89,7 +106,7 @@ func (v View) ListKnownDiskIDs(site cluster.Site) ([]cluster.DiskID, error) {
 func (v View) FindGatewayDisk(site cluster.Site, nodeName string) (metadata.KnownDisk, error) {
 	for generation := uint32(0); ; generation++ {
 		disk := metadata.NewGatewayDisk(site, nodeName, generation)
-		known, err := getRecord[metadata.KnownDisk](v, makeKey(prefixKnownDisk, uint64(site), uint64(disk.ID)))
+		known, err := getRecord[metadata.KnownDisk](v, makeKnownDiskKey(site, disk.ID))
 		if err != nil || known == nil || !known.IsDestroyed {
 			return disk, err
 		}
@@ -113,7 +130,7 @@ func (v View) listDiskIDs(prefix []byte) (ids []cluster.DiskID, err error) {
 // with its last node. site is the directory's own.
 func (v View) SelectDepartedDisks(site cluster.Site, ids []cluster.DiskID) (departed []metadata.KnownDisk, _ error) {
 	for _, id := range ids {
-		known, err := getRecord[metadata.KnownDisk](v, makeKey(prefixKnownDisk, uint64(site), uint64(id)))
+		known, err := getRecord[metadata.KnownDisk](v, makeKnownDiskKey(site, id))
 		if err != nil {
 			return nil, err
 		}

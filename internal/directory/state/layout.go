@@ -40,25 +40,25 @@ func (v *Volume) IsComplete(stored Shard) bool {
 }
 
 // IsCompleteTo reports whether a shard is undamaged and covers its part of a volume of the given length.
-func (c Shard) IsCompleteTo(length cluster.Sequence) bool {
-	return !c.Damaged && (c.Open || c.GetVolumeLength() >= length)
+func (s Shard) IsCompleteTo(length cluster.Sequence) bool {
+	return !s.Damaged && (s.Open || s.GetVolumeLength() >= length)
 }
 
 // GetVolumeLength returns the length of the replica, or of the fragment's stripe.
-func (c Shard) GetVolumeLength() cluster.Sequence {
-	if c.Stripe != nil {
-		return c.Stripe.Bounds[cluster.DataFragments]
+func (s Shard) GetVolumeLength() cluster.Sequence {
+	if s.Stripe != nil {
+		return s.Stripe.Bounds[cluster.DataFragments]
 	}
-	return c.End
+	return s.End
 }
 
 // GetRange returns the sequence numbers that the shard stores as records. The range of a parity fragment is empty.
-func (c Shard) GetRange() (start, end cluster.Sequence) {
+func (s Shard) GetRange() (start, end cluster.Sequence) {
 	switch {
-	case c.Stripe == nil:
-		return 0, c.End
-	case c.Fragment < cluster.DataFragments:
-		return c.Stripe.Bounds[c.Fragment], c.Stripe.Bounds[c.Fragment+1]
+	case s.Stripe == nil:
+		return 0, s.End
+	case s.Fragment < cluster.DataFragments:
+		return s.Stripe.Bounds[s.Fragment], s.Stripe.Bounds[s.Fragment+1]
 	}
 	return 0, 0
 }
@@ -71,7 +71,7 @@ func (v *Volume) MayBeLonger() bool {
 }
 
 // IsBlank reports whether no content of the shard is known. Its file may not exist, or may not open.
-func (c Shard) IsBlank() bool { return !c.Open && c.Stripe == nil && c.End == 0 && c.SizeBytes == 0 }
+func (s Shard) IsBlank() bool { return !s.Open && s.Stripe == nil && s.End == 0 && s.SizeBytes == 0 }
 
 // FindStripe returns the stripe that serves the volume, or nil if replicas do. A layout that covers the
 // volume's length wins, and then the later generation.
@@ -106,11 +106,11 @@ func (v *Volume) countFragments(stripe cluster.JobID) int {
 }
 
 // IsInLayout reports whether a shard belongs to stripe or, if that is nil, is a replica.
-func (c Shard) IsInLayout(stripe *cluster.Stripe) bool {
-	if stripe == nil || c.Stripe == nil {
-		return stripe == nil && c.Stripe == nil
+func (s Shard) IsInLayout(stripe *cluster.Stripe) bool {
+	if stripe == nil || s.Stripe == nil {
+		return stripe == nil && s.Stripe == nil
 	}
-	return c.Stripe.ID == stripe.ID
+	return s.Stripe.ID == stripe.ID
 }
 
 // GetRoute returns the volume's route. Complete shards take precedence, but the others still hold most needles.
@@ -135,8 +135,11 @@ func (v *Volume) GetRoute() cluster.Route {
 
 // needsPendingWork reports whether the record alone shows that the leader has work to do or to watch.
 func (v *Volume) needsPendingWork() bool {
+	if v.HasUnverifiedTail() {
+		return true
+	}
 	if !v.IsLengthConfirmed() || v.MissingCount > 0 || v.ViolatesRackSpread || v.Job != nil ||
-		slices.ContainsFunc(v.Shards, func(c Shard) bool { return c.Open || !v.IsComplete(c) }) {
+		slices.ContainsFunc(v.Shards, func(c Shard) bool { return c.Open || c.IsUnverified || !v.IsComplete(c) || v.NeedsRepeatedPurge(c) }) {
 		return true
 	}
 	if v.Empty {

@@ -29,13 +29,15 @@ func (n Node) IsReserved(now time.Time) bool { return now.Unix() < n.ReservedUnt
 type SetDiskDraining struct {
 	Disk     cluster.DiskID `cbor:"Disk"`
 	Draining bool           `cbor:"Draining"`
+	IsForced bool           `cbor:"IsForced,omitempty" since:"4"`
 }
 
 func (c SetDiskDraining) applyTo(t *transaction) error {
 	if t.getDisk(c.Disk) == nil {
 		return newConflict("disk %s is not registered", c.Disk)
 	}
-	t.editDisk(c.Disk).Draining = c.Draining
+	disk := t.editDisk(c.Disk)
+	disk.Draining, disk.IsDrainForced = c.Draining, c.Draining && c.IsForced
 	return nil
 }
 
@@ -49,6 +51,7 @@ func (c AbandonDisk) applyTo(t *transaction) error {
 		return newConflict("disk %s is unknown, or a node still reports it", c.Disk)
 	}
 	t.detachDisk(c.Disk, true)
-	t.editDisk(c.Disk).Draining = false
+	disk := t.editDisk(c.Disk)
+	disk.Draining, disk.IsDrainForced = false, false
 	return nil
 }

@@ -158,6 +158,7 @@ func (t *transaction) listImpairedDisks(node *Node) (impaired []cluster.DiskID) 
 type SetDraining struct {
 	Node     string `cbor:"Node"`
 	Draining bool   `cbor:"Draining"`
+	IsForced bool   `cbor:"IsForced,omitempty" since:"4"`
 }
 
 func (c SetDraining) applyTo(t *transaction) error {
@@ -165,7 +166,7 @@ func (c SetDraining) applyTo(t *transaction) error {
 	if err != nil {
 		return err
 	}
-	node.Draining = c.Draining
+	node.Draining, node.IsDrainForced = c.Draining, c.Draining && c.IsForced
 	t.putNode(node)
 	return nil
 }
@@ -202,7 +203,7 @@ func (c RemoveNode) applyTo(t *transaction) error {
 		t.detachDisk(id, true)
 	}
 	t.settleSkippedStore(c.Node)
-	node.Removed, node.Draining, node.Node.Disks = true, false, nil
+	node.Removed, node.Draining, node.IsDrainForced, node.Node.Disks = true, false, false, nil
 	t.putNode(node)
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
 )
 
 // Meta is the directory's singleton record.
@@ -15,6 +17,8 @@ type Meta struct {
 	// Incarnation is zero until the first leader has generated the directory's key.
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
 	Keys        []cluster.Key       `cbor:"Keys"`
+	// LostKeys has the incarnations that a reported shard has named while Keys lacked them.
+	LostKeys []cluster.Incarnation `cbor:"LostKeys,omitempty" since:"4"`
 	// Peer is the other site's current directory. Every other key of that site belongs to a replaced one.
 	Peer cluster.Incarnation `cbor:"Peer"`
 	// Origin is the incarnation from the bootstrap if a rollback has ended it, and otherwise zero.
@@ -35,17 +39,31 @@ type Meta struct {
 	Version     uint64 `cbor:"Version"`
 	KeysVersion uint64 `cbor:"KeysVersion"`
 	FeedVersion uint64 `cbor:"FeedVersion"`
+	// TenancyVersion is Version at the last change of a tenant or a credential.
+	TenancyVersion uint64 `cbor:"TenancyVersion,omitempty" since:"4"`
 	// VolumeCounter is the counter of the next volume ID.
 	VolumeCounter uint64 `cbor:"VolumeCounter"`
 	// CounterEpoch is the EpochStart under which VolumeCounter last skipped IDs.
 	CounterEpoch uint64 `cbor:"CounterEpoch,omitempty" since:"3"`
 	// AdoptedCount is the number of volumes that have entered the state from a shard instead of an allocation.
 	AdoptedCount uint64 `cbor:"AdoptedCount,omitempty" since:"3"`
+	// FirstLinkedVolume bounds HasAllVolumeLinks.
+	FirstLinkedVolume cluster.VolumeID `cbor:"FirstLinkedVolume,omitempty" since:"4"`
 	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
 	OutboxStart uint64 `cbor:"OutboxStart"`
 	OutboxEnd   uint64 `cbor:"OutboxEnd"`
 	// CollectionBlockedUnix is since when every search for abandoned parts has left out some volume, or zero.
 	CollectionBlockedUnix int64 `cbor:"CollectionBlockedUnix,omitempty" since:"3"`
+	// Time is the elapsed time.
+	Time sitetime.Record `cbor:"Time,omitzero" since:"4"`
+	// TableGroup is the name table's group in the members' processes.
+	TableGroup protocol.TableGroup `cbor:"TableGroup,omitzero" since:"4"`
+	// ResyncLimits are those that an operator has set.
+	ResyncLimits protocol.ResyncLimits `cbor:"ResyncLimits,omitzero" since:"4"`
+	// BackupUnix is when the last complete backup was saved, or zero.
+	BackupUnix int64 `cbor:"BackupUnix,omitempty" since:"4"`
+	// Deployments has the generations of each site that was substituted.
+	Deployments metadata.Deployments `cbor:"Deployments,omitempty" since:"4"`
 	// VolumeCounts is indexed by Class.
 	VolumeCounts [ClassCount]int64 `cbor:"VolumeCounts"`
 }
@@ -83,8 +101,10 @@ type Node struct {
 	// PreviousProcess is the process that Node.Process replaced.
 	PreviousProcess cluster.ProcessID `cbor:"PreviousProcess"`
 	// Draining nodes take no new shards, and their shards are moved away.
-	Draining    bool   `cbor:"Draining"`
-	FeedVersion uint64 `cbor:"FeedVersion"`
+	Draining bool `cbor:"Draining"`
+	// IsDrainForced lets the drain take the space that uploads need.
+	IsDrainForced bool   `cbor:"IsDrainForced,omitempty" since:"4"`
+	FeedVersion   uint64 `cbor:"FeedVersion"`
 	// ReservedUntilUnix is when the permission to stop the node expires. A restart of the node clears it.
 	ReservedUntilUnix int64 `cbor:"ReservedUntilUnix,omitempty" since:"2"`
 }
@@ -115,6 +135,8 @@ type Disk struct {
 	ClaimedID cluster.DiskID   `cbor:"ClaimedID,omitempty" since:"2"`
 	Claims    []cluster.DiskID `cbor:"Claims,omitempty" since:"2"`
 	Draining  bool             `cbor:"Draining,omitempty" since:"2"`
+	// IsDrainForced lets the drain take the space that uploads need.
+	IsDrainForced bool `cbor:"IsDrainForced,omitempty" since:"4"`
 	// HashSum is the sum of metadata.HashShard over the recorded shards. It is kept from the first inventory that sets HasHashSum.
 	HashSum    uint64 `cbor:"HashSum,omitempty" since:"2"`
 	HasHashSum bool   `cbor:"HasHashSum,omitempty" since:"2"`
@@ -130,6 +152,10 @@ type Volume struct {
 	Generation uint32 `cbor:"Generation,omitempty"`
 	// Shards lists the shards that exist as far as the directory knows, including those on nodes that are down.
 	Shards []Shard `cbor:"Copies,omitempty"`
+	// RecordedTailEnd is the end of the needles beyond the exact length that this site has recorded as unacknowledged.
+	RecordedTailEnd cluster.Sequence `cbor:"RecordedTailEnd,omitempty" since:"4"`
+	// ReusedUnix is when the last unverified shard entered the record, or zero.
+	ReusedUnix int64 `cbor:"ReusedUnix,omitempty" since:"4"`
 	// Empty is set once every needle is deleted, so that the volume needs no shards.
 	Empty bool `cbor:"Empty,omitempty"`
 	Job   *Job `cbor:"Job,omitempty"`
@@ -166,10 +192,16 @@ type Shard struct {
 	SizeBytes    int64            `cbor:"SizeBytes,omitempty"`
 	DroppedCount uint32           `cbor:"DroppedCount,omitempty"`
 	// Open means that the write replica was not reported closed, so that its length is unknown.
-	Open          bool               `cbor:"Open,omitempty"`
-	Damaged       bool               `cbor:"Damaged,omitempty"`
-	Omitted       metadata.NeedleSet `cbor:"Omitted,omitzero" since:"2"`
-	HasUnreadTail bool               `cbor:"HasUnreadTail,omitempty" since:"2"`
+	Open          bool                  `cbor:"Open,omitempty"`
+	Damaged       bool                  `cbor:"Damaged,omitempty"`
+	Omitted       metadata.NeedleSet    `cbor:"Omitted,omitzero" since:"2"`
+	HasUnreadTail bool                  `cbor:"HasUnreadTail,omitempty" since:"2"`
+	Purged        metadata.PurgeSummary `cbor:"Purged,omitzero" since:"4"`
+	IsUnverified  bool                  `cbor:"IsUnverified,omitempty" since:"4"`
+	// HasLostPurge is set once a report lacks a purged needle, as that of an old disk does.
+	HasLostPurge bool `cbor:"HasLostPurge,omitempty" since:"4"`
+	// EraseMarkCount is that of the shard's latest RecordPurge.
+	EraseMarkCount uint32 `cbor:"EraseMarkCount,omitempty" since:"4"`
 	// Retired takes a surplus shard out of the route and the redundancy. It is still a source, and may be adopted again.
 	Retired bool `cbor:"Retired,omitempty" since:"2"`
 }
@@ -209,6 +241,7 @@ func newShard(report metadata.ShardReport) Shard {
 	result := Shard{
 		ID: info.Shard, Disk: report.Disk, WriteReplica: info.WriteReplica, Generation: info.Generation,
 		DroppedCount: report.DroppedCount, Open: report.Open, Damaged: report.Damaged, Omitted: report.Omitted, HasUnreadTail: report.HasUnreadTail,
+		Purged: report.Purged, IsUnverified: report.IsUnverified,
 	}
 	if !report.Open {
 		result.End, result.SizeBytes = report.End, report.SizeBytes
@@ -233,6 +266,7 @@ func (v *Volume) GetReport(stored Shard) metadata.ShardReport {
 	return metadata.ShardReport{
 		Info: info, Disk: stored.Disk, End: stored.End, SizeBytes: stored.SizeBytes,
 		DroppedCount: stored.DroppedCount, Open: stored.Open, Damaged: stored.Damaged, Omitted: stored.Omitted, HasUnreadTail: stored.HasUnreadTail,
+		Purged: stored.Purged, IsUnverified: stored.IsUnverified,
 	}
 }
 

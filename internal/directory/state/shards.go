@@ -61,7 +61,12 @@ func (t *transaction) recordShard(report metadata.ShardReport) {
 		volume = t.adoptVolume(report)
 	}
 	if volume != nil {
-		t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) { volume.RecordShard(report) })
+		t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) {
+			shardCount := len(volume.Shards)
+			if volume.RecordShard(report); report.IsUnverified && len(volume.Shards) > shardCount {
+				volume.ReusedUnix = t.nowUnix
+			}
+		})
 	}
 }
 
@@ -97,12 +102,14 @@ func (v *Volume) ForgetShards(keys ...ShardKey) {
 	v.Shards = slices.DeleteFunc(v.Shards, func(stored Shard) bool { return slices.Contains(keys, stored.GetKey()) })
 }
 
-// mergeReport tolerates reordered reports: a shard never reopens, and a damage flag is never cleared.
-func (c *Shard) mergeReport(report metadata.ShardReport) {
-	isTruncatedFragment := c.Stripe != nil && report.End < c.End
-	c.Damaged, c.HasUnreadTail = c.Damaged || report.Damaged || isTruncatedFragment, report.HasUnreadTail
+// mergeReport tolerates reordered reports: a shard never reopens or becomes unverified, and a damage flag is never cleared.
+func (s *Shard) mergeReport(report metadata.ShardReport) {
+	isTruncatedFragment := s.Stripe != nil && report.End < s.End
+	s.Damaged, s.HasUnreadTail = s.Damaged || report.Damaged || isTruncatedFragment, report.HasUnreadTail
+	s.HasLostPurge, s.Purged = s.HasLostPurge || report.Purged.Lacks(s.Purged), report.Purged
+	s.IsUnverified = s.IsUnverified && report.IsUnverified
 	if !report.Open {
-		c.Open, c.End, c.SizeBytes = false, report.End, report.SizeBytes
+		s.Open, s.End, s.SizeBytes = false, report.End, report.SizeBytes
 	}
 }
 
@@ -113,7 +120,7 @@ type ShardKey struct {
 }
 
 // GetKey returns the shard's key.
-func (c Shard) GetKey() ShardKey { return ShardKey{Shard: c.ID, Disk: c.Disk} }
+func (s Shard) GetKey() ShardKey { return ShardKey{Shard: s.ID, Disk: s.Disk} }
 
 // ListShardKeys returns the key of each shard.
 func ListShardKeys(shards []Shard) (keys []ShardKey) {

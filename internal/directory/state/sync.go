@@ -83,11 +83,16 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 			t.putVolume(known, &Volume{VolumeSyncRecord: syncRecord, Revision: known.Revision, SealedUnix: t.nowUnix, FeedVersion: known.FeedVersion})
 		}
 	}
-	t.markErasedVolumes(c.SyncRecords)
+	t.markPurgedVolumes(c.SyncRecords)
+	if c.Page == nil { // a recount follows a scan
+		t.countDeletes(c.SyncRecords.DeleteRecords)
+	}
 	t.mergeTombstones(c.SyncRecords)
 	t.mergeSkippedStores(c.SyncRecords.SkippedStores)
 	t.mergeKnownDisks(c.SyncRecords.KnownDisks)
 	t.mergeCopyLinks(c.SyncRecords.CopyLinks)
+	t.mergeHistory(c.SyncRecords)
+	t.mergeTenancy(c.SyncRecords.Tenancy)
 	if c.Page != nil {
 		t.meta.Imported = c.Page.End
 		if t.meta.IsImported() && t.hasVolumes() {
@@ -97,8 +102,8 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	return nil
 }
 
-// markErasedVolumes keeps a site from looking for trash that it has no shard of, and that the sender has erased.
-func (t *transaction) markErasedVolumes(syncRecords metadata.SyncRecords) {
+// markPurgedVolumes keeps a site from looking for trash that it has no shard of, and that the sender has erased.
+func (t *transaction) markPurgedVolumes(syncRecords metadata.SyncRecords) {
 	for _, syncRecord := range syncRecords.Volumes {
 		if !slices.Contains(syncRecords.ErasedVolumes, syncRecord.Volume.ID) {
 			continue
@@ -183,6 +188,9 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.SyncRecord
 		}
 		merged.SkippedStores = append(merged.SkippedStores, syncRecords.SkippedStores...)
 		merged.KnownDisks, merged.CopyLinks = append(merged.KnownDisks, syncRecords.KnownDisks...), append(merged.CopyLinks, syncRecords.CopyLinks...)
+		merged.Tenancy.AppendRecords(syncRecords.Tenancy)
+		merged.DeleteRecords = append(merged.DeleteRecords, syncRecords.DeleteRecords...)
+		merged.HistoryStartUnixMilli = max(merged.HistoryStartUnixMilli, syncRecords.HistoryStartUnixMilli)
 		end = getKeyPart(key, 0) + 1
 		maxBytes -= len(value)
 		return maxBytes > 0, err
@@ -199,7 +207,7 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 		return v.readTombstonePage(start.NextVolume, maxBytes)
 	}
 	if start.NextVolume == 0 {
-		if syncRecords, end.NextKey, err = v.readDisksAndLinks(start.NextKey, maxBytes); err != nil || end.NextKey != "" {
+		if syncRecords, end.NextKey, err = v.readKeyedRecords(start.NextKey, maxBytes); err != nil || end.NextKey != "" {
 			return syncRecords, end, err
 		}
 		if syncRecords.SkippedStores, err = v.listRestoreRecords(makeKey(prefixSkippedStore)); err != nil {
@@ -225,10 +233,16 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 	return syncRecords, metadata.ScanPosition{InTombstones: true}, err
 }
 
-// readDisksAndLinks returns about maxBytes of them, and metadata.ScanPosition.NextKey.
-func (v View) readDisksAndLinks(startKey string, maxBytes int) (syncRecords metadata.SyncRecords, nextKey string, _ error) {
+// readKeyedRecords returns about maxBytes of the credentials, tenants, delete records, known disks and copy links, and metadata.ScanPosition.NextKey.
+func (v View) readKeyedRecords(startKey string, maxBytes int) (syncRecords metadata.SyncRecords, nextKey string, _ error) {
+	summary, err := v.GetHistorySummary()
+	if err != nil {
+		return syncRecords, "", err
+	}
+	syncRecords.HistoryStartUnixMilli = summary.StartUnixMilli // each page has it, because a trim may overtake the scan
+	syncRecords.FeedHeads = summary.FeedHeads
 	start, err := hex.DecodeString(startKey)
-	for _, prefix := range [][]byte{{prefixKnownDisk}, {prefixCopyLink}} {
+	for _, prefix := range [][]byte{{prefixCredential}, {prefixTenant}, {prefixHistory}, {prefixKnownDisk}, {prefixCopyLink}} {
 		if err != nil || nextKey != "" || len(start) > 0 && start[0] > prefix[0] {
 			continue
 		}
@@ -237,7 +251,14 @@ func (v View) readDisksAndLinks(startKey string, maxBytes int) (syncRecords meta
 				nextKey = hex.EncodeToString(key)
 				return false, nil
 			}
-			if maxBytes -= len(value); key[0] == prefixKnownDisk {
+			switch maxBytes -= len(value); key[0] {
+			case prefixCredential:
+				return true, appendDecoded(&syncRecords.Tenancy.Credentials, value)
+			case prefixTenant:
+				return true, appendDecoded(&syncRecords.Tenancy.Tenants, value)
+			case prefixHistory:
+				return true, appendDecoded(&syncRecords.DeleteRecords, value)
+			case prefixKnownDisk:
 				return true, appendDecoded(&syncRecords.KnownDisks, value)
 			}
 			return true, appendDecoded(&syncRecords.CopyLinks, value)
@@ -247,6 +268,10 @@ func (v View) readDisksAndLinks(startKey string, maxBytes int) (syncRecords meta
 }
 
 func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (syncRecords metadata.SyncRecords, end metadata.ScanPosition, err error) {
+	meta, err := v.GetMeta()
+	if err != nil {
+		return syncRecords, end, err
+	}
 	end = metadata.ScanPosition{Complete: true}
 	err = v.scanKeys(makeKey(prefixTombstone), makeKey(prefixTombstone, uint64(start)), func(key, value []byte) (bool, error) {
 		volume := cluster.VolumeID(getKeyPart(key, 0))
@@ -255,7 +280,7 @@ func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (syncRecor
 			end = metadata.ScanPosition{InTombstones: true, NextVolume: volume}
 			return false, nil
 		}
-		syncRecords.AddTombstones(metadata.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)}, max(getDeleteUnix(key), 1))
+		syncRecords.AddTombstones(metadata.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)}, max(meta.Time.ExportDeleteUnix(getDeleteUnix(key)), 1))
 		maxBytes -= len(key) + len(value)
 		return true, nil
 	})

@@ -15,13 +15,17 @@ import (
 )
 
 // A volume's tombstones are the union of its entries. A delete adds one small entry without reading anything.
-// One in 2^foldBits of them first folds the earlier entries; see journal/directory-tombstones.md.
+// One in 2^foldBits of them first folds the earlier entries; see journal/decisions/directory/directory-tombstones.md.
 const foldBits = 6
 
 // DeleteNeedles adds tombstones as one record and sends them to the other site, even if they exist.
 type DeleteNeedles struct {
 	Tombstones []metadata.TombstoneSet `cbor:"Tombstones"`
 	CopyLinks  []metadata.CopyLink     `cbor:"CopyLinks,omitempty" since:"3"`
+	// Requests enter the delete history. LacksRequests is set if a client's delete is not among them.
+	Requests      []metadata.DeleteRequest `cbor:"Requests,omitempty" since:"4"`
+	LacksRequests bool                     `cbor:"LacksRequests,omitempty" since:"4"`
+	WallUnixMilli int64                    `cbor:"WallUnixMilli,omitempty" since:"4"`
 }
 
 // NewDeleteNeedles groups needles by volume.
@@ -43,7 +47,11 @@ func (c DeleteNeedles) applyTo(t *transaction) error {
 		return ErrNotImported
 	}
 	syncRecords := metadata.SyncRecords{Tombstones: c.Tombstones, CopyLinks: c.CopyLinks}
+	syncRecords.DeleteRecords, syncRecords.HistoryStartUnixMilli = t.newHistoryRecords(c)
+	t.numberHistoryRecords(&syncRecords)
+	t.mergeHistory(syncRecords)
 	t.mergeCopyLinks(c.CopyLinks)
+	t.countDeletes(syncRecords.DeleteRecords)
 	t.mergeTombstones(syncRecords)
 	t.appendOutbox(syncRecords)
 	return nil

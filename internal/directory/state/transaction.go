@@ -34,6 +34,10 @@ type transaction struct {
 	batch   *pebble.Batch
 	nowUnix int64
 	meta    Meta
+	// proposedVersion is the cluster version at which the command was encoded.
+	proposedVersion cluster.Version
+	// keepsVersion is set by a command whose loss in a rollback is harmless.
+	keepsVersion bool
 	// disks holds the disks that the command changed. Many of its volumes may update the totals of one disk.
 	disks   map[cluster.DiskID]*Disk
 	changes Changes
@@ -67,7 +71,8 @@ func (t *transaction) flushRecords() {
 		t.setRecord(makeKey(prefixDisk, uint64(id)), t.disks[id])
 		t.changes.Disks = append(t.changes.Disks, *t.disks[id])
 	}
-	if t.meta.EpochStart != 0 {
+	t.recordDeleteTime()
+	if t.meta.EpochStart != 0 && !t.keepsVersion {
 		t.advanceVersion() // so that a mark covers every command
 	}
 	t.setRecord(makeKey(prefixMeta), t.meta)
@@ -145,6 +150,8 @@ func (t *transaction) updateVolume(volume *Volume, edit func(*Volume)) {
 func (t *transaction) putVolume(previous, volume *Volume) {
 	id := volume.Volume.ID
 	t.changes.Volumes = append(t.changes.Volumes, id)
+	t.indexUnsettledVolume(previous, volume)
+	t.indexUnexaminedVolume(previous, volume)
 	if previous != nil && previous.IsSummary && !volume.IsSummary { // a rolled-back directory had issued the ID again
 		t.editDroppedRoutes(id, (*metadata.VolumeSet).RemoveVolume)
 	}

@@ -112,15 +112,18 @@ type ShardSummary struct {
 	End           cluster.Sequence
 	SizeBytes     int64
 	Open, Damaged bool
+	IsUnverified  bool
+	Purged        metadata.PurgeSummary
 }
 
 const (
 	flagOpen = 1 << iota
 	flagDamaged
+	flagUnverified
 )
 
-func (c Shard) getSummary() ShardSummary {
-	return ShardSummary{End: c.End, SizeBytes: c.SizeBytes, Open: c.Open, Damaged: c.Damaged}
+func (s Shard) getSummary() ShardSummary {
+	return ShardSummary{End: s.End, SizeBytes: s.SizeBytes, Open: s.Open, Damaged: s.Damaged, Purged: s.Purged, IsUnverified: s.IsUnverified}
 }
 
 func (s ShardSummary) encodeValue() []byte {
@@ -132,7 +135,20 @@ func (s ShardSummary) encodeValue() []byte {
 	if s.Damaged {
 		flags |= flagDamaged
 	}
-	return append(value, flags)
+	if s.IsUnverified {
+		flags |= flagUnverified
+	}
+	if value = append(value, flags); s.Purged.Count > 0 {
+		value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(value, s.Purged.Count), s.Purged.HashSum)
+	}
+	return value
+}
+
+func parsePurgeSummary(encoded []byte) metadata.PurgeSummary {
+	if len(encoded) == 0 {
+		return metadata.PurgeSummary{}
+	}
+	return metadata.PurgeSummary{Count: binary.BigEndian.Uint32(encoded), HashSum: binary.BigEndian.Uint32(encoded[4:])}
 }
 
 // ScanDiskShards visits a disk's shards of the volumes from start on, until visit returns false.
@@ -140,10 +156,12 @@ func (v View) ScanDiskShards(disk cluster.DiskID, start cluster.VolumeID, visit 
 	prefix := makeKey(prefixShard, uint64(disk))
 	return v.scanKeys(prefix, makeKey(prefixShard, uint64(disk), uint64(start)), func(key, value []byte) (bool, error) {
 		return visit(parseShardKey(key), ShardSummary{
-			End:       cluster.Sequence(binary.BigEndian.Uint32(value)),
-			SizeBytes: int64(binary.BigEndian.Uint64(value[4:])),
-			Open:      value[12]&flagOpen != 0,
-			Damaged:   value[12]&flagDamaged != 0,
+			End:          cluster.Sequence(binary.BigEndian.Uint32(value)),
+			SizeBytes:    int64(binary.BigEndian.Uint64(value[4:])),
+			Open:         value[12]&flagOpen != 0,
+			Damaged:      value[12]&flagDamaged != 0,
+			IsUnverified: value[12]&flagUnverified != 0,
+			Purged:       parsePurgeSummary(value[13:]),
 		}), nil
 	})
 }

@@ -26,7 +26,7 @@ func (c CreateVolume) applyTo(t *transaction) error {
 		return err
 	}
 	t.result.Volume = c.Volume.ID
-	syncRecord := metadata.VolumeSyncRecord{Volume: c.Volume, Spare: c.Spare}
+	syncRecord := metadata.VolumeSyncRecord{Volume: c.Volume, Spare: c.Spare, TracksOutcomes: t.meta.ClusterVersion >= cluster.Version4}
 	t.mergeVolumeSyncRecord(syncRecord)
 	t.appendOutbox(metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{syncRecord}})
 	return nil
@@ -49,7 +49,8 @@ func (t *transaction) mergeVolumeSyncRecord(syncRecord metadata.VolumeSyncRecord
 		})
 		return
 	}
-	t.countAdoption(syncRecord)
+	t.recordAdoption(&syncRecord)
+	t.trackVolumeLinks(syncRecord)
 	volume := &Volume{VolumeSyncRecord: syncRecord}
 	if syncRecord.Sealed {
 		volume.SealedUnix = t.nowUnix
@@ -102,6 +103,8 @@ type SealVolume struct {
 	Fenced         []FencedShard            `cbor:"Fenced"`
 	IsExact        bool                     `cbor:"IsExact,omitempty" since:"2"`
 	Unanswered     metadata.WriteReplicaSet `cbor:"Unanswered,omitempty" since:"2"`
+	Tail           metadata.TailState       `cbor:"Tail,omitempty" since:"4"`
+	MayHaveTail    bool                     `cbor:"MayHaveTail,omitempty" since:"4"`
 	AcceptedLoss   metadata.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
 	Unacknowledged metadata.NeedleSet       `cbor:"Unacknowledged,omitzero" since:"2"`
 }
@@ -139,7 +142,7 @@ func (c SealVolume) getSyncRecord() metadata.VolumeSyncRecord {
 		return metadata.VolumeSyncRecord{}
 	}
 	return metadata.VolumeSyncRecord{
-		Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered,
+		Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered, Tail: c.Tail, MayHaveTail: c.MayHaveTail,
 		AcceptedLoss: c.AcceptedLoss, Unacknowledged: c.Unacknowledged,
 	}
 }
@@ -243,8 +246,8 @@ type CommitJob struct {
 	Shards []metadata.ShardReport `cbor:"Copies"`
 	// SuspectedTail is that of protocol.JobResult.
 	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
-	// ErasesTrash is set if the job is an administrator's compaction.
-	ErasesTrash bool `cbor:"ErasesTrash,omitempty" since:"3"`
+	// PurgesTrash is set if the job is an administrator's compaction.
+	PurgesTrash bool `cbor:"ErasesTrash,omitempty" since:"3"`
 }
 
 func (c CommitJob) applyTo(t *transaction) error {
@@ -289,7 +292,7 @@ func (c CommitJob) EditVolume(volume *Volume) {
 	if slices.ContainsFunc(volume.Shards, func(stored Shard) bool { return stored.Retired }) {
 		volume.RetiredGarbageSinceUnix = volume.GetOldestGarbageUnix()
 	}
-	if c.ErasesTrash {
+	if c.PurgesTrash {
 		volume.TrashFreeGeneration = job.Generation
 	}
 	if job.Compacts {

@@ -1,4 +1,4 @@
-// Package upgrade commits a cluster version once every process of both sites supports it. docs/upgrades.md has the
+// Package upgrade commits a cluster version once every process of both sites supports it. docs/operate/upgrades.md has the
 // rules.
 package upgrade
 

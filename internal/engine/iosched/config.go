@@ -15,13 +15,13 @@ const maxPacedRequestTime = time.Minute
 // Config holds the settings of a disk's scheduler.
 type Config struct {
 	// Pacing makes background work yield to foreground work. Turning it off finishes jobs sooner at the cost of
-	// read latency, and is meant for comparisons: see journal/disk-queue.md.
+	// read latency, and is meant for comparisons: see journal/decisions/store/disk-queue.md.
 	Pacing bool `toml:"pacing"`
 	// MaxShare bounds the fraction of time in which a disk with foreground work transfers background bytes.
 	// Repairs get twice as much.
 	MaxShare float64 `toml:"max_share"`
 	// MaxIOPS is the limit on requests per second of a rate-limited volume, which looks fast until the limit is
-	// reached. Zero suits physical disks. See journal/disk-queue.md.
+	// reached. Zero suits physical disks. See journal/decisions/store/disk-queue.md.
 	MaxIOPS int `toml:"max_iops"`
 }
 

@@ -3,11 +3,13 @@ package iosched
 import (
 	"context"
 	"time"
+
+	"github.com/mipic/haystore/internal/format/needle"
 )
 
 const (
 	// MaxImageBytes is the size up to which a read is never split or queued.
-	MaxImageBytes = 2 * PieceBytes
+	MaxImageBytes = needle.MaxImageLength
 	// idleTimeout without a foreground operation makes a disk idle.
 	idleTimeout = time.Second
 	// slowSeekTime exceeds the mean seek of any healthy disk.

@@ -3,7 +3,7 @@
 // Images and appends go to the kernel at once, so that the disk can reorder them. Clips and background work are cut
 // into pieces. One piece runs at a time, clips first, and only while no image or append is pending. So an image waits for
 // at most one piece, and a transfer that nothing interrupts stays sequential. No class starves. A scheduler has no
-// goroutine, and no timer unless a piece is waiting. See journal/disk-queue.md.
+// goroutine, and no timer unless a piece is waiting. See journal/decisions/store/disk-queue.md.
 package iosched
 
 import (
@@ -39,7 +39,7 @@ const (
 
 // maxWaitSeekCounts keeps each class from starving, in seek times. A clip of that age is finished in one request.
 // Background transfers start in an order that ages likewise, and get one piece per wait even on a saturated disk.
-var maxWaitSeekCounts = [classCount]time.Duration{clipClass: 16, criticalClass: 4, repairClass: 7, rewriteClass: 64, scrubClass: 256}
+var maxWaitSeekCounts = [classCount]time.Duration{clipClass: 10, criticalClass: 4, repairClass: 7, rewriteClass: 64, scrubClass: 256}
 
 // Scheduler is safe for concurrent use. Its times count from epoch.
 type Scheduler struct {

@@ -2,7 +2,7 @@
 //
 // An append is assembled in the ring and written from there with direct I/O, so caching it costs no further copy,
 // and reading it costs no system call. The ring lies outside the Go heap, on huge pages where the kernel has them.
-// It is overwritten in order, except for extents that are still referenced. See journal/record-cache.md.
+// It is overwritten in order, except for extents that are still referenced. See journal/decisions/store/record-cache.md.
 //
 // A record is the same in every copy of its volume and never changes, so entries need no invalidation. The cache
 // knows nothing of leases and tombstones, and readers verify its bytes like any others.

@@ -17,6 +17,8 @@ type appender struct {
 	file              vfs.File
 	index             *index.Builder
 	partsAndManifests []cluster.Sequence
+	// earlierAttempts has those of the append in progress.
+	earlierAttempts []needle.Attempt
 	// writtenBytes is the length of the record area and of the zeros after it.
 	writtenBytes int64
 	// needsExtents is set if the last append was one that extents speed up.
@@ -48,7 +50,7 @@ func (d *Disk) CreateWriteReplica(info cluster.ShardInfo) (*Shard, error) {
 		err = c.publish()
 	}
 	if err == nil {
-		file, err = c.openDataFile(vfs.ReadWrite | flags) // reopened so that errors name the final path
+		file, err = c.openDataFile(vfs.ReadWrite | vfs.Queued | flags) // reopened so that errors name the final path
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.discard())
@@ -59,53 +61,55 @@ func (d *Disk) CreateWriteReplica(info cluster.ShardInfo) (*Shard, error) {
 }
 
 // writeSuperblock writes the start of the data file, and syncs all of it.
-func (c *Shard) writeSuperblock(file vfs.File) error {
-	if err := c.writeUnsyncedSuperblock(file); err != nil {
+func (sh *Shard) writeSuperblock(file vfs.File) error {
+	if err := sh.writeUnsyncedSuperblock(file); err != nil {
 		return err
 	}
 	return file.Sync()
 }
 
-func (c *Shard) writeUnsyncedSuperblock(file vfs.File) error {
+func (sh *Shard) writeUnsyncedSuperblock(file vfs.File) error {
 	block := buffer.Get(areaOffset)
 	defer block.Release()
-	clear(block.Bytes[copy(block.Bytes, c.super.encode()):])
+	clear(block.Bytes[copy(block.Bytes, sh.super.encode()):])
 	return file.WriteAt(0, block.Bytes)
 }
 
 // Append adds padded records, which the caller has verified, with one write and one sync. They must continue the
 // shard's sequence numbers, and they become readable once they are durable. The caller keeps its references.
 // After any error the shard takes no more appends.
-func (c *Shard) Append(records []buffer.Ref) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	a := c.appender
+func (sh *Shard) Append(records []buffer.Ref) error {
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	a := sh.appender
 	if a == nil {
 		return ErrAppendsEnded
 	}
 	if a.failure != nil {
 		return fmt.Errorf("%w: %w", ErrAppendsEnded, a.failure)
 	}
-	if a.failure = c.writeRecords(records); a.failure != nil {
+	if a.failure = sh.writeRecords(records); a.failure != nil {
 		return a.failure
 	}
 	appended := &contents{index: a.index.TakeSnapshot(), partsAndManifests: a.partsAndManifests, hasKinds: true, intactEnd: a.index.GetEnd(), isOpen: true}
-	c.contents.Store(appended)
-	if a.index.GetAreaBytes()-a.checkpointedBytes >= c.disk.getCheckpointBytes() {
-		c.startCheckpoint(appended)
+	appended.earlierAttempts = sh.contents.Load().earlierAttempts
+	appended.earlierAttempts, a.earlierAttempts = append(appended.earlierAttempts, a.earlierAttempts...), nil
+	sh.contents.Store(appended)
+	if a.index.GetAreaBytes()-a.checkpointedBytes >= sh.disk.getCheckpointBytes() {
+		sh.startCheckpoint(appended)
 	}
 	return nil
 }
 
 // writeRecords writes whole blocks, starting with a new one, so that a power loss cannot harm an earlier append.
-func (c *Shard) writeRecords(records []buffer.Ref) error {
-	a, cache := c.appender, c.disk.options.RecordCache
+func (sh *Shard) writeRecords(records []buffer.Ref) error {
+	a, cache := sh.appender, sh.disk.options.RecordCache
 	first, start := a.index.GetEnd(), index.RoundUpToBlock(a.index.GetAreaBytes())
 	positions, end := make([]int, len(records)), start
 	for number, record := range records {
-		extent := c.super.layout.PlaceRecord(end, int64(len(record.Bytes)))
+		extent := sh.super.layout.PlaceRecord(end, int64(len(record.Bytes)))
 		positions[number], end = int(extent.Offset-start), extent.End()
-		if err := c.indexRecord(record.Bytes, end); err != nil {
+		if err := sh.indexRecord(record.Bytes, end); err != nil {
 			return err
 		}
 	}
@@ -116,11 +120,11 @@ func (c *Shard) writeRecords(records []buffer.Ref) error {
 	blocks := getBuffer(int(index.RoundUpToBlock(end) - start))
 	defer blocks.Release()
 	assembleBlocks(blocks.Bytes, records, positions)
-	if err := c.writeBlocks(start, blocks.Bytes); err != nil || cache == nil {
+	if err := sh.writeBlocks(start, blocks.Bytes); err != nil || cache == nil {
 		return err
 	}
 	for number, position := range positions {
-		cache.AddRecord(c.getKey(first+cluster.Sequence(number)), blocks.Slice(position, position+len(records[number].Bytes)))
+		cache.AddRecord(sh.getKey(first+cluster.Sequence(number)), blocks.Slice(position, position+len(records[number].Bytes)))
 	}
 	return nil
 }
@@ -136,55 +140,56 @@ func assembleBlocks(blocks []byte, records []buffer.Ref, positions []int) {
 }
 
 // indexRecord indexes a record that ends at endOffset, if its header names the next needle and gives its length.
-func (c *Shard) indexRecord(record []byte, endOffset int64) error {
-	a := c.appender
-	header, err := needle.ParseHeader(record, c.super.info.Salt)
+func (sh *Shard) indexRecord(record []byte, endOffset int64) error {
+	a := sh.appender
+	header, err := needle.ParseHeader(record, sh.super.info.Salt)
 	if err != nil {
 		return err
 	}
-	if expected := c.getKey(a.index.GetEnd()); header.Key != expected || header.Layout.GetRecordLength() != len(record) {
+	if expected := sh.getKey(a.index.GetEnd()); header.Key != expected || header.Layout.GetRecordLength() != len(record) {
 		return fmt.Errorf("%w: received %d of the %d bytes of %s, expected %s", ErrCorrupt, len(record), header.Layout.GetRecordLength(), header.Key, expected)
 	}
 	if header.Kind != needle.KindObject {
 		a.partsAndManifests = append(a.partsAndManifests, header.Key.Sequence)
 	}
+	a.earlierAttempts = append(a.earlierAttempts, header.Layout.ListEarlierAttempts(record)...)
 	return a.index.AppendEndingAt(endOffset)
 }
 
 // startCheckpoint writes the index file in the background, so that its two syncs delay no acknowledgement. Waiting
 // for the previous checkpoint bounds the tail. A failure only lengthens recovery.
-func (c *Shard) startCheckpoint(durable *contents) {
-	a := c.appender
+func (sh *Shard) startCheckpoint(durable *contents) {
+	a := sh.appender
 	a.checkpoint.Wait()
 	a.checkpointedBytes = durable.index.GetAreaBytes()
 	a.checkpoint.Go(func() {
-		if err := c.writeIndexFile(durable); err != nil {
-			c.disk.options.Logger.Warn("checkpoint failed", "copy", c.getName(), "error", err)
+		if err := sh.writeIndexFile(durable); err != nil {
+			sh.disk.options.Logger.Warn("checkpoint failed", "copy", sh.getName(), "error", err)
 		}
 	})
 }
 
 // EndAppends closes a write replica for good, once any append in progress has finished. The shard stays readable and
 // State.End is final, even if EndAppends fails. It does nothing on any other shard.
-func (c *Shard) EndAppends() error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	return c.endAppendsLocked()
+func (sh *Shard) EndAppends() error {
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	return sh.endAppendsLocked()
 }
 
-func (c *Shard) endAppendsLocked() error {
-	a := c.appender
+func (sh *Shard) endAppendsLocked() error {
+	a := sh.appender
 	if a == nil {
 		return nil
 	}
-	c.appender = nil
+	sh.appender = nil
 	a.checkpoint.Wait()
-	final := *c.contents.Load()
+	final := *sh.contents.Load()
 	final.isOpen = false
 	if a.failure == nil {
 		final.index = a.index.Finish()
 	}
-	c.contents.Store(&final)
+	sh.contents.Store(&final)
 	// The truncation only frees space, so it needs no sync.
-	return errors.Join(a.file.Truncate(c.GetState().SizeBytes), a.file.Close(), c.writeIndexFile(&final))
+	return errors.Join(a.file.Truncate(sh.GetState().SizeBytes), a.file.Close(), sh.writeIndexFile(&final))
 }

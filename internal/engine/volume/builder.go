@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
@@ -31,6 +33,7 @@ type Builder struct {
 	flushedBytes int64
 
 	indexes []*index.Index
+	purged  roaring.Bitmap
 	// checksumTable has the checksums of a parity fragment's flushed blocks.
 	checksumTable []byte
 }
@@ -78,6 +81,9 @@ func (b *Builder) Write(data []byte) (int, error) {
 // SetIndexes describes the bytes given to Write: it takes the shard's own index, or for a parity fragment those of
 // the four data fragments.
 func (b *Builder) SetIndexes(indexes ...*index.Index) { b.indexes = indexes }
+
+// SetPurged names the needles of the stripe that the bytes given to Write have as blank records.
+func (b *Builder) SetPurged(purged *roaring.Bitmap) { b.purged.Or(purged) }
 
 func (b *Builder) writeBuffered(data []byte, isChecksummed bool) error {
 	for len(data) > 0 {
@@ -141,6 +147,9 @@ func (b *Builder) completeFile() error {
 		super.droppedCount += x.CountDropped()
 	}
 	built := &contents{index: b.indexes[0], intactEnd: super.end}
+	b.purged.RemoveRange(0, uint64(super.getFirst()))
+	b.purged.RemoveRange(uint64(super.end), roaring.MaxRange)
+	built.setPurged(b.purged.Clone())
 	if super.isParity() {
 		b.checksumPending()
 		trailer := appendStripeIndexes(b.checksumTable, b.indexes)
@@ -195,7 +204,7 @@ func (b *Builder) verifyFile() error {
 		return fmt.Errorf("%w: %s reads back with %d bad needles and %d bad blocks", ErrCorrupt, b.target.getDataPath(), len(report.BadNeedles), len(report.BadRanges))
 	}
 	verified := *b.target.contents.Load()
-	verified.partsAndManifests, verified.hasKinds = report.partsAndManifests, true
+	verified.partsAndManifests, verified.hasKinds, verified.earlierAttempts = report.partsAndManifests, true, report.earlierAttempts
 	b.target.contents.Store(&verified)
 	return nil
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func buildPartRecord(sequence cluster.Sequence) []byte {
@@ -75,7 +74,7 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 		memory := createClosedShard(t, info, stored)
 		extents := mountShard(t, memory, info).GetIndex()
 		var expected []cluster.Sequence
-		var isSaltAmbiguous bool // see TestSingleIntactRecordDecidesTheSalt
+		var isSaltAmbiguous bool // see TestRecordWithAnAmbiguousSaltIsNotServed
 		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
 			originalSuperblock, hasOtherSalt := bytes.Clone(contents[:superblockSize]), false
 			for range rapid.IntRange(0, 4).Draw(r, "damageCount") {
@@ -275,12 +274,10 @@ func TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt(t *testing.T) {
 	require.Equal(t, []cluster.Sequence{1, 2}, listServedNeedles(t, openWithDamagedHeader(t, records), records))
 }
 
-func TestSingleIntactRecordDecidesTheSalt(t *testing.T) {
+func TestRecordWithAnAmbiguousSaltIsNotServed(t *testing.T) {
 	records := buildRecords(9000, 0)
 	shard := openWithDamagedHeader(t, records)
-	knownbug.ExpectFailure(t, "damaged-header-decides-salt", func(t require.TestingT) {
-		data, err := shard.ReadNeedle(1, 0, len(records[1]))
-		require.NoError(t, err)
-		data.Release()
-	})
+	_, err := shard.ReadNeedle(1, 0, len(records[1]))
+	require.Error(t, err)
+	require.NotErrorIs(t, err, ErrDropped, "needle 1 must not count as deleted")
 }

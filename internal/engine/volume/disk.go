@@ -179,15 +179,15 @@ func (d *Disk) getTransferBuffer(size int) buffer.Ref {
 }
 
 // publish makes a synced partial data file a complete shard.
-func (c *Shard) publish() error {
-	if err := c.disk.fileSystem.Rename(c.getDataPath(), c.disk.getPath(c.getName(), DataSuffix)); err != nil {
+func (sh *Shard) publish() error {
+	if err := sh.disk.fileSystem.Rename(sh.getDataPath(), sh.disk.getPath(sh.getName(), DataSuffix)); err != nil {
 		return err
 	}
-	c.isPartial = false
-	return c.disk.fileSystem.SyncDirectory(c.disk.directory)
+	sh.isPartial = false
+	return sh.disk.fileSystem.SyncDirectory(sh.disk.directory)
 }
 
 // discard removes all files of a shard whose creation failed.
-func (c *Shard) discard() error {
-	return c.disk.Remove(c.getName())
+func (sh *Shard) discard() error {
+	return sh.disk.Remove(sh.getName())
 }

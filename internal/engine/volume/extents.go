@@ -10,7 +10,7 @@ import (
 
 // An append that extends its file makes the file system commit its journal, which costs a hard disk two more seeks.
 // So such an append also writes an extent of zeros, and the following ones overwrite it without a commit.
-// journal/hard-disk-writes.md has the measurements.
+// journal/decisions/store/hard-disk-writes.md has the measurements.
 const (
 	// A new extent is as long as the file, within these bounds. The maximum delays a hard disk's reads by 20 ms.
 	minExtentBytes = 1 << 20
@@ -55,11 +55,11 @@ func (d *Disk) getCheckpointBytes() int64 {
 func (a *appender) syncFile() error { return a.file.Sync() }
 
 // writeBlocks durably writes whole blocks at offset in the record area, after everything appended so far.
-func (c *Shard) writeBlocks(offset int64, blocks []byte) error {
-	a := c.appender
-	a.needsExtents = len(blocks) <= maxZeroedAppendBytes && c.disk.commits.areCommitsSlow()
+func (sh *Shard) writeBlocks(offset int64, blocks []byte) error {
+	a := sh.appender
+	a.needsExtents = len(blocks) <= maxZeroedAppendBytes && sh.disk.commits.areCommitsSlow()
 	if offset+int64(len(blocks)) > a.writtenBytes {
-		return c.extendFile(offset, blocks)
+		return sh.extendFile(offset, blocks)
 	}
 	if err := a.file.WriteAt(areaOffset+offset, blocks); err != nil {
 		return err
@@ -68,8 +68,8 @@ func (c *Shard) writeBlocks(offset int64, blocks []byte) error {
 }
 
 // extendFile durably writes blocks at offset, and then an extent if the shard needs them.
-func (c *Shard) extendFile(offset int64, blocks []byte) error {
-	a, end := c.appender, offset+int64(len(blocks))
+func (sh *Shard) extendFile(offset int64, blocks []byte) error {
+	a, end := sh.appender, offset+int64(len(blocks))
 	var extent buffer.Ref
 	if a.needsExtents {
 		extent = buffer.Get(int(min(max(end, minExtentBytes), maxExtentBytes)))
@@ -80,25 +80,25 @@ func (c *Shard) extendFile(offset int64, blocks []byte) error {
 		return err
 	}
 	a.writtenBytes = end + int64(len(extent.Bytes))
-	return c.disk.commits.measureCommit(a.syncFile)
+	return sh.disk.commits.measureCommit(a.syncFile)
 }
 
 // NeedsExtent reports whether the next appends may have to wait for an extent, unless AddExtent is called first.
-func (c *Shard) NeedsExtent() bool {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	a := c.appender
+func (sh *Shard) NeedsExtent() bool {
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	a := sh.appender
 	return a != nil && a.needsExtents && a.writtenBytes-a.index.GetAreaBytes() < minExtentBytes/2
 }
 
 // AddExtent writes the next extent. After an error the shard takes no more appends.
-func (c *Shard) AddExtent() error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	a := c.appender
+func (sh *Shard) AddExtent() error {
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	a := sh.appender
 	if a == nil || a.failure != nil {
 		return ErrAppendsEnded
 	}
-	a.failure = c.extendFile(a.writtenBytes, nil)
+	a.failure = sh.extendFile(a.writtenBytes, nil)
 	return a.failure
 }

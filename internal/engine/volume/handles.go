@@ -23,8 +23,8 @@ func (h *handle) release() {
 }
 
 // tryAcquireHandle returns the shard's descriptor with a new reference, or nil if it has none. It takes no lock.
-func (c *Shard) tryAcquireHandle() *handle {
-	h := c.handle.Load()
+func (sh *Shard) tryAcquireHandle() *handle {
+	h := sh.handle.Load()
 	for h != nil {
 		references := h.references.Load()
 		if references == 0 {
@@ -39,18 +39,18 @@ func (c *Shard) tryAcquireHandle() *handle {
 }
 
 // acquireHandle is tryAcquireHandle that opens the file if necessary.
-func (c *Shard) acquireHandle() (*handle, error) {
-	if h := c.tryAcquireHandle(); h != nil {
+func (sh *Shard) acquireHandle() (*handle, error) {
+	if h := sh.tryAcquireHandle(); h != nil {
 		return h, nil
 	}
-	file, err := c.openDataFile(vfs.Random)
+	file, err := sh.openDataFile(vfs.Random)
 	if err != nil {
 		return nil, err
 	}
 	h := &handle{file: file}
 	h.references.Store(1)
 	// This caller may block, and closing in the background could fall behind the opens.
-	if evicted := c.disk.options.Handles.insert(c, h); evicted != nil && evicted.references.Add(-1) == 0 {
+	if evicted := sh.disk.options.Handles.insert(sh, h); evicted != nil && evicted.references.Add(-1) == 0 {
 		_ = evicted.file.Close() // read-only
 	}
 	return h, nil

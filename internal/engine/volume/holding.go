@@ -23,29 +23,29 @@ const (
 
 // MayHold reports, without I/O, whether removing the shard could destroy an intact record of the needle or an input
 // for decoding it.
-func (c *Shard) MayHold(sequence cluster.Sequence) bool {
-	if c.super.isParity() {
-		return sequence < c.super.end
+func (sh *Shard) MayHold(sequence cluster.Sequence) bool {
+	if sh.super.isParity() {
+		return sequence < sh.super.end
 	}
-	contents := c.contents.Load()
+	contents := sh.contents.Load()
 	_, err := contents.locateRecord(sequence)
-	isInBounds := !c.super.hasKnownEnd() || c.super.getFirst() <= sequence && sequence < c.super.end
+	isInBounds := !sh.super.hasKnownEnd() || sh.super.getFirst() <= sequence && sequence < sh.super.end
 	return err == nil || contents.unreadBytes > 0 && isInBounds
 }
 
 // CheckNeedle reads one needle from the disk, past the page cache, and verifies it.
-func (c *Shard) CheckNeedle(ctx context.Context, sequence cluster.Sequence, pace Pacer) NeedleStatus {
-	contents := c.contents.Load()
+func (sh *Shard) CheckNeedle(ctx context.Context, sequence cluster.Sequence, pace Pacer) NeedleStatus {
+	contents := sh.contents.Load()
 	if _, err := contents.locateRecord(sequence); err != nil {
 		switch {
-		case c.MayHold(sequence):
+		case sh.MayHold(sequence):
 			return NeedleUnread
 		case contents.isBad(sequence):
 			return NeedleBad
 		}
 		return NeedleAbsent
 	}
-	run, err := c.ReadRun(ctx, sequence, sequence+1, 0, pace)
+	run, err := sh.ReadRun(ctx, sequence, sequence+1, 0, pace)
 	if err == nil {
 		_, err = run.GetRecord(sequence)
 		run.Data.Release()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -13,19 +14,23 @@ import (
 //
 //	offset size
 //	  0     3   magic "HSI"
-//	  3     1   format version (2)
-//	  4     4   1 if records may follow those in the index, otherwise 0
+//	  3     1   format version: 4 with purged needles or an intent, 3 with earlier attempts, and otherwise 2
+//	  4     1   1 if records may follow those in the index, otherwise 0
+//	  5     3   1 in version 4 if the parts and manifests are unknown, otherwise 0
 //	  8     4   State.IntactEnd
 //	 12     4   number of bad needles, n
 //	 16   128   the superblock
 //	144   4*n   the bad needles' sequence numbers, ascending
 //	        4   number of parts and manifests, m      \ absent in
 //	      4*m   their sequence numbers, ascending     / version 1
+//	        4   number of earlier attempts, k         \ from
+//	     16*k   needle.EncodeAttempts of those        / version 3 on
+//	            contents.appendPurgeState, in version 4
 //	            the index, which is empty for a parity fragment
 //	 -4     4   CRC32C of all preceding bytes
 const (
 	indexFileMagic      = "HSI"
-	indexFileVersion    = 2
+	indexFileVersion    = 4
 	indexFileHeaderSize = 16 + superblockSize
 )
 
@@ -39,9 +44,20 @@ func encodeIndexFile(super superblock, contents *contents) []byte {
 	encoded = endian.AppendUint32(encoded, uint32(len(contents.badNeedles)))
 	encoded = append(encoded, super.encode()...)
 	encoded = appendSequences(encoded, contents.badNeedles)
-	if contents.hasKinds {
-		encoded[3] = indexFileVersion
+	hasPurgeState := contents.purged != nil || contents.intent != nil
+	if contents.hasKinds || hasPurgeState {
+		encoded[3] = 2
 		encoded = appendSequences(endian.AppendUint32(encoded, uint32(len(contents.partsAndManifests))), contents.partsAndManifests)
+	}
+	if contents.hasKinds && len(contents.earlierAttempts) > 0 || hasPurgeState {
+		encoded[3] = 3
+		encoded = needle.EncodeAttempts(endian.AppendUint32(encoded, uint32(len(contents.earlierAttempts))), contents.earlierAttempts...)
+	}
+	if hasPurgeState {
+		if encoded[3] = 4; !contents.hasKinds {
+			encoded[5] = 1
+		}
+		encoded = contents.appendPurgeState(encoded)
 	}
 	return appendChecksum(contents.index.AppendTo(encoded))
 }
@@ -68,6 +84,14 @@ func cutSequences(encoded []byte, sequenceCount uint32) (sequences []cluster.Seq
 	return sequences, encoded[4*int(sequenceCount):], nil
 }
 
+func cutAttempts(encoded []byte, attemptCount uint32) (_ []needle.Attempt, rest []byte, _ error) {
+	length := needle.AttemptSize * int(attemptCount)
+	if length > len(encoded) {
+		return nil, nil, fmt.Errorf("%w: index file lists %d attempts in %d bytes", ErrCorrupt, attemptCount, len(encoded))
+	}
+	return needle.ParseAttempts(encoded[:length]), encoded[length:], nil
+}
+
 // parseIndexFile verifies and decodes an index file. The index aliases encoded.
 func parseIndexFile(encoded []byte) (superblock, *contents, error) {
 	body, err := verifyEnvelope("index file", encoded, indexFileMagic, indexFileVersion, indexFileHeaderSize+checksumSize)
@@ -78,11 +102,17 @@ func parseIndexFile(encoded []byte) (superblock, *contents, error) {
 	if err != nil {
 		return superblock{}, nil, err
 	}
-	parsed := &contents{hasKinds: body[3] > 1, isOpen: body[4] == 1, intactEnd: cluster.Sequence(endian.Uint32(body[8:]))}
+	parsed := &contents{hasKinds: body[3] > 1 && body[5] == 0, isOpen: body[4] == 1, intactEnd: cluster.Sequence(endian.Uint32(body[8:]))}
 	var rest []byte
 	parsed.badNeedles, rest, err = cutSequences(body[indexFileHeaderSize:], endian.Uint32(body[12:]))
-	if err == nil && parsed.hasKinds {
+	if err == nil && body[3] >= 2 {
 		parsed.partsAndManifests, rest, err = cutSequences(rest[4:], endian.Uint32(rest))
+	}
+	if err == nil && body[3] >= 3 {
+		parsed.earlierAttempts, rest, err = cutAttempts(rest[4:], endian.Uint32(rest))
+	}
+	if err == nil && body[3] >= 4 {
+		rest, err = parsed.cutPurgeState(rest)
 	}
 	if err == nil {
 		parsed.index, err = parseIndex(rest)
@@ -134,6 +164,6 @@ func (d *Disk) readIndexFile(name Name) (superblock, *contents, error) {
 }
 
 // writeIndexFile durably replaces the index file. The records that contents lists as good must be durable.
-func (c *Shard) writeIndexFile(contents *contents) error {
-	return vfs.WriteFileAtomically(c.disk.fileSystem, c.disk.getPath(c.getName(), IndexSuffix), encodeIndexFile(c.super, contents))
+func (sh *Shard) writeIndexFile(contents *contents) error {
+	return vfs.WriteFileAtomically(sh.disk.fileSystem, sh.disk.getPath(sh.getName(), IndexSuffix), encodeIndexFile(sh.super, contents))
 }

@@ -24,39 +24,39 @@ func (s superblock) getChecksumTableBytes() int64 {
 }
 
 // LoadStripeIndexes returns the indexes that a parity fragment carries. The first call reads them from the disk.
-func (c *Shard) LoadStripeIndexes() (StripeIndexes, error) {
-	if loaded := c.stripeIndexes.Load(); loaded != nil {
+func (sh *Shard) LoadStripeIndexes() (StripeIndexes, error) {
+	if loaded := sh.stripeIndexes.Load(); loaded != nil {
 		return *loaded, nil
 	}
-	indexes, err := c.readStripeIndexes()
+	indexes, err := sh.readStripeIndexes()
 	if err == nil {
-		c.stripeIndexes.Store(&indexes)
+		sh.stripeIndexes.Store(&indexes)
 	}
 	return indexes, err
 }
 
-func (c *Shard) readStripeIndexes() (indexes StripeIndexes, _ error) {
-	if !c.super.isParity() {
-		return indexes, fmt.Errorf("copy %s is not a parity fragment", c.getName())
+func (sh *Shard) readStripeIndexes() (indexes StripeIndexes, _ error) {
+	if !sh.super.isParity() {
+		return indexes, fmt.Errorf("copy %s is not a parity fragment", sh.getName())
 	}
-	tableBytes := c.super.getChecksumTableBytes()
-	stored, err := c.readUncached(areaOffset+c.super.areaBytes+tableBytes, int(c.super.trailerBytes-tableBytes), transferUnpaced)
+	tableBytes := sh.super.getChecksumTableBytes()
+	stored, err := sh.readUncached(areaOffset+sh.super.areaBytes+tableBytes, int(sh.super.trailerBytes-tableBytes), transferUnpaced)
 	if err != nil {
 		return indexes, err
 	}
 	defer stored.Release()
-	return c.parseStripeIndexes(stored.Bytes)
+	return sh.parseStripeIndexes(stored.Bytes)
 }
 
-func (c *Shard) parseStripeIndexes(stored []byte) (indexes StripeIndexes, err error) {
+func (sh *Shard) parseStripeIndexes(stored []byte) (indexes StripeIndexes, err error) {
 	rest := append([]byte(nil), stored...) // the indexes alias it
 	for fragment := range indexes {
 		if len(rest) < 4 || int(endian.Uint32(rest)) > len(rest)-4 {
-			return indexes, fmt.Errorf("%w: trailer of %s ends within index %d", ErrCorrupt, c.getName(), fragment)
+			return indexes, fmt.Errorf("%w: trailer of %s ends within index %d", ErrCorrupt, sh.getName(), fragment)
 		}
 		end := 4 + int(endian.Uint32(rest))
 		if indexes[fragment], err = parseIndex(rest[4:end]); err != nil {
-			return indexes, fmt.Errorf("index %d in the trailer of %s: %w", fragment, c.getName(), err)
+			return indexes, fmt.Errorf("index %d in the trailer of %s: %w", fragment, sh.getName(), err)
 		}
 		rest = rest[end:]
 	}
@@ -71,9 +71,9 @@ func appendStripeIndexes(trailer []byte, indexes []*index.Index) []byte {
 }
 
 // readBlockChecksums returns the part of the checksum table for the blocks that start within a block-aligned range.
-func (c *Shard) readBlockChecksums(offset, length int64) (buffer.Ref, error) {
+func (sh *Shard) readBlockChecksums(offset, length int64) (buffer.Ref, error) {
 	firstBlock, blockCount := offset/ParityBlockSize, roundUp(length, ParityBlockSize)/ParityBlockSize
-	return c.readUncached(areaOffset+c.super.areaBytes+firstBlock*checksumSize, int(blockCount*checksumSize), transferUnpaced)
+	return sh.readUncached(areaOffset+sh.super.areaBytes+firstBlock*checksumSize, int(blockCount*checksumSize), transferUnpaced)
 }
 
 // findBadBlocks returns the extents of the blocks of data, which starts at offset, that differ from their checksums.
@@ -88,24 +88,24 @@ func findBadBlocks(offset int64, data, checksums []byte) (badBlocks []index.Exte
 }
 
 // checkParity verifies whole blocks that start at offset.
-func (c *Shard) checkParity(offset int64, data []byte) error {
-	checksums, err := c.readBlockChecksums(offset, int64(len(data)))
+func (sh *Shard) checkParity(offset int64, data []byte) error {
+	checksums, err := sh.readBlockChecksums(offset, int64(len(data)))
 	if err != nil {
 		return err
 	}
 	defer checksums.Release()
 	if badBlocks := findBadBlocks(offset, data, checksums.Bytes); len(badBlocks) > 0 {
-		return fmt.Errorf("%w: parity of %s has a checksum mismatch at offset %d", ErrCorrupt, c.getName(), badBlocks[0].Offset)
+		return fmt.Errorf("%w: parity of %s has a checksum mismatch at offset %d", ErrCorrupt, sh.getName(), badBlocks[0].Offset)
 	}
 	return nil
 }
 
-func (c *Shard) readVerifiedParity(offset int64, length int, pace boundPacer) (buffer.Ref, error) {
+func (sh *Shard) readVerifiedParity(offset int64, length int, pace boundPacer) (buffer.Ref, error) {
 	start := offset / ParityBlockSize * ParityBlockSize
-	end := min(roundUp(offset+int64(length), ParityBlockSize), c.super.areaBytes)
-	blocks, err := c.readUncached(areaOffset+start, int(end-start), pace)
+	end := min(roundUp(offset+int64(length), ParityBlockSize), sh.super.areaBytes)
+	blocks, err := sh.readUncached(areaOffset+start, int(end-start), pace)
 	if err != nil {
 		return buffer.Ref{}, err
 	}
-	return releaseOnError(blocks.Slice(int(offset-start), int(offset-start)+length), c.checkParity(start, blocks.Bytes))
+	return releaseOnError(blocks.Slice(int(offset-start), int(offset-start)+length), sh.checkParity(start, blocks.Bytes))
 }

@@ -13,34 +13,36 @@ import (
 
 // PatchNeedle verifies a padded record from another shard and durably writes it over the needle. It changes no
 // other needle's bytes, so a crash or a concurrent read sees nothing worse than the damage. Consecutive bad
-// needles must be patched in ascending order.
-func (c *Shard) PatchNeedle(sequence cluster.Sequence, record []byte) error {
-	if _, err := c.verifyRecord(sequence, record); err != nil {
+// needles must be patched in ascending order. A purged needle gets its blank record, whatever record is.
+func (sh *Shard) PatchNeedle(sequence cluster.Sequence, record []byte) error {
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	current := sh.contents.Load()
+	if extent, _ := current.index.Locate(sequence); current.isPurged(sequence) {
+		record = sh.buildBlank(sequence, extent.Length)
+	} else if _, err := sh.verifyRecord(sequence, record); err != nil {
 		return err
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	current := c.contents.Load()
 	if current.isIncomplete {
 		return fmt.Errorf("%w: its index is incomplete", ErrCannotPatch)
 	}
 	extent, err := current.locateRecord(sequence)
-	if err != nil && !errors.Is(err, ErrCorrupt) {
+	if extent.Length == 0 {
 		return err
 	}
 	patched := *current
 	if length := int64(len(record)); length != extent.Length {
-		if patched.index, err = current.resizeBadNeedle(c.super.layout, sequence, length); err != nil {
+		if patched.index, err = current.resizeBadNeedle(sh.super.layout, sequence, length); err != nil {
 			return err
 		}
 		extent, _ = patched.index.Locate(sequence)
 	}
-	if err := c.overwrite(extent.Offset, record); err != nil || !current.isBad(sequence) {
+	if err := sh.overwrite(extent.Offset, record); err != nil || !current.isBad(sequence) {
 		return err
 	}
 	patched.badNeedles = slices.DeleteFunc(slices.Clone(current.badNeedles), func(bad cluster.Sequence) bool { return bad == sequence })
-	c.contents.Store(&patched)
-	return c.writeIndexFile(&patched)
+	sh.contents.Store(&patched)
+	return sh.writeIndexFile(&patched)
 }
 
 // resizeBadNeedle returns an index in which a needle of estimated length (see reindexer.fillGap) has its real one, at
@@ -68,37 +70,37 @@ func (c *contents) resizeBadNeedle(layout index.Layout, sequence cluster.Sequenc
 
 // PatchRange verifies decoded bytes and durably writes them over a range of the record area. The range must be
 // whole blocks of a parity fragment, or whole records of any other shard.
-func (c *Shard) PatchRange(offset int64, data []byte) error {
-	areaBytes := c.GetState().AreaBytes
+func (sh *Shard) PatchRange(offset int64, data []byte) error {
+	areaBytes := sh.GetState().AreaBytes
 	if offset < 0 || offset > areaBytes-int64(len(data)) {
 		return fmt.Errorf("%w: %d bytes at offset %d of a record area of %d", ErrOutOfRange, len(data), offset, areaBytes)
 	}
-	if !c.super.isParity() {
-		return c.patchRecords(offset, data)
+	if !sh.super.isParity() {
+		return sh.patchRecords(offset, data)
 	}
 	if end := offset + int64(len(data)); offset%ParityBlockSize != 0 || (end%ParityBlockSize != 0 && end != areaBytes) {
 		return fmt.Errorf("%w: %d bytes at offset %d are not whole blocks of %d", ErrOutOfRange, len(data), offset, ParityBlockSize)
 	}
-	if err := c.checkParity(offset, data); err != nil {
+	if err := sh.checkParity(offset, data); err != nil {
 		// Either the decoded bytes or the stored checksum is wrong, and nothing here can tell which.
 		return fmt.Errorf("%w: %w", ErrCannotPatch, err)
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	return c.overwrite(offset, data)
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	return sh.overwrite(offset, data)
 }
 
-func (c *Shard) patchRecords(offset int64, data []byte) error {
+func (sh *Shard) patchRecords(offset int64, data []byte) error {
 	for len(data) > 0 {
-		header, err := needle.ParseHeader(data, c.super.info.Salt)
+		header, err := needle.ParseHeader(data, sh.super.info.Salt)
 		if err != nil {
 			return err
 		}
 		length := header.Layout.GetRecordLength()
-		if extent, _ := c.GetIndex().Locate(header.Key.Sequence); extent.Offset != offset || length > len(data) {
+		if extent, _ := sh.GetIndex().Locate(header.Key.Sequence); extent.Offset != offset || length > len(data) {
 			return fmt.Errorf("%w: record of %s is cut short or not at offset %d", ErrCannotPatch, header.Key, offset)
 		}
-		if err := c.PatchNeedle(header.Key.Sequence, data[:length]); err != nil {
+		if err := sh.PatchNeedle(header.Key.Sequence, data[:length]); err != nil {
 			return err
 		}
 		offset, data = offset+int64(length), data[length:]
@@ -107,8 +109,8 @@ func (c *Shard) patchRecords(offset int64, data []byte) error {
 }
 
 // overwrite durably writes into the record area. The caller holds writeMutex.
-func (c *Shard) overwrite(offset int64, data []byte) error {
-	return c.rewriteDataFile(func(file vfs.File) error {
+func (sh *Shard) overwrite(offset int64, data []byte) error {
+	return sh.rewriteDataFile(func(file vfs.File) error {
 		if err := file.WriteAt(areaOffset+offset, data); err != nil {
 			return err
 		}
@@ -117,8 +119,8 @@ func (c *Shard) overwrite(offset int64, data []byte) error {
 }
 
 // rewriteDataFile calls write with a writable descriptor. The caller holds writeMutex.
-func (c *Shard) rewriteDataFile(write func(vfs.File) error) error {
-	file, err := c.openDataFile(vfs.ReadWrite)
+func (sh *Shard) rewriteDataFile(write func(vfs.File) error) error {
+	file, err := sh.openDataFile(vfs.ReadWrite)
 	if err != nil {
 		return err
 	}

@@ -22,46 +22,47 @@ func (d *Disk) Open(name Name) (*Shard, error) {
 	return c, nil
 }
 
-func (c *Shard) load(name Name) error {
-	fileSize, err := c.disk.fileSystem.GetSize(c.disk.getPath(name, DataSuffix))
+func (sh *Shard) load(name Name) error {
+	fileSize, err := sh.disk.fileSystem.GetSize(sh.disk.getPath(name, DataSuffix))
 	if err != nil {
 		return err
 	}
 	var loaded *contents
-	c.super, loaded, err = c.disk.readIndexFile(name)
+	sh.super, loaded, err = sh.disk.readIndexFile(name)
 	if errors.Is(err, ErrUnknownVersion) {
 		return err
 	}
 	hasIndexFile := err == nil
-	s := &scanner{source: c, limit: max(fileSize-areaOffset, 0)}
+	s := &scanner{source: sh, limit: max(fileSize-areaOffset, 0)}
 	if !hasIndexFile {
-		if err := c.loadSuperblock(name, err, s); err != nil {
+		if err := sh.loadSuperblock(name, err, s); err != nil {
 			return err
 		}
-		loaded = &contents{index: c.super.layout.NewBuilder(c.super.getFirst()).Finish(), intactEnd: c.super.end, isOpen: c.super.info.WriteReplica}
+		loaded = &contents{index: sh.super.layout.NewBuilder(sh.super.getFirst()).Finish(), intactEnd: sh.super.end, isOpen: sh.super.info.WriteReplica}
 		// A data file of version 1 may have to survive a rollback, so its new index file also gets version 1.
-		loaded.hasKinds = c.super.version > 1
+		loaded.hasKinds = sh.super.version > 1
 	}
 	loaded.markMissingNeedles(s.limit)
-	loaded.isIncomplete = c.super.isParity() && s.limit < c.super.areaBytes+c.super.trailerBytes
-	hasUnindexedBytes := c.super.info.WriteReplica && s.limit > index.RoundUpToBlock(loaded.index.GetAreaBytes())
+	loaded.isIncomplete = sh.super.isParity() && s.limit < sh.super.areaBytes+sh.super.trailerBytes
+	hasUnindexedBytes := sh.super.info.WriteReplica && s.limit > index.RoundUpToBlock(loaded.index.GetAreaBytes())
 	if !hasIndexFile || loaded.isOpen || hasUnindexedBytes {
-		if loaded, err = c.recoverContents(loaded, s, hasIndexFile && !loaded.isOpen); err != nil {
+		if loaded, err = sh.recoverContents(loaded, s, hasIndexFile && !loaded.isOpen); err != nil {
 			return err
 		}
 	}
-	c.contents.Store(loaded)
+	sh.contents.Store(loaded)
+	sh.recoverIntent()
 	return nil
 }
 
 // loadSuperblock identifies a shard whose index file failed to load with indexErr.
-func (c *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
-	c.super = superblock{info: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, layout: index.Packed, isSalvaged: true}
-	stored, superblockErr := c.readSuperblock(transferUnpaced)
+func (sh *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
+	sh.super = superblock{info: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, layout: index.Packed, isSalvaged: true}
+	stored, superblockErr := sh.readSuperblock(transferUnpaced)
 	if superblockErr == nil {
 		// A write replica has no index file before its first checkpoint.
-		if c.super = stored; !stored.info.WriteReplica || !errors.Is(indexErr, fs.ErrNotExist) {
-			c.disk.options.Logger.Warn("rebuilding the index file", "copy", name, "error", indexErr)
+		if sh.super = stored; !stored.info.WriteReplica || !errors.Is(indexErr, fs.ErrNotExist) {
+			sh.disk.options.Logger.Warn("rebuilding the index file", "copy", name, "error", indexErr)
 		}
 		return nil
 	}
@@ -69,7 +70,7 @@ func (c *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
 	if !isDamage(superblockErr) {
 		return cause
 	}
-	salt, isFound, err := s.inferSalt(c.readDamagedSuperblocks())
+	salt, isFound, err := s.inferSalt(sh.readDamagedSuperblocks())
 	if err != nil {
 		return err
 	}
@@ -80,13 +81,13 @@ func (c *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
 	if !isFound && s.unreadBytes > 0 {
 		return cause
 	}
-	c.super.info.Salt = salt
-	c.disk.options.Logger.Warn("superblock and index file are lost; salvaging the needles that verify", "copy", name, "error", cause)
+	sh.super.info.Salt = salt
+	sh.disk.options.Logger.Warn("superblock and index file are lost; salvaging the needles that verify", "copy", name, "error", cause)
 	return nil
 }
 
-func (c *Shard) readSuperblock(pace boundPacer) (superblock, error) {
-	block, err := c.readUncached(0, superblockSize, pace)
+func (sh *Shard) readSuperblock(pace boundPacer) (superblock, error) {
+	block, err := sh.readUncached(0, superblockSize, pace)
 	if err != nil {
 		return superblock{}, err
 	}
@@ -95,7 +96,7 @@ func (c *Shard) readSuperblock(pace boundPacer) (superblock, error) {
 	if err != nil {
 		return superblock{}, err
 	}
-	return super, c.getName().checkMatches(super.info)
+	return super, sh.getName().checkMatches(super.info)
 }
 
 // markMissingNeedles lists as bad the needles that lie beyond the end of a data file that has been cut short.
@@ -114,45 +115,50 @@ func (c *contents) markMissingNeedles(storedBytes int64) {
 }
 
 // recoverContents scans the records that checkpoint does not cover, and saves the result if it is final.
-func (c *Shard) recoverContents(checkpoint *contents, s *scanner, isSavedAsFinal bool) (recovered *contents, err error) {
+func (sh *Shard) recoverContents(checkpoint *contents, s *scanner, isSavedAsFinal bool) (recovered *contents, err error) {
 	var saveErr error
-	isWritable := !c.disk.options.ReadOnly
-	if c.super.info.WriteReplica && isWritable {
+	isWritable := !sh.disk.options.ReadOnly
+	if sh.super.info.WriteReplica && isWritable {
 		// A killed process leaves unsynced records in the page cache. They are synced first and then read from the
 		// disk, so the scan cannot count a cached page whose writeback failed.
-		saveErr = c.rewriteDataFile(vfs.File.Sync)
+		saveErr = sh.rewriteDataFile(vfs.File.Sync)
 	}
-	if recovered = checkpoint; !c.super.isParity() {
-		if recovered, err = c.scanRecords(checkpoint, s); err != nil {
+	if recovered = checkpoint; !sh.super.isParity() {
+		if recovered, err = sh.scanRecords(checkpoint, s); err != nil {
 			return nil, err
 		}
 	}
 	isUnchanged := isSavedAsFinal && recovered.index.GetEnd() == checkpoint.index.GetEnd()
-	if saveErr == nil && isWritable && !recovered.isIncomplete && !isUnchanged {
-		saveErr = c.writeIndexFile(recovered)
+	hasTornBlock := false // only a scan finds one, so the index file stays a checkpoint
+	if areaBytes := recovered.index.GetAreaBytes(); sh.super.info.WriteReplica && !recovered.isIncomplete {
+		hasTornBlock = sh.hasNonzeroPadding(areaBytes)
+		recovered.hasTornTail = hasTornBlock || s.limit > index.RoundUpToBlock(areaBytes)
+	}
+	if saveErr == nil && isWritable && !recovered.isIncomplete && !isUnchanged && !hasTornBlock {
+		saveErr = sh.writeIndexFile(recovered)
 	}
 	// A full or read-only disk still serves. The next mount repeats the scan.
 	if saveErr != nil {
-		c.disk.options.Logger.Warn("saving the recovered index failed", "copy", c.getName(), "error", saveErr)
+		sh.disk.options.Logger.Warn("saving the recovered index failed", "copy", sh.getName(), "error", saveErr)
 	}
 	return recovered, nil
 }
 
-func (c *Shard) scanRecords(checkpoint *contents, s *scanner) (*contents, error) {
-	if c.super.hasKnownEnd() {
-		s.limit = min(s.limit, c.super.areaBytes)
+func (sh *Shard) scanRecords(checkpoint *contents, s *scanner) (*contents, error) {
+	if sh.super.hasKnownEnd() {
+		s.limit = min(s.limit, sh.super.areaBytes)
 	}
 	records, err := s.findRecords(checkpoint.index.GetAreaBytes())
 	if err != nil {
 		return nil, err
 	}
-	if c.super.isSalvaged && !slices.ContainsFunc(records, func(record foundRecord) bool {
+	if sh.super.isSalvaged && !slices.ContainsFunc(records, func(record foundRecord) bool {
 		return index.BlockAligned.FindStart(record.Offset, record.End()) != record.Offset
 	}) {
-		c.super.layout, checkpoint = index.BlockAligned, &contents{index: index.BlockAligned.NewBuilder(0).Finish()}
+		sh.super.layout, checkpoint = index.BlockAligned, &contents{index: index.BlockAligned.NewBuilder(0).Finish()}
 	}
-	scanned, err := indexRecords(c.super, checkpoint, records)
+	scanned, err := indexRecords(sh.super, checkpoint, records)
 	scanned.unreadBytes = s.unreadBytes
-	scanned.isIncomplete = scanned.isIncomplete || c.super.isSalvaged || s.unreadBytes > 0
+	scanned.isIncomplete = scanned.isIncomplete || sh.super.isSalvaged || s.unreadBytes > 0
 	return scanned, err
 }

@@ -249,7 +249,7 @@ func TestFilesOfNewerVersionAreRefusedAndKept(t *testing.T) {
 			require.NoError(t, memory.Remove(getFilePath(writeReplicaInfo, IndexSuffix)))
 		}
 		editFile(t, memory, getFilePath(writeReplicaInfo, suffix), func(contents []byte) []byte {
-			contents[3]++
+			contents[3] = map[string]byte{IndexSuffix: indexFileVersion, DataSuffix: superblockVersion}[suffix] + 1
 			appendChecksum(contents[:map[string]int{IndexSuffix: len(contents), DataSuffix: superblockSize}[suffix]-checksumSize])
 			return contents
 		})

@@ -29,9 +29,14 @@ func indexRecords(super superblock, checkpoint *contents, records []foundRecord)
 	for !super.hasKnownEnd() && len(records) > 0 && !records[len(records)-1].isIntact {
 		records = records[:len(records)-1]
 	}
+	earlierAttempts, purged := slices.Clip(checkpoint.earlierAttempts), checkpoint.listPurged().Clone()
 	for _, record := range records {
+		earlierAttempts = append(earlierAttempts, record.earlierAttempts...)
 		if r.fillGap(record) {
 			r.addNeedle(record.End(), !record.isIntact)
+			if record.isBlank {
+				purged.Add(uint32(record.sequence))
+			}
 			if record.isIntact && record.kind != needle.KindObject {
 				r.partsAndManifests = append(r.partsAndManifests, record.sequence)
 			}
@@ -41,6 +46,8 @@ func indexRecords(super superblock, checkpoint *contents, records []foundRecord)
 		r.isAmbiguous = true
 	}
 	indexed := &contents{index: r.index.Finish(), badNeedles: slices.Concat(checkpoint.badNeedles, r.badNeedles), intactEnd: r.index.GetEnd()}
+	indexed.earlierAttempts, indexed.intent = earlierAttempts, checkpoint.intent
+	indexed.setPurged(purged)
 	indexed.isIncomplete = r.isAmbiguous || indexed.index.CountDropped() > super.droppedCount
 	if indexed.hasKinds = checkpoint.hasKinds; indexed.hasKinds {
 		indexed.partsAndManifests = slices.Concat(checkpoint.partsAndManifests, r.partsAndManifests)

@@ -13,12 +13,12 @@ const superblockSaltOffset = 24
 type damagedSuperblocks [][]byte
 
 // readDamagedSuperblocks returns the copies in the data file and the index file that can be read.
-func (c *Shard) readDamagedSuperblocks() (copies damagedSuperblocks) {
-	if block, err := c.readUncached(0, superblockSize, transferUnpaced); err == nil {
+func (sh *Shard) readDamagedSuperblocks() (copies damagedSuperblocks) {
+	if block, err := sh.readUncached(0, superblockSize, transferUnpaced); err == nil {
 		copies = append(copies, bytes.Clone(block.Bytes))
 		block.Release()
 	}
-	if encoded, _ := vfs.ReadFile(c.disk.fileSystem, c.disk.getPath(c.getName(), IndexSuffix)); len(encoded) >= indexFileHeaderSize {
+	if encoded, _ := vfs.ReadFile(sh.disk.fileSystem, sh.disk.getPath(sh.getName(), IndexSuffix)); len(encoded) >= indexFileHeaderSize {
 		copies = append(copies, bytes.Clone(encoded[indexFileHeaderSize-superblockSize:indexFileHeaderSize]))
 	}
 	return copies

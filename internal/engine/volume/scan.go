@@ -35,9 +35,11 @@ type scanner struct {
 // foundRecord is a record whose header verifies.
 type foundRecord struct {
 	index.Extent
-	sequence cluster.Sequence
-	kind     needle.Kind
-	isIntact bool
+	sequence        cluster.Sequence
+	kind            needle.Kind
+	isIntact        bool
+	isBlank         bool
+	earlierAttempts []needle.Attempt
 }
 
 func (s *scanner) releaseWindow() {
@@ -102,6 +104,11 @@ func (s *scanner) checkRecord(offset int64, salt uint32) (foundRecord, error) {
 	if err != nil {
 		return foundRecord{}, err
 	}
+	if blank, isBlank := needle.ParseBlank(data, salt); isBlank && blank.Key.Volume == s.source.super.info.Volume && offset+blank.Length <= s.limit {
+		data, err = s.read(offset, blank.Length)
+		isIntact := err == nil && blank.Verify(data, salt) == nil
+		return foundRecord{Extent: index.Extent{Offset: offset, Length: blank.Length}, sequence: blank.Key.Sequence, isIntact: isIntact, isBlank: isIntact}, err
+	}
 	header, err := needle.ParseHeader(data, salt)
 	if err != nil && !errors.Is(err, ErrCorrupt) && !s.source.super.isSalvaged {
 		return foundRecord{}, fmt.Errorf("%w: %w", ErrUnknownVersion, err)
@@ -114,7 +121,11 @@ func (s *scanner) checkRecord(offset int64, salt uint32) (foundRecord, error) {
 		return foundRecord{}, err
 	}
 	_, verifyErr := needle.VerifyRecord(data, header.Key, salt)
-	return foundRecord{Extent: extent, sequence: header.Key.Sequence, kind: header.Kind, isIntact: verifyErr == nil}, nil
+	found := foundRecord{Extent: extent, sequence: header.Key.Sequence, kind: header.Kind, isIntact: verifyErr == nil}
+	if found.isIntact {
+		found.earlierAttempts = header.Layout.ListEarlierAttempts(data)
+	}
+	return found, nil
 }
 
 // read returns bytes that stay valid until the next call. Offsets do not decrease until releaseWindow.

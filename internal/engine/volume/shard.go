@@ -7,8 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -41,8 +45,15 @@ type contents struct {
 	// partsAndManifests is ascending, and meaningful only if hasKinds is set.
 	partsAndManifests []cluster.Sequence
 	hasKinds          bool
-	intactEnd         cluster.Sequence
-	isOpen            bool
+	// earlierAttempts is the result of ListEarlierAttempts.
+	earlierAttempts []needle.Attempt
+	// purged is nil or has the needles that are blank records. intent is set while a purge changes the data file.
+	purged       *roaring.Bitmap
+	purgeSummary metadata.PurgeSummary
+	intent       *purgeIntent
+	hasTornTail  bool
+	intactEnd    cluster.Sequence
+	isOpen       bool
 	// An incomplete index is never saved, so the next mount scans again.
 	isIncomplete bool
 	unreadBytes  int64
@@ -64,6 +75,9 @@ type State struct {
 	AreaBytes    int64
 	SizeBytes    int64
 	DroppedCount uint32
+	// Purged summarizes ListPurgedNeedles. HasIntent is set while a purge of further needles is durable and unfinished.
+	Purged    metadata.PurgeSummary
+	HasIntent bool
 	// BadCount is the length of ListBadNeedles.
 	BadCount int
 	// IsOpen is set while the shard takes appends.
@@ -84,6 +98,8 @@ func (s State) CheckComplete() error {
 		return fmt.Errorf("%w: superblock and index file are lost", ErrCorrupt)
 	case s.UnreadBytes > 0:
 		return fmt.Errorf("%w: scan could not read %d bytes", ErrCorrupt, s.UnreadBytes)
+	case s.IsIncomplete && s.HasIntent:
+		return fmt.Errorf("%w: an interrupted purge cannot be completed", ErrCorrupt)
 	case s.IsIncomplete:
 		return fmt.Errorf("%w: data file contradicts its superblock", ErrCorrupt)
 	}
@@ -91,22 +107,22 @@ func (s State) CheckComplete() error {
 }
 
 // GetInfo returns the shard's identity.
-func (c *Shard) GetInfo() cluster.ShardInfo { return c.super.info }
+func (sh *Shard) GetInfo() cluster.ShardInfo { return sh.super.info }
 
 // GetState returns the current state without blocking.
-func (c *Shard) GetState() State {
-	contents := c.contents.Load()
+func (sh *Shard) GetState() State {
+	contents := sh.contents.Load()
 	state := State{
 		First: contents.index.GetFirst(), End: contents.index.GetEnd(), IntactEnd: contents.intactEnd,
-		AreaBytes: contents.index.GetAreaBytes(), DroppedCount: c.super.droppedCount,
-		BadCount: len(contents.badNeedles), IsOpen: contents.isOpen,
-		IsIncomplete: contents.isIncomplete, IsSalvaged: c.super.isSalvaged, UnreadBytes: contents.unreadBytes,
+		AreaBytes: contents.index.GetAreaBytes(), DroppedCount: sh.super.droppedCount,
+		BadCount: len(contents.badNeedles), IsOpen: contents.isOpen, Purged: contents.purgeSummary, HasIntent: contents.intent != nil,
+		IsIncomplete: contents.isIncomplete, IsSalvaged: sh.super.isSalvaged, UnreadBytes: contents.unreadBytes,
 	}
-	if c.super.isParity() {
-		state.End, state.AreaBytes = c.super.end, c.super.areaBytes
+	if sh.super.isParity() {
+		state.End, state.AreaBytes = sh.super.end, sh.super.areaBytes
 	}
-	state.SizeBytes = areaOffset + state.AreaBytes + c.super.trailerBytes
-	if c.super.layout == index.BlockAligned {
+	state.SizeBytes = areaOffset + state.AreaBytes + sh.super.trailerBytes
+	if sh.super.layout == index.BlockAligned {
 		state.SizeBytes = index.RoundUpToBlock(state.SizeBytes)
 	}
 	return state
@@ -114,40 +130,42 @@ func (c *Shard) GetState() State {
 
 // GetIndex returns a snapshot of the index, which is empty for a parity fragment. The extents of consecutive bad
 // needles may be estimates.
-func (c *Shard) GetIndex() *index.Index { return c.contents.Load().index }
+func (sh *Shard) GetIndex() *index.Index { return sh.contents.Load().index }
 
 // ListBadNeedles returns, in ascending order, the needles that recovery found damaged or missing and that have
 // not been patched since. Reading one fails with ErrCorrupt. Verify finds later damage.
-func (c *Shard) ListBadNeedles() []cluster.Sequence {
-	return slices.Clone(c.contents.Load().badNeedles)
+func (sh *Shard) ListBadNeedles() []cluster.Sequence {
+	return slices.Clone(sh.contents.Load().badNeedles)
 }
 
 // ListPartsAndManifests returns, in ascending order, the needles that are not known to be whole objects. The list is
 // read-only. isKnown is false if the index file has version 1, and then only the headers tell.
-func (c *Shard) ListPartsAndManifests() (sequences []cluster.Sequence, isKnown bool) {
-	contents := c.contents.Load()
+func (sh *Shard) ListPartsAndManifests() (sequences []cluster.Sequence, isKnown bool) {
+	contents := sh.contents.Load()
 	return slices.Clip(contents.partsAndManifests), contents.hasKinds
 }
 
-func (c *Shard) getName() Name { return Name{Volume: c.super.info.Volume, Shard: c.super.info.Shard} }
-
-func (c *Shard) getKey(sequence cluster.Sequence) cluster.NeedleKey {
-	return cluster.NeedleKey{Volume: c.super.info.Volume, Sequence: sequence}
+func (sh *Shard) getName() Name {
+	return Name{Volume: sh.super.info.Volume, Shard: sh.super.info.Shard}
 }
 
-func (c *Shard) getDataPath() string {
-	if c.isPartial {
-		return c.disk.getPath(c.getName(), DataSuffix+vfs.PartialSuffix)
+func (sh *Shard) getKey(sequence cluster.Sequence) cluster.NeedleKey {
+	return cluster.NeedleKey{Volume: sh.super.info.Volume, Sequence: sequence}
+}
+
+func (sh *Shard) getDataPath() string {
+	if sh.isPartial {
+		return sh.disk.getPath(sh.getName(), DataSuffix+vfs.PartialSuffix)
 	}
-	return c.disk.getPath(c.getName(), DataSuffix)
+	return sh.disk.getPath(sh.getName(), DataSuffix)
 }
 
-func (c *Shard) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
-	if c.isClosed.Load() {
+func (sh *Shard) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
+	if sh.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	file, err := c.disk.fileSystem.Open(c.getDataPath(), flags)
-	if err != nil && c.isClosed.Load() {
+	file, err := sh.disk.fileSystem.Open(sh.getDataPath(), flags)
+	if err != nil && sh.isClosed.Load() {
 		return nil, ErrClosed
 	}
 	return file, err
@@ -155,19 +173,19 @@ func (c *Shard) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
 
 // Close ends any appends and frees the shard's descriptors. Reads in flight finish, and later calls fail with
 // ErrClosed. It may be repeated.
-func (c *Shard) Close() error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	err := c.endAppendsLocked()
-	c.isClosed.Store(true)
-	c.disk.options.Handles.evict(c)
+func (sh *Shard) Close() error {
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	err := sh.endAppendsLocked()
+	sh.isClosed.Store(true)
+	sh.disk.options.Handles.evict(sh)
 	return err
 }
 
 // Remove closes the shard and durably removes its files. It may be repeated.
-func (c *Shard) Remove() error {
-	closeErr := c.Close() // a failed final checkpoint does not matter once the files are gone
-	if err := c.disk.Remove(c.getName()); err != nil {
+func (sh *Shard) Remove() error {
+	closeErr := sh.Close() // a failed final checkpoint does not matter once the files are gone
+	if err := sh.disk.Remove(sh.getName()); err != nil {
 		return errors.Join(err, closeErr)
 	}
 	return nil

@@ -13,23 +13,23 @@ const streamBytes = MaxReadBytes
 // streamRange reads a range of the record area past the page cache, in one transfer with a small buffer. After each
 // piece it lends consume the bytes that are still unused, and their offset. consume returns how many it has used, and
 // leaves fewer than maxUnitBytes.
-func (c *Shard) streamRange(extent index.Extent, maxUnitBytes int64, pace boundPacer, consume func(offset int64, data []byte) int) error {
+func (sh *Shard) streamRange(extent index.Extent, maxUnitBytes int64, pace boundPacer, consume func(offset int64, data []byte) int) error {
 	if extent.Length == 0 {
 		consume(extent.Offset, nil)
 		return nil
 	}
-	file, err := c.openDataFile(vfs.Direct)
+	file, err := sh.openDataFile(vfs.Direct)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	firstOffset := roundDown(extent.Offset, vfs.DirectAlignment)
 	length := roundUp(extent.End(), vfs.DirectAlignment) - firstOffset
-	window := c.disk.getTransferBuffer(int(min(length, maxUnitBytes+2*iosched.PieceBytes)))
+	window := sh.disk.getTransferBuffer(int(min(length, maxUnitBytes+2*iosched.PieceBytes)))
 	defer window.Release()
 	windowOffset, unusedOffset := firstOffset, extent.Offset
 	return pace(iosched.ReadAccess, int(length), func(start, end int) error {
-		for ; start < end && !c.isClosed.Load(); start += iosched.PieceBytes {
+		for ; start < end && !sh.isClosed.Load(); start += iosched.PieceBytes {
 			offset, pieceEnd := firstOffset+int64(start), firstOffset+int64(min(start+iosched.PieceBytes, end))
 			if pieceEnd-windowOffset > int64(len(window.Bytes)) {
 				keptOffset := roundDown(unusedOffset, vfs.DirectAlignment)
@@ -38,7 +38,7 @@ func (c *Shard) streamRange(extent index.Extent, maxUnitBytes int64, pace boundP
 			}
 			dataEnd := min(pieceEnd, extent.End())
 			count, err := file.ReadAt(window.Bytes[offset-windowOffset:pieceEnd-windowOffset], areaOffset+offset)
-			if err := c.checkRead(areaOffset+offset+int64(count), offset+int64(count) >= dataEnd, err); err != nil {
+			if err := sh.checkRead(areaOffset+offset+int64(count), offset+int64(count) >= dataEnd, err); err != nil {
 				return err
 			}
 			unusedOffset += int64(consume(unusedOffset, window.Bytes[unusedOffset-windowOffset:dataEnd-windowOffset]))

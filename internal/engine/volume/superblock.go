@@ -30,7 +30,8 @@ import (
 //	 76     8   length of the trailer    /
 //	 84     4   number of missing needles; zero in version 1
 //	 88     4   expiry of the volume in Unix seconds, or zero
-//	 92    32   zero
+//	 92     8   process ID of the writer, or zero
+//	100    24   zero
 //	124     4   CRC32C of bytes 0 to 123
 const (
 	superblockMagic   = "HSV"
@@ -114,6 +115,7 @@ func (s superblock) encode() []byte {
 	endian.PutUint64(encoded[76:], uint64(s.trailerBytes))
 	endian.PutUint32(encoded[84:], s.info.MissingCount)
 	endian.PutUint32(encoded[88:], s.info.ExpiresUnix)
+	endian.PutUint64(encoded[92:], uint64(s.info.StoredWriter))
 	return appendChecksum(encoded[:superblockSize-checksumSize])
 }
 
@@ -134,6 +136,7 @@ func parseSuperblock(data []byte) (superblock, error) {
 			Generation:   endian.Uint32(encoded[28:]),
 			MissingCount: endian.Uint32(encoded[84:]),
 			ExpiresUnix:  endian.Uint32(encoded[88:]),
+			StoredWriter: cluster.ProcessID(endian.Uint64(encoded[92:])),
 			Stripe:       cluster.Stripe{ID: cluster.JobID(endian.Uint64(encoded[32:]))},
 		},
 		version:      encoded[3],

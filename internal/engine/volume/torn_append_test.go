@@ -6,27 +6,40 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
-func TestTornAppendIsErasedOrReported(t *testing.T) {
-	records, path := buildRecords(3000, 70_000), getFilePath(writeReplicaInfo, DataSuffix)
-	intactState := mountShard(t, createClosedShard(t, writeReplicaInfo, records[:1]), writeReplicaInfo).GetState()
-	for name, extentBytes := range map[string]int{"at the end of the file": 0, "within an extent": minExtentBytes} {
+func TestTornAppendIsReportedUntilItIsPurged(t *testing.T) {
+	path := getFilePath(writeReplicaInfo, DataSuffix)
+	for name, torn := range map[string]struct{ length, keptBytes, zeroCount int }{
+		"at the end of the file": {70_000, 60_000, 0},
+		"within an extent":       {70_000, 60_000, minExtentBytes},
+		"within the last block":  {2000, 2048, 2048},
+	} {
 		t.Run(name, func(t *testing.T) {
-			memory := vfs.NewMemory()
-			createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records)
+			memory, records := vfs.NewMemory(), buildRecords(900, torn.length)
+			shard, err := NewDisk(memory, testDirectory, Options{}).CreateWriteReplica(writeReplicaInfo)
+			require.NoError(t, err)
+			require.NoError(t, shard.Append([]buffer.Ref{{Bytes: records[0]}, {Bytes: records[1]}}))
 			memory = memory.CloneAfterPowerLoss(0, 0)
 			editFile(t, memory, path, func(contents []byte) []byte {
-				return append(contents[:len(contents)-3*vfs.DirectAlignment], make([]byte, extentBytes)...)
+				return append(contents[:areaOffset+torn.keptBytes], make([]byte, torn.zeroCount)...)
 			})
-			c := mountShard(t, memory, writeReplicaInfo)
-			requireRecords(t, c, records[:1])
-			contents, err := vfs.ReadFile(memory, path)
-			require.NoError(t, err)
-			isErased, isReported := !bytes.Contains(contents, records[1][10_000:11_000]), c.GetState() != intactState
-			knownbug.ExpectFailure(t, "torn-append-outlives-erasure", func(t require.TestingT) { require.True(t, isErased || isReported) })
+			requireTornTail := func(isExpected bool) {
+				shard = mountShard(t, memory, writeReplicaInfo)
+				requireRecords(t, shard, records[:1])
+				contents, err := vfs.ReadFile(memory, path)
+				require.NoError(t, err)
+				require.Equal(t, isExpected, bytes.Contains(contents, records[1][100:1000]))
+				require.Equal(t, isExpected, shard.HasTornTail())
+			}
+			requireTornTail(true)
+			requireTornTail(true)
+			require.NoError(t, shard.PurgeTornTail())
+			require.False(t, shard.HasTornTail())
+			memory = memory.CloneAfterPowerLoss(0, 0)
+			requireTornTail(false)
 		})
 	}
 }

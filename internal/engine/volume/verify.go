@@ -26,6 +26,7 @@ type Report struct {
 	VerifiedBytes int64
 
 	partsAndManifests []cluster.Sequence
+	earlierAttempts   []needle.Attempt
 }
 
 // HasBadData reports whether the shard needs patches.
@@ -33,40 +34,44 @@ func (r Report) HasBadData() bool { return len(r.BadNeedles) > 0 || len(r.BadRan
 
 // Verify reads the whole shard from the disk, past the page cache, and checks every checksum. Unreadable sectors
 // count as bad data. An error that wraps ErrCorrupt means damage that no patch can repair.
-func (c *Shard) Verify(ctx context.Context, pace Pacer) (Report, error) {
+func (sh *Shard) Verify(ctx context.Context, pace Pacer) (Report, error) {
 	var report Report
 	var err error
-	if report.MetadataErr, err = c.verifyMetadata(pace.bindContext(ctx)); err == nil {
-		err = c.verifyData(pace.bindContext(ctx), &report)
+	verified := sh.contents.Load()
+	if report.MetadataErr, err = sh.verifyMetadata(pace.bindContext(ctx)); err == nil {
+		err = sh.verifyData(pace.bindContext(ctx), &report)
+	}
+	if report.HasBadData() {
+		sh.dismissPurgedRanges(verified, pace.bindContext(ctx), &report)
 	}
 	if err == nil {
-		err = c.GetState().CheckComplete()
+		err = sh.GetState().CheckComplete()
 	}
 	return report, err
 }
 
-func (c *Shard) verifyData(pace boundPacer, report *Report) error {
-	if c.super.isParity() {
-		return c.verifyParity(pace, report)
+func (sh *Shard) verifyData(pace boundPacer, report *Report) error {
+	if sh.super.isParity() {
+		return sh.verifyParity(pace, report)
 	}
-	state := c.GetState()
-	return c.verifyNeedles(state.First, state.End, pace, report)
+	state := sh.GetState()
+	return sh.verifyNeedles(state.First, state.End, pace, report)
 }
 
 // isDamage tells lost bytes from a failure to look at them, such as a lack of descriptors.
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || vfs.IsMediumError(err) }
 
 // verifyNeedles checks the needles from first up to, and excluding, end.
-func (c *Shard) verifyNeedles(first, end cluster.Sequence, pace boundPacer, report *Report) error {
+func (sh *Shard) verifyNeedles(first, end cluster.Sequence, pace boundPacer, report *Report) error {
 	// One unreadable sector fails a whole piece, so the needles before singleEnd are read one by one.
 	for singleEnd := first; first < end; {
 		maxBytes := streamBytes
 		if first < singleEnd {
 			maxBytes = 0
 		}
-		run, err := c.planRun(first, end, maxBytes)
+		run, err := sh.planRun(first, end, maxBytes)
 		if err == nil {
-			first, err = c.verifyRun(run, pace, report)
+			first, err = sh.verifyRun(run, pace, report)
 		}
 		switch {
 		case err == nil:
@@ -83,7 +88,7 @@ func (c *Shard) verifyNeedles(first, end cluster.Sequence, pace boundPacer, repo
 }
 
 // verifyRun reads and checks a planned run, and returns the first needle that it has not checked.
-func (c *Shard) verifyRun(run Run, pace boundPacer, report *Report) (next cluster.Sequence, err error) {
+func (sh *Shard) verifyRun(run Run, pace boundPacer, report *Report) (next cluster.Sequence, err error) {
 	var maxRecordBytes int64
 	for sequence, extent := range run.contents.index.IterateFrom(run.First) {
 		if sequence >= run.End {
@@ -93,7 +98,7 @@ func (c *Shard) verifyRun(run Run, pace boundPacer, report *Report) (next cluste
 	}
 	next = run.First
 	runEnd := run.offset + int64(run.length)
-	err = c.streamRange(index.Extent{Offset: run.offset, Length: int64(run.length)}, maxRecordBytes, pace, func(offset int64, data []byte) (usedBytes int) {
+	err = sh.streamRange(index.Extent{Offset: run.offset, Length: int64(run.length)}, maxRecordBytes, pace, func(offset int64, data []byte) (usedBytes int) {
 		run.offset, run.Data.Bytes, usedBytes = offset, data, len(data)
 		for dataEnd := offset + int64(len(data)); next < run.End; next++ {
 			if extent, _ := run.contents.index.Locate(next); min(extent.End(), runEnd) > dataEnd {
@@ -109,7 +114,11 @@ func (c *Shard) verifyRun(run Run, pace boundPacer, report *Report) (next cluste
 }
 
 func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
-	switch _, header, err := run.verifyRecord(sequence); {
+	record, header, err := run.verifyRecord(sequence)
+	if err == nil {
+		r.earlierAttempts = append(r.earlierAttempts, header.Layout.ListEarlierAttempts(record)...)
+	}
+	switch {
 	case errors.Is(err, ErrDropped):
 	case err != nil:
 		r.BadNeedles = append(r.BadNeedles, sequence)
@@ -119,12 +128,12 @@ func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
 }
 
 // verifyParity reads the file in order, and so compares the checksums only when it has reached the trailer.
-func (c *Shard) verifyParity(pace boundPacer, report *Report) error {
-	actualTable := make([]byte, c.super.getChecksumTableBytes())
+func (sh *Shard) verifyParity(pace boundPacer, report *Report) error {
+	actualTable := make([]byte, sh.super.getChecksumTableBytes())
 	isRead := make([]bool, len(actualTable)/checksumSize)
-	for next := int64(0); next < c.super.areaBytes; {
-		extent := index.Extent{Offset: next, Length: min(streamBytes, c.super.areaBytes-next)}
-		err := c.streamRange(extent, ParityBlockSize, pace, func(offset int64, data []byte) int {
+	for next := int64(0); next < sh.super.areaBytes; {
+		extent := index.Extent{Offset: next, Length: min(streamBytes, sh.super.areaBytes-next)}
+		err := sh.streamRange(extent, ParityBlockSize, pace, func(offset int64, data []byte) int {
 			if offset+int64(len(data)) < extent.End() {
 				data = data[:roundDown(int64(len(data)), ParityBlockSize)]
 			}
@@ -136,87 +145,87 @@ func (c *Shard) verifyParity(pace boundPacer, report *Report) error {
 			return len(data)
 		})
 		if isDamage(err) {
-			next = min(next+iosched.PieceBytes+ParityBlockSize, c.super.areaBytes)
+			next = min(next+iosched.PieceBytes+ParityBlockSize, sh.super.areaBytes)
 		} else if err != nil {
 			return err
 		}
 		report.VerifiedBytes += next - extent.Offset
 	}
-	trailer, err := c.readUncached(areaOffset+c.super.areaBytes, int(c.super.trailerBytes), pace)
+	trailer, err := sh.readUncached(areaOffset+sh.super.areaBytes, int(sh.super.trailerBytes), pace)
 	if err != nil {
 		return err
 	}
 	defer trailer.Release()
-	if _, err := c.parseStripeIndexes(trailer.Bytes[len(actualTable):]); err != nil {
+	if _, err := sh.parseStripeIndexes(trailer.Bytes[len(actualTable):]); err != nil {
 		return err
 	}
 	for block := range isRead {
 		if !isRead[block] || endian.Uint32(actualTable[block*checksumSize:]) != endian.Uint32(trailer.Bytes[block*checksumSize:]) {
 			offset := int64(block) * ParityBlockSize
-			report.BadRanges = append(report.BadRanges, index.Extent{Offset: offset, Length: min(ParityBlockSize, c.super.areaBytes-offset)})
+			report.BadRanges = append(report.BadRanges, index.Extent{Offset: offset, Length: min(ParityBlockSize, sh.super.areaBytes-offset)})
 		}
 	}
 	return nil
 }
 
 // verifyMetadata compares the superblock and the index file with the state in memory, and rewrites what differs.
-func (c *Shard) verifyMetadata(pace boundPacer) (damage, err error) {
-	if c.contents.Load().isIncomplete {
+func (sh *Shard) verifyMetadata(pace boundPacer) (damage, err error) {
+	if sh.contents.Load().isIncomplete {
 		return nil, nil // the state in memory must not replace what the next mount may be able to read
 	}
-	superblockDamage, err := c.verifySuperblock(pace)
+	superblockDamage, err := sh.verifySuperblock(pace)
 	if err != nil {
 		return superblockDamage, err
 	}
-	indexDamage, err := c.verifyIndexFile()
+	indexDamage, err := sh.verifyIndexFile()
 	return errors.Join(superblockDamage, indexDamage), err
 }
 
-func (c *Shard) verifySuperblock(pace boundPacer) (damage, err error) {
-	stored, damage := c.readSuperblock(pace)
+func (sh *Shard) verifySuperblock(pace boundPacer) (damage, err error) {
+	stored, damage := sh.readSuperblock(pace)
 	switch {
 	case damage != nil && !isDamage(damage):
 		return nil, damage
-	case damage == nil && stored != c.super:
+	case damage == nil && stored != sh.super:
 		damage = fmt.Errorf("%w: superblock differs from the one in the index file", ErrCorrupt)
 	}
-	if damage == nil || c.disk.options.ReadOnly {
+	if damage == nil || sh.disk.options.ReadOnly {
 		return damage, nil
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	return damage, c.rewriteDataFile(c.writeSuperblock)
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	return damage, sh.rewriteDataFile(sh.writeSuperblock)
 }
 
-func (c *Shard) verifyIndexFile() (damage, err error) {
+func (sh *Shard) verifyIndexFile() (damage, err error) {
 	// An open write replica replaces its checkpoint soon, and its appends must not wait for this check.
-	if c.contents.Load().isOpen {
+	if sh.contents.Load().isOpen {
 		return nil, nil
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if c.isClosed.Load() {
+	sh.writeMutex.Lock()
+	defer sh.writeMutex.Unlock()
+	if sh.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	stored, damage := vfs.ReadFile(c.disk.fileSystem, c.disk.getPath(c.getName(), IndexSuffix))
+	stored, damage := vfs.ReadFile(sh.disk.fileSystem, sh.disk.getPath(sh.getName(), IndexSuffix))
 	if damage != nil && !isDamage(damage) && !errors.Is(damage, fs.ErrNotExist) {
 		return nil, damage
 	}
-	if c.disk.options.ReadOnly {
+	if sh.disk.options.ReadOnly {
 		// Recovery has not saved its result, so a checkpoint, or none, is what a sound write replica may have.
 		if damage == nil {
-			_, _, damage = c.disk.readIndexFile(c.getName())
-		} else if c.super.info.WriteReplica && errors.Is(damage, fs.ErrNotExist) {
+			_, _, damage = sh.disk.readIndexFile(sh.getName())
+		} else if sh.super.info.WriteReplica && errors.Is(damage, fs.ErrNotExist) {
 			damage = nil
 		}
 		return damage, nil
 	}
-	current := c.contents.Load()
-	if damage == nil && !bytes.Equal(stored, encodeIndexFile(c.super, current)) {
+	current := sh.contents.Load()
+	if damage == nil && !bytes.Equal(stored, encodeIndexFile(sh.super, current)) {
 		damage = fmt.Errorf("%w: index file differs from the index in memory", ErrCorrupt)
 	}
 	if damage == nil {
 		return nil, nil
 	}
-	return damage, c.writeIndexFile(current)
+	return damage, sh.writeIndexFile(current)
 }

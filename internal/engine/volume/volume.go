@@ -8,7 +8,7 @@
 //
 // The data file alone decides whether a shard exists, and it appears in one rename. The index file is derived from
 // it: mounting reads nothing else, and a lost one is rebuilt by a scan. All offsets in this package's API are
-// relative to the record area. docs/formats.md describes the bytes.
+// relative to the record area. docs/reference/formats.md describes the bytes.
 package volume
 
 import (

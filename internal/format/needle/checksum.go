@@ -6,5 +6,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // UpdateChecksum continues a CRC32C, which starts at zero.
 func UpdateChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, castagnoli, data)
+	checksum, rest := updateWithVectors(checksum, data)
+	return crc32.Update(checksum, castagnoli, rest)
 }

@@ -35,7 +35,8 @@ type Header struct {
 	ObjectChecksum  uint32 `cbor:"ObjectChecksum"`
 	UploadUnixMilli int64  `cbor:"UploadUnixMilli"`
 	// ExpiresUnix is when the object expires, or zero for never.
-	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
+	ExpiresUnix uint32           `cbor:"ExpiresUnix,omitempty"`
+	Tenant      cluster.TenantID `cbor:"Tenant,omitempty"`
 }
 
 const (
@@ -43,8 +44,13 @@ const (
 	formatVersion = 1
 	// expiringVersion has the low byte of the expiry at offset 7, and the others above the object size.
 	expiringVersion = 2
-	objectSizeBits  = 40
-	headerSumStart  = HeaderSize - SumSize
+	// attributesVersion also has the length of the attributes, in the two high bytes of the upload time.
+	attributesVersion = 3
+	// tenantVersion also has a tenant ID, in the high four bits of the kind and the high byte of the sequence number.
+	tenantVersion  = 4
+	kindBits       = 4
+	objectSizeBits = 40
+	headerSumStart = HeaderSize - SumSize
 )
 
 var endian = binary.LittleEndian
@@ -52,7 +58,7 @@ var endian = binary.LittleEndian
 func (h Header) encode(record []byte, salt uint32) {
 	copy(record, magic)
 	record[3], record[4], record[5] = formatVersion, byte(h.Kind), h.MediaCode
-	record[6], record[7] = byte(h.Layout.MediaTypeLength), byte(h.ExpiresUnix)
+	record[6], record[7] = h.GetLengthByte(), byte(h.ExpiresUnix)
 	if h.ExpiresUnix != 0 {
 		record[3] = expiringVersion
 	}
@@ -62,6 +68,14 @@ func (h Header) encode(record []byte, salt uint32) {
 	endian.PutUint64(record[24:], uint64(h.ObjectSize)|uint64(h.ExpiresUnix>>8)<<objectSizeBits)
 	endian.PutUint32(record[32:], h.ObjectChecksum)
 	endian.PutUint64(record[36:], uint64(h.UploadUnixMilli))
+	if h.Layout.AttributeLength > 0 {
+		record[3] = attributesVersion
+		endian.PutUint16(record[42:], uint16(h.Layout.AttributeLength))
+	}
+	if h.Tenant != cluster.DefaultTenant {
+		record[3], record[4], record[19] = tenantVersion, byte(h.Tenant>>8)<<kindBits|byte(h.Kind), byte(h.Tenant)
+		endian.PutUint16(record[42:], uint16(h.Layout.AttributeLength))
+	}
 	endian.PutUint32(record[headerSumStart:], UpdateChecksum(salt, record[:headerSumStart]))
 }
 
@@ -76,8 +90,8 @@ func ParseHeader(record []byte, salt uint32) (Header, error) {
 	if UpdateChecksum(salt, record[:headerSumStart]) != endian.Uint32(record[headerSumStart:]) {
 		return Header{}, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
 	}
-	if record[3] != formatVersion && record[3] != expiringVersion {
-		return Header{}, fmt.Errorf("needle has format version %d, this build reads up to version %d", record[3], expiringVersion)
+	if record[3] < formatVersion || record[3] > tenantVersion {
+		return Header{}, fmt.Errorf("needle has format version %d, this build reads up to version %d", record[3], tenantVersion)
 	}
 	header := Header{
 		Key: cluster.NeedleKey{
@@ -86,17 +100,25 @@ func ParseHeader(record []byte, salt uint32) (Header, error) {
 		},
 		Kind:            Kind(record[4]),
 		MediaCode:       record[5],
-		Layout:          Layout{ContentLength: int(endian.Uint32(record[20:])), MediaTypeLength: int(record[6])},
+		Layout:          Layout{ContentLength: int(endian.Uint32(record[20:])), MediaTypeLength: GetSectionLength(record[5], record[6])},
 		ObjectSize:      int64(endian.Uint64(record[24:])),
 		ObjectChecksum:  endian.Uint32(record[32:]),
 		UploadUnixMilli: int64(endian.Uint64(record[36:])),
 	}
-	if record[3] == expiringVersion {
+	if record[3] >= expiringVersion {
 		header.ExpiresUnix = uint32(header.ObjectSize>>objectSizeBits)<<8 | uint32(record[7])
 		header.ObjectSize &= 1<<objectSizeBits - 1
 	}
-	if header.Kind > KindPart || header.Layout.ContentLength > MaxContentLength {
-		return Header{}, fmt.Errorf("%w: header has kind %d and content length %d", ErrCorrupt, header.Kind, header.Layout.ContentLength)
+	if record[3] == tenantVersion {
+		header.Tenant = cluster.TenantID(record[4]>>kindBits)<<8 | cluster.TenantID(record[19])
+		header.Kind &= 1<<kindBits - 1
+		header.Key.Sequence %= cluster.FirstUploadFence
+	}
+	if record[3] >= attributesVersion {
+		header.Layout.AttributeLength, header.UploadUnixMilli = int(endian.Uint16(record[42:])), header.UploadUnixMilli<<16>>16
+	}
+	if header.Kind > KindPart || header.Layout.ContentLength > MaxContentLength || header.Layout.AttributeLength > MaxAttributeLength {
+		return Header{}, fmt.Errorf("%w: header has kind %d and layout %+v", ErrCorrupt, header.Kind, header.Layout)
 	}
 	return header, nil
 }

@@ -1,13 +1,13 @@
 // Package needle defines the record that holds one object, one part of a large object, or one manifest.
 // A record has the same bytes on the wire and in every copy, whatever its offset.
 //
-//	header (48) | chunk 0 | sum (4) | ... | chunk n | sum (4) | [media type | sum (4)] | zero padding to 512
+//	header (48) | chunk 0 | sum (4) | ... | chunk n | sum (4) | [media type | sum (4)] | [attributes | sum (4)] | zero padding to 512
 //
 // The content is cut into chunks of 64 KiB; empty content has one empty chunk. A chunk's sum is the CRC32C of
 // the content from its start to the end of that chunk, XORed with a hash of the volume, sequence number and
 // chunk index. One pass therefore yields every sum and the content's checksum, a range is verified from the sum
 // that precedes it, and bytes from another needle or offset do not verify. A media type that has no code is
-// stored after the content, with its own CRC32C bound in the same way.
+// stored after the content, with its own CRC32C bound in the same way. So are the attributes.
 //
 // The header, with little-endian integers:
 //
@@ -25,6 +25,8 @@
 //	 32     4   object CRC32C
 //	 36     8   upload time, Unix milliseconds
 //	 44     4   CRC32C of bytes 0 to 43, continued from the volume's salt
+//
+// Version 2 adds an expiry, and version 3 the length of the attributes; see header.go.
 package needle
 
 // Sizes of the format.
@@ -34,6 +36,8 @@ const (
 	SumSize    = 4
 	// Alignment divides the length of every record.
 	Alignment = 512
+	// MaxImageLength is the content length above which a needle counts as a clip. Images never queue behind clips.
+	MaxImageLength = 1 << 20
 	// MaxContentLength is the size above which an object is split into parts.
 	MaxContentLength   = 16 << 20
 	MaxMediaTypeLength = 255
@@ -41,10 +45,12 @@ const (
 	chunkStride = ChunkSize + SumSize
 )
 
-// Layout locates the fields of a record. An object ID contains all that it needs.
+// Layout locates the fields of a record. An object ID contains all that a read needs.
 type Layout struct {
 	ContentLength   int `cbor:"ContentLength"`
 	MediaTypeLength int `cbor:"MediaTypeLength"`
+	// AttributeLength is not in the ID, and affects only the offsets after the media type.
+	AttributeLength int `cbor:"AttributeLength,omitempty"`
 }
 
 // Span is a byte range of a record or of its content.
@@ -60,7 +66,7 @@ func (s Span) End() int { return s.Offset + s.Length }
 func (l Layout) CountChunks() int { return max(1, (l.ContentLength+ChunkSize-1)/ChunkSize) }
 
 // GetUnpaddedLength returns the length of the record up to its padding.
-func (l Layout) GetUnpaddedLength() int { return l.LocateMediaType().End() }
+func (l Layout) GetUnpaddedLength() int { return l.LocateAttributes().End() }
 
 // GetRecordLength returns the length of the record with its padding.
 func (l Layout) GetRecordLength() int {

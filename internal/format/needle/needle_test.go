@@ -138,10 +138,10 @@ func repairHeaderChecksum(record []byte) {
 
 func TestUnknownVersionIsRefusedButNotAsCorruption(t *testing.T) {
 	record := needletest.BuildRecord(testKey, testSalt, nil)
-	record[3] = 3
+	record[3] = 5
 	repairHeaderChecksum(record)
 	_, err := needle.ParseHeader(record, testSalt)
-	require.ErrorContains(t, err, "version 3")
+	require.ErrorContains(t, err, "version 5")
 	require.NotErrorIs(t, err, needle.ErrCorrupt)
 }
 

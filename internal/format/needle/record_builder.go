@@ -8,14 +8,18 @@ import (
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
+// reservedAttributeLength is the length of attributes up to which the first Bind needs no copy.
+const reservedAttributeLength = 64
+
 // RecordBuilder is a record under construction. Its content is read in place and checksummed as it arrives, before a
 // volume and sequence number are known.
 type RecordBuilder struct {
 	// Header's Kind, MediaCode and UploadUnixMilli are the caller's to set, as are ObjectSize and ObjectChecksum
 	// of a manifest, after the content is complete.
-	Header    Header
-	mediaType string
-	record    buffer.Ref
+	Header     Header
+	mediaType  string
+	attributes Attributes
+	record     buffer.Ref
 	// sums holds each chunk's CRC32C before binding.
 	sums    []uint32
 	isBound bool
@@ -30,31 +34,31 @@ func NewRecordBuilder(capacity int, mediaType string) *RecordBuilder {
 	return builder
 }
 
-func (d *RecordBuilder) reserveContent(capacity int) {
-	length := Layout{ContentLength: capacity, MediaTypeLength: len(d.mediaType)}.GetRecordLength()
-	if length <= len(d.record.Bytes) {
+func (b *RecordBuilder) reserveContent(capacity int) {
+	length := Layout{ContentLength: capacity, MediaTypeLength: len(b.mediaType), AttributeLength: reservedAttributeLength}.GetRecordLength()
+	if length <= len(b.record.Bytes) {
 		return
 	}
 	grown := buffer.Get(length)
-	copy(grown.Bytes, d.record.Bytes)
-	d.record.Release()
-	d.record = grown
+	copy(grown.Bytes, b.record.Bytes)
+	b.record.Release()
+	b.record = grown
 }
 
 // FillContent reads until the content is length bytes long, growing the record builder if necessary. It returns io.EOF
 // if reader ends sooner; the content read so far is kept.
-func (d *RecordBuilder) FillContent(reader io.Reader, length int) error {
-	d.reserveContent(length)
-	header := &d.Header
+func (b *RecordBuilder) FillContent(reader io.Reader, length int) error {
+	b.reserveContent(length)
+	header := &b.Header
 	for header.Layout.ContentLength < length {
 		index, filled := header.Layout.ContentLength/ChunkSize, header.Layout.ContentLength%ChunkSize
-		free := d.record.Bytes[HeaderSize+index*chunkStride+filled:]
+		free := b.record.Bytes[HeaderSize+index*chunkStride+filled:]
 		count, err := reader.Read(free[:min(ChunkSize-filled, length-header.Layout.ContentLength)])
 		if count > 0 {
 			header.ObjectChecksum = UpdateChecksum(header.ObjectChecksum, free[:count])
 			header.Layout.ContentLength += count
 			header.ObjectSize += int64(count)
-			d.sums = append(d.sums[:index], header.ObjectChecksum)
+			b.sums = append(b.sums[:index], header.ObjectChecksum)
 		}
 		if err != nil && (header.Layout.ContentLength < length || !errors.Is(err, io.EOF)) {
 			return err
@@ -64,43 +68,47 @@ func (d *RecordBuilder) FillContent(reader io.Reader, length int) error {
 }
 
 // ListContent returns the chunks of the content, which alias the record builder.
-func (d *RecordBuilder) ListContent() (chunks [][]byte) {
-	for index := range d.Header.Layout.CountChunks() {
-		span := d.Header.Layout.LocateChunk(index)
-		chunks = append(chunks, d.record.Bytes[span.Offset:span.End()])
+func (b *RecordBuilder) ListContent() (chunks [][]byte) {
+	for index := range b.Header.Layout.CountChunks() {
+		span := b.Header.Layout.LocateChunk(index)
+		chunks = append(chunks, b.record.Bytes[span.Offset:span.End()])
 	}
 	return chunks
 }
 
 // Bind returns the finished record for one position in one volume, which the caller must release. The first
 // call completes the record builder's own buffer. A later one, for a hedge or retry, copies it. Calls must not overlap.
-func (d *RecordBuilder) Bind(key cluster.NeedleKey, salt uint32) buffer.Ref {
-	header := d.Header
+func (b *RecordBuilder) Bind(key cluster.NeedleKey, salt uint32) buffer.Ref {
+	header := b.Header
 	header.Key = key
 	layout := header.Layout
 	var record buffer.Ref
-	if d.isBound {
+	if b.isBound || layout.GetRecordLength() > len(b.record.Bytes) {
 		record = buffer.Get(layout.GetRecordLength())
-		copy(record.Bytes, d.record.Bytes)
+		copy(record.Bytes, b.record.Bytes)
 	} else {
-		record = d.record.Retain().Slice(0, layout.GetRecordLength())
-		d.isBound = true
+		record = b.record.Retain().Slice(0, layout.GetRecordLength())
+		b.isBound = true
 	}
 	header.encode(record.Bytes, salt)
-	for index, sum := range d.sums {
+	for index, sum := range b.sums {
 		endian.PutUint32(record.Bytes[layout.LocateChunk(index).End():], sum^computeBinding(key, index))
 	}
-	if length := len(d.mediaType); length > 0 {
-		trailer := record.Bytes[layout.LocateMediaType().Offset:]
-		copy(trailer, d.mediaType)
-		endian.PutUint32(trailer[length:], UpdateChecksum(0, trailer[:length])^computeBinding(key, mediaTypeIndex))
-	}
+	writeSection(record.Bytes[layout.LocateMediaType().Offset:], b.mediaType, key, mediaTypeIndex)
+	writeSection(record.Bytes[layout.LocateAttributes().Offset:], b.attributes, key, attributesIndex)
 	clear(record.Bytes[layout.GetUnpaddedLength():])
 	return record
 }
 
+// writeSection writes a nonempty section and its sum to the start of destination.
+func writeSection[Section string | Attributes](destination []byte, section Section, key cluster.NeedleKey, bindingIndex int) {
+	if length := copy(destination, section); length > 0 {
+		endian.PutUint32(destination[length:], UpdateChecksum(0, destination[:length])^computeBinding(key, bindingIndex))
+	}
+}
+
 // Release frees the record builder. Records returned by Bind stay valid.
-func (d *RecordBuilder) Release() {
-	d.record.Release()
-	d.record = buffer.Ref{}
+func (b *RecordBuilder) Release() {
+	b.record.Release()
+	b.record = buffer.Ref{}
 }

@@ -49,13 +49,17 @@ func (l Layout) VerifyContent(key cluster.NeedleKey, content Span, data []byte, 
 
 // VerifyMediaType verifies and returns the media type. data must start at l.LocateMediaType().Offset.
 func (l Layout) VerifyMediaType(key cluster.NeedleKey, data []byte) ([]byte, error) {
-	length := l.MediaTypeLength
+	return verifySection(key, data, l.MediaTypeLength, mediaTypeIndex, "media type")
+}
+
+// verifySection verifies and returns the first length bytes of data, which their sum follows.
+func verifySection(key cluster.NeedleKey, data []byte, length, bindingIndex int, name string) ([]byte, error) {
 	if length == 0 {
 		return nil, nil
 	}
 	if len(data) < length+SumSize ||
-		endian.Uint32(data[length:]) != UpdateChecksum(0, data[:length])^computeBinding(key, mediaTypeIndex) {
-		return nil, fmt.Errorf("%w: %s has a checksum mismatch in its media type", ErrCorrupt, key)
+		endian.Uint32(data[length:]) != UpdateChecksum(0, data[:length])^computeBinding(key, bindingIndex) {
+		return nil, fmt.Errorf("%w: %s has a checksum mismatch in its %s", ErrCorrupt, key, name)
 	}
 	return data[:length], nil
 }
@@ -79,6 +83,9 @@ func VerifyRecord(data []byte, key cluster.NeedleKey, salt uint32) (Header, erro
 		return Header{}, fmt.Errorf("%w: %s has content checksum %08x, its header says %08x", ErrCorrupt, key, checksum, header.ObjectChecksum)
 	}
 	if _, err := layout.VerifyMediaType(key, data[layout.LocateMediaType().Offset:]); err != nil {
+		return Header{}, err
+	}
+	if _, err := layout.VerifyAttributes(key, data[layout.LocateAttributes().Offset:]); err != nil {
 		return Header{}, err
 	}
 	if slices.ContainsFunc(data[layout.GetUnpaddedLength():layout.GetRecordLength()], func(b byte) bool { return b != 0 }) {

@@ -14,6 +14,9 @@
 // An ID of an expiring object has version 2 and 47 characters of base32. It has the expiry, in 4 bytes of Unix seconds,
 // before the MAC, which covers it.
 //
+// The ID of another tenant than the default has the same lengths. Bit 7 of byte 0 is set, bit 6 says that the object
+// expires, and bits 2 to 5 and byte 1 hold the tenant ID. No needle's sequence number needs that byte.
+//
 // Each ID has exactly one spelling.
 package objectid
 
@@ -44,6 +47,9 @@ const (
 	expiringVersion     = 2
 	flagStoredMediaType = 1 << 0
 	flagManifest        = 1 << 1
+	flagTenantExpiring  = 1 << 6
+	flagTenant          = 1 << 7
+	tenantShift         = 2
 
 	volumeLength  = 16
 	macSize       = 10
@@ -74,7 +80,13 @@ type ID struct {
 	MediaTypeLength uint8
 	// ExpiresUnix is when the object expires, or zero for never.
 	ExpiresUnix uint32
+	Tenant      cluster.TenantID
 	MAC         [macSize]byte
+}
+
+// hasExpiry takes byte 0 of an ID.
+func hasExpiry(format byte) bool {
+	return format>>4 == expiringVersion || format >= flagTenant|flagTenantExpiring
 }
 
 func (id ID) getSignedSize() int {
@@ -92,6 +104,13 @@ func (id ID) encode() (encoded [maxBinarySize]byte) {
 		rest[0] = expiringVersion << 4
 		binary.BigEndian.PutUint32(encoded[expiryOffset:], id.ExpiresUnix)
 	}
+	binary.BigEndian.PutUint32(rest[1:], uint32(id.Needle.Sequence))
+	if id.Tenant != cluster.DefaultTenant {
+		rest[0], rest[1] = flagTenant|byte(id.Tenant>>8)<<tenantShift, byte(id.Tenant)
+		if id.ExpiresUnix != 0 {
+			rest[0] |= flagTenantExpiring
+		}
+	}
 	if id.MediaCode == 0 {
 		rest[0] |= flagStoredMediaType
 		rest[14] = id.MediaTypeLength
@@ -99,7 +118,6 @@ func (id ID) encode() (encoded [maxBinarySize]byte) {
 	if id.IsManifest {
 		rest[0] |= flagManifest
 	}
-	binary.BigEndian.PutUint32(rest[1:], uint32(id.Needle.Sequence))
 	rest[5] = byte(id.Size >> 32)
 	binary.BigEndian.PutUint32(rest[6:], uint32(id.Size))
 	binary.BigEndian.PutUint32(rest[10:], id.Checksum)
@@ -170,7 +188,7 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 		return ID{}, ErrMalformed
 	}
 	volume := cluster.VolumeID(binary.BigEndian.Uint64(decoded[:]))
-	if rest[0]>>4 > expiringVersion {
+	if rest[0]>>4 > expiringVersion && rest[0]&flagTenant == 0 {
 		return ID{Needle: cluster.NeedleKey{Volume: volume}}, ErrNewerVersion
 	}
 	id := ID{
@@ -179,13 +197,17 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 		Size:       int64(rest[5])<<32 | int64(binary.BigEndian.Uint32(rest[6:])),
 		Checksum:   binary.BigEndian.Uint32(rest[10:]),
 	}
+	if rest[0]&flagTenant != 0 {
+		id.Tenant = (cluster.TenantID(rest[0]>>tenantShift)<<8 | cluster.TenantID(rest[1])) & cluster.MaxTenantID
+		id.Needle.Sequence %= cluster.FirstUploadFence
+	}
 	if rest[0]&flagStoredMediaType != 0 {
 		id.MediaTypeLength = rest[14]
 	} else {
 		id.MediaCode = rest[14]
 	}
 	isCanonical := len(text) == Length
-	if rest[0]>>4 == expiringVersion {
+	if hasExpiry(rest[0]) {
 		const paddingMask = 0b111
 		id.ExpiresUnix = binary.BigEndian.Uint32(decoded[expiryOffset:])
 		isCanonical = len(text) == MaxLength && base32Values[text[MaxLength-1]]&paddingMask == 0

@@ -1,5 +1,5 @@
 // Package signedurl defines the signatures of read and upload URLs, which gateways and backends compute alike.
-// docs/api.md describes them for other languages.
+// docs/reference/api.md describes them for other languages.
 package signedurl
 
 import (
@@ -18,6 +18,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
 )
 
@@ -64,11 +65,17 @@ type Upload struct {
 	Nonce string
 	// ContentType is empty if the client may choose it.
 	ContentType string
+	// Tenant owns the object and the secret. It is empty for the default tenant.
+	Tenant string
 }
 
 // GetSignedText returns what the signature covers. No ID starts like it.
 func (u Upload) GetSignedText() []byte {
-	return fmt.Appendf(nil, "upload\n%d\n%d\n%d\n%s\n%s", u.MaxSize, u.ExpiresUnix, u.ObjectTTLSeconds, u.Nonce, u.ContentType)
+	text := fmt.Appendf(nil, "upload\n%d\n%d\n%d\n%s\n%s", u.MaxSize, u.ExpiresUnix, u.ObjectTTLSeconds, u.Nonce, u.ContentType)
+	if u.Tenant != "" {
+		text = append(append(text, '\n'), u.Tenant...)
+	}
+	return text
 }
 
 // GetIssuedUnix returns the time at the start of Nonce, or zero if it has none.
@@ -88,6 +95,8 @@ func (u Upload) Validate() error {
 		return errors.New("nonce must have 8 to 64 letters, digits, hyphens or underscores")
 	case len(u.ContentType) > needle.MaxMediaTypeLength || strings.ContainsFunc(u.ContentType, unicode.IsControl):
 		return fmt.Errorf("content_type must have at most %d bytes and no control character", needle.MaxMediaTypeLength)
+	case u.Tenant != "":
+		return cluster.ValidateTenantName(u.Tenant)
 	}
 	return nil
 }
@@ -100,6 +109,9 @@ func (u Upload) SignPath(secret []byte) string {
 	}
 	if u.ContentType != "" {
 		path += "&content_type=" + url.QueryEscape(u.ContentType)
+	}
+	if u.Tenant != "" {
+		path += "&tenant=" + u.Tenant
 	}
 	return path + "&signature=" + string(ComputeSignature(secret, u.GetSignedText()))
 }
@@ -115,6 +127,7 @@ func VerifyUpload(query string, secrets [][]byte) (u Upload, isValid bool) {
 	u = Upload{
 		MaxSize: parseNumber(values.Get("max_size")), ExpiresUnix: parseNumber(values.Get("expires")),
 		ObjectTTLSeconds: parseNumber(cmp.Or(values.Get("object_ttl"), "0")), Nonce: values.Get("nonce"), ContentType: values.Get("content_type"),
+		Tenant: values.Get("tenant"),
 	}
 	return u, err == nil && u.Validate() == nil && slices.ContainsFunc(secrets, func(secret []byte) bool {
 		return hmac.Equal([]byte(values.Get("signature")), ComputeSignature(secret, u.GetSignedText()))

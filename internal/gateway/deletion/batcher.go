@@ -11,10 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -23,6 +26,8 @@ import (
 const (
 	// commitTimeout outlasts the election of a directory leader.
 	commitTimeout = 5 * time.Second
+	// unprobedCommitTimeout refuses a delete within 2 s of a cut while no node of the other site answers the probes.
+	unprobedCommitTimeout = time.Second
 	// retryDelay follows a call that was refused.
 	retryDelay = 100 * time.Millisecond
 	// orphanDelay is how long orphans accumulate, and the delay before a retry.
@@ -31,24 +36,28 @@ const (
 	orphanSaveTimeout = time.Second
 	// flushTimeout bounds the delay of a shutdown.
 	flushTimeout = 2 * time.Second
+	// maxLowPriorityNeedles bounds the needles of batch traffic that are queued or in a call. Other deletes share those calls.
+	maxLowPriorityNeedles = 4096
 )
 
 var errQueueFull = &errcode.Error{Code: errcode.Overloaded, Message: "too many deletes are waiting"}
 
-// batch is one DeleteNeedles call. err is valid once done is closed.
+// batch is one CommitDiscards call. err is valid once done is closed.
 type batch struct {
 	needles []cluster.NeedleKey
 	done    chan struct{}
 	err     error
 	// hasDiscards is set unless clients have asked for all of the deletes.
 	hasDiscards bool
-	// hasRequests is set if a client has asked for any of them.
-	hasRequests bool
-	volumes     map[cluster.VolumeID]bool
+	// isUrgent is set unless all of the deletes are batch traffic.
+	isUrgent bool
+	// requests has the deletes that clients have asked for.
+	requests []metadata.DeleteRequest
+	volumes  map[cluster.VolumeID]bool
 }
 
 // tryAddNeedles adds none of needles if the directory would then refuse the whole batch.
-func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, isDiscard bool) (isAdded bool) {
+func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, requests ...metadata.DeleteRequest) (isAdded bool) {
 	addedVolumes := map[cluster.VolumeID]bool{}
 	for _, key := range needles {
 		if !b.volumes[key.Volume] {
@@ -59,9 +68,13 @@ func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, isDiscard bool) (isAd
 		return false
 	}
 	maps.Copy(b.volumes, addedVolumes)
-	b.needles, b.hasDiscards = append(b.needles, needles...), b.hasDiscards || isDiscard
-	b.hasRequests = b.hasRequests || !isDiscard
+	b.needles, b.hasDiscards = append(b.needles, needles...), b.hasDiscards || len(requests) == 0
+	b.requests = metadata.MergeDeleteRequests(b.requests, requests...)
 	return true
+}
+
+func (b *batch) isDue(timeSinceCall time.Duration) bool {
+	return b.isUrgent || len(b.needles) >= minLowPriorityNeedles || timeSinceCall >= lowPriorityCallInterval
 }
 
 // Batcher commits tombstones in both sites.
@@ -71,19 +84,18 @@ type Batcher struct {
 	// WriterHistory is set before Run, unless the process has no writer.
 	WriterHistory WriterHistory
 	// LogCopyLinks, unless nil, records links for a restore. It is set before Run.
-	LogCopyLinks func([]metadata.CopyLink) error
+	LogCopyLinks func([]metadata.CopyLink)
 
-	directory     *rpc.DirectoryClient
-	link          *remotesite.Monitor
-	logger        *slog.Logger
-	pacer         pacer
-	batchQueued   wakeup.Signal
-	orphansQueued wakeup.Signal
+	directory          *rpc.DirectoryClient
+	link               *remotesite.Monitor
+	logger             *slog.Logger
+	pacer              pacer
+	batchQueued        wakeup.Signal
+	orphansQueued      wakeup.Signal
+	lowPriorityNeedles *semaphore.Weighted
 	// file is nil without LoadOrphans. orphansChanged wakes its writer.
 	file           *orphanFile
 	orphansChanged wakeup.Signal
-	// linksChanged wakes the writer of the link file, which is beside file.
-	linksChanged wakeup.Signal
 	// isCommitStalled is set from a wait that outlasts orphanSaveTimeout until the next commit.
 	isCommitStalled atomic.Bool
 	// isRolledBack ends all discards, and rollbackDetected follows it.
@@ -93,10 +105,8 @@ type Batcher struct {
 	mutex   sync.Mutex
 	next    *batch // nil if nothing waits
 	orphans []cluster.NeedleKey
-	// copyLinks has those that the directories have yet to commit.
+	// copyLinks has those of loadCopyLinks, until they are committed.
 	copyLinks []metadata.CopyLink
-	// nextLinkSync is closed once all of those are durable. It stays open if their write fails.
-	nextLinkSync chan struct{}
 	// savedCount of the orphans are at the start of the file.
 	savedCount int
 	// nextSync is closed once the other orphans are durable. It stays open if their write fails.
@@ -108,23 +118,39 @@ func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger
 	return &Batcher{
 		directory: directory, link: link, logger: logger, nextSync: make(chan struct{}), rollbackDetected: wakeup.NewSignal(),
 		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(),
-		linksChanged: wakeup.NewSignal(), nextLinkSync: make(chan struct{}),
+		lowPriorityNeedles: semaphore.NewWeighted(maxLowPriorityNeedles),
 	}
 }
 
-// DeleteNeedles returns nil once both directories have committed the tombstones, as one record. After an error
+// CommitDiscards returns nil once both directories have committed the tombstones, as one record. After an error
 // the outcome is unknown. errcode.Overloaded means that deletes are throttled.
-func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKey) error {
-	return b.joinBatch(ctx, needles, true)
+func (b *Batcher) CommitDiscards(ctx context.Context, needles ...cluster.NeedleKey) error {
+	return b.joinBatch(ctx, needles)
 }
 
-// DeleteRequestedNeedles is DeleteNeedles for a client's delete, which does not depend on the process's memory.
-func (b *Batcher) DeleteRequestedNeedles(ctx context.Context, needles ...cluster.NeedleKey) error {
-	return b.joinBatch(ctx, needles, false)
+// DeleteRequestedNeedles is CommitDiscards for a client's delete, which does not depend on the process's memory.
+// request enters the delete history.
+func (b *Batcher) DeleteRequestedNeedles(ctx context.Context, request metadata.DeleteRequest, needles ...cluster.NeedleKey) error {
+	if requesttrace.IsBatch(ctx) {
+		waitCtx, cancel := context.WithTimeout(ctx, commitTimeout)
+		defer cancel()
+		needleCount := int64(min(len(needles), maxLowPriorityNeedles))
+		if b.lowPriorityNeedles.Acquire(waitCtx, needleCount) != nil { // a link cut ends the holders
+			return errQueueFull
+		}
+		defer b.lowPriorityNeedles.Release(needleCount)
+	}
+	return b.joinBatch(ctx, needles, request)
 }
 
-func (b *Batcher) joinBatch(ctx context.Context, needles []cluster.NeedleKey, isDiscard bool) error {
-	if err := b.link.CheckLink(); err != nil {
+func (b *Batcher) joinBatch(ctx context.Context, needles []cluster.NeedleKey, requests ...metadata.DeleteRequest) error {
+	outage := b.link.WatchLink()
+	if err := b.link.GetOutage(); errors.Is(err, remotesite.ErrNoPeers) { // a delete needs only the directories
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, unprobedCommitTimeout, err)
+		defer cancel()
+		outage = nil
+	} else if err != nil {
 		return err
 	}
 	b.mutex.Lock()
@@ -132,7 +158,8 @@ func (b *Batcher) joinBatch(ctx context.Context, needles []cluster.NeedleKey, is
 		b.next = &batch{done: make(chan struct{}), volumes: map[cluster.VolumeID]bool{}}
 	}
 	joined := b.next
-	hasRoom := joined.tryAddNeedles(needles, isDiscard)
+	hasRoom := joined.tryAddNeedles(needles, requests...)
+	joined.isUrgent = joined.isUrgent || !requesttrace.IsBatch(ctx)
 	b.mutex.Unlock()
 	if !hasRoom {
 		return errQueueFull
@@ -141,7 +168,7 @@ func (b *Batcher) joinBatch(ctx context.Context, needles []cluster.NeedleKey, is
 	select {
 	case <-joined.done:
 		return joined.err
-	case <-b.link.WatchLink():
+	case <-outage:
 		return remotesite.ErrLinkDown
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -158,10 +185,13 @@ func (b *Batcher) DiscardNeedlesDurably(ctx context.Context, needles ...cluster.
 	synced := b.queueOrphans(needles)
 	ctx, cancel := context.WithTimeout(ctx, orphanSaveTimeout)
 	defer cancel()
-	if b.tryCommit(func() error { return b.DeleteNeedles(ctx, needles...) }) {
+	if b.tryCommit(func() error { return b.CommitDiscards(ctx, needles...) }) {
 		return true
 	}
-	awaitSync(ctx, synced)
+	select {
+	case <-synced:
+	case <-ctx.Done():
+	}
 	return false
 }
 
@@ -213,17 +243,15 @@ func (b *Batcher) Run(ctx context.Context) {
 	senders.Go(func() { b.sendBatches(ctx) })
 	if b.file != nil {
 		senders.Go(func() { b.mirrorOrphans(ctx) })
-		senders.Go(func() { b.mirrorCopyLinks(ctx) })
+		senders.Go(func() { b.commitLoadedLinks(ctx) })
 	}
 	for ctx.Err() == nil {
 		b.orphansQueued.WaitIndefinitely(ctx)
 		wakeup.Sleep(ctx, orphanDelay)
-		b.sendCopyLinks(ctx)
 		b.sendOrphans(ctx)
 	}
 	flushCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 	defer cancel()
-	b.sendCopyLinks(flushCtx)
 	b.sendOrphans(flushCtx)
 }
 
@@ -235,8 +263,8 @@ func (b *Batcher) sendBatches(ctx context.Context) {
 		now := time.Now()
 		if sent := b.takeBatch(now); sent != nil {
 			calls.Go(func() {
-				request := protocol.DeleteNeedlesRequest{Needles: sent.needles}
-				if sent.hasRequests {
+				request := protocol.DeleteNeedlesRequest{Needles: sent.needles, Requests: sent.requests}
+				if len(sent.requests) > 0 {
 					request.Gateway, request.Process = b.Node.Name, b.Node.Process
 				}
 				sent.err = b.commitTombstones(ctx, request, sent.hasDiscards)
@@ -253,7 +281,7 @@ func (b *Batcher) takeBatch(now time.Time) (taken *batch) {
 	defer b.mutex.Unlock()
 	switch {
 	case b.next == nil:
-	case b.pacer.tryStartCall(now):
+	case b.next.isDue(b.pacer.getTimeSinceCall(now)) && b.pacer.tryStartCall(now):
 		taken, b.next = b.next, nil
 	default:
 		b.batchQueued.Notify()

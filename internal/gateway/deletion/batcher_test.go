@@ -2,8 +2,10 @@ package deletion
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,14 +14,16 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-// directoryCall is a DeleteNeedles call that waits for the test's answer.
+// directoryCall is a CommitDiscards call that waits for the test's answer.
 type directoryCall struct {
 	needles []cluster.NeedleKey
 	answer  chan<- error
@@ -28,8 +32,9 @@ type directoryCall struct {
 // fixture is a batcher that does not run yet. Its link is up until the test runs the monitor, which finds no peer.
 type fixture struct {
 	*Batcher
-	t     *testing.T
-	calls chan directoryCall
+	t                *testing.T
+	calls            chan directoryCall
+	hasPeerDirectory atomic.Bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -37,11 +42,18 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, calls: make(chan directoryCall, 16)}
 	servers, logger := rpctest.NewCluster(t), slog.New(slog.DiscardHandler)
 	local, _ := servers.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) { rpc.Handle(server, protocol.DeleteNeedles, f.serveDelete) })
-	remote, _ := servers.StartServer(cluster.SiteB, cluster.DirectoryRole, func(*rpc.Server) {})
+	remote, _ := servers.StartServer(cluster.SiteB, cluster.DirectoryRole, func(server *rpc.Server) { rpc.Handle(server, protocol.SampleNodes, f.serveSample) })
 	client := servers.NewClient(cluster.SiteA, cluster.NodeRole)
 	link := remotesite.NewMonitor(rpc.NewDirectoryClient(client, cluster.SiteB, []string{remote.Address}), logger)
 	f.Batcher = NewBatcher(rpc.NewDirectoryClient(client, cluster.SiteA, []string{local.Address}), link, logger)
 	return f
+}
+
+func (f *fixture) serveSample(context.Context, protocol.SampleNodesRequest) (empty protocol.SampleNodesResponse, _ error) {
+	if !f.hasPeerDirectory.Load() {
+		return empty, errcode.Errorf(errcode.Unavailable, "injected failure")
+	}
+	return empty, nil
 }
 
 func (f *fixture) serveDelete(ctx context.Context, request protocol.DeleteNeedlesRequest) (protocol.DeleteNeedlesResponse, error) {
@@ -63,7 +75,7 @@ func (f *fixture) startLoop(run func(context.Context)) {
 
 func (f *fixture) startDelete(needles ...cluster.NeedleKey) *errgroup.Group {
 	var group errgroup.Group
-	group.Go(func() error { return f.DeleteNeedles(f.t.Context(), needles...) })
+	group.Go(func() error { return f.CommitDiscards(f.t.Context(), needles...) })
 	return &group
 }
 
@@ -101,6 +113,26 @@ func TestWaitingDeletesShareOneCallAndItsOutcome(t *testing.T) {
 	require.Equal(t, errcode.Overloaded, errcode.GetCode(second.Wait()))
 }
 
+func TestDeleteNeedsNoNodeOfTheOtherSite(t *testing.T) {
+	f := newFixture(t)
+	f.hasPeerDirectory.Store(true)
+	f.startLoop(f.link.Run)
+	waittest.WaitUntil(t, "an unanswered delete times out", func() bool {
+		return errors.Is(f.CommitDiscards(t.Context(), makeKeys(1)...), remotesite.ErrNoPeers)
+	})
+	f.startLoop(f.Run)
+	f.startLoop(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			select {
+			case call := <-f.calls:
+				call.answer <- nil
+			case <-ctx.Done():
+			}
+		}
+	})
+	waittest.WaitUntil(t, "a delete succeeds", func() bool { return f.CommitDiscards(t.Context(), makeKeys(1)...) == nil })
+}
+
 func TestDeleteGetsTheOutcomeOfItsOwnCall(t *testing.T) {
 	f := newFixture(t)
 	f.startLoop(f.Run)
@@ -132,7 +164,7 @@ func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {
 	f := newFixture(t)
 	f.startDelete(make([]cluster.NeedleKey, protocol.MaxDeleteBatch-1)...)
 	f.waitUntilQueued(protocol.MaxDeleteBatch - 1)
-	require.ErrorIs(t, f.DeleteNeedles(t.Context(), makeKeys(1, 2)...), errQueueFull)
+	require.ErrorIs(t, f.CommitDiscards(t.Context(), makeKeys(1, 2)...), errQueueFull)
 	require.Len(t, f.next.needles, protocol.MaxDeleteBatch-1, "a manifest and its parts are one record")
 
 	f.DiscardNeedles(make([]cluster.NeedleKey, protocol.MaxDeleteBatch)...)
@@ -146,7 +178,7 @@ func TestLinkOutageRefusesWaitingAndNewDeletes(t *testing.T) {
 	f.waitUntilQueued(1)
 	f.startLoop(f.link.Run)
 	require.ErrorIs(t, waiting.Wait(), remotesite.ErrLinkDown)
-	require.ErrorIs(t, f.DeleteNeedles(t.Context(), makeKeys(2)...), remotesite.ErrLinkDown)
+	require.ErrorIs(t, f.CommitDiscards(t.Context(), makeKeys(2)...), remotesite.ErrLinkDown)
 	require.Equal(t, makeKeys(1), f.next.needles)
 }
 
@@ -182,4 +214,61 @@ func TestDeleteOutlastsAnElectionInTheOtherSite(t *testing.T) {
 	f.receiveCall().answer <- errcode.Errorf(errcode.LinkDown, "injected silence of the other directory")
 	f.receiveCall().answer <- nil
 	require.NoError(t, deleting.Wait())
+}
+
+func TestBatchTrafficLeavesTheQueueToOtherDeletes(t *testing.T) {
+	f := newFixture(t)
+	var trace requesttrace.Trace
+	trace.IsBatch.Store(true)
+	const requestCount = protocol.MaxDeleteBatch/maxLowPriorityNeedles + 1
+	var deletes errgroup.Group
+	for range requestCount {
+		deletes.Go(func() error {
+			return f.DeleteRequestedNeedles(&trace, metadata.DeleteRequest{}, make([]cluster.NeedleKey, maxLowPriorityNeedles)...)
+		})
+	}
+	f.waitUntilQueued(maxLowPriorityNeedles)
+	ordinary := f.startDelete(makeKeys(1)...)
+	f.waitUntilQueued(maxLowPriorityNeedles + 1)
+	f.startLoop(f.Run)
+	call := f.receiveCall()
+	require.Len(t, call.needles, maxLowPriorityNeedles+1)
+	call.answer <- nil
+	require.NoError(t, ordinary.Wait())
+	ended := make(chan error)
+	go func() { ended <- deletes.Wait() }()
+	for {
+		select {
+		case call := <-f.calls:
+			require.Len(t, call.needles, maxLowPriorityNeedles)
+			call.answer <- nil
+		case err := <-ended:
+			require.Contains(t, []error{nil, errQueueFull}, err)
+			return
+		}
+	}
+}
+
+func TestOnlySmallBatchesOfLowPriorityWaitForMoreDeletes(t *testing.T) {
+	f, now := newFixture(t), time.Now()
+	queueDeletes := func(needleCount int, isBatch bool) {
+		var trace requesttrace.Trace
+		trace.IsBatch.Store(isBatch)
+		ctx, cancel := context.WithCancel(&trace)
+		cancel()
+		require.ErrorIs(t, f.joinBatch(ctx, make([]cluster.NeedleKey, needleCount)), context.Canceled)
+	}
+	queueDeletes(1, true)
+	require.NotNil(t, f.takeBatch(now), "the first call")
+	for _, test := range []struct {
+		needleCount int
+		isBatch     bool
+		interval    time.Duration
+	}{{1, true, lowPriorityCallInterval}, {1, false, minCallInterval}, {minLowPriorityNeedles, true, minCallInterval}} {
+		queueDeletes(1, true)
+		require.Nil(t, f.takeBatch(now.Add(test.interval-1)))
+		queueDeletes(test.needleCount, test.isBatch)
+		now = now.Add(test.interval)
+		require.Len(t, f.takeBatch(now).needles, 1+test.needleCount)
+	}
 }

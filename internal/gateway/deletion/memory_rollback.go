@@ -18,7 +18,7 @@ type WriterHistory interface {
 	ListCounts() (counts []protocol.WriterCount, markVerified func())
 }
 
-// callDirectory calls DeleteNeedles. isDiscard means that the process has chosen the needles itself. After a
+// callDirectory calls CommitDiscards. isDiscard means that the process has chosen the needles itself. After a
 // rollback of its memory they may be acknowledged, so the directory first compares the writer's counts with its records.
 func (b *Batcher) callDirectory(ctx context.Context, request protocol.DeleteNeedlesRequest, isDiscard bool) (protocol.DeleteNeedlesResponse, error) {
 	if !isDiscard || b.WriterHistory == nil {

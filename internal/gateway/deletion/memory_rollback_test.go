@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -59,17 +60,17 @@ func TestRolledBackProcessAndItsSuccessorDiscardNothing(t *testing.T) {
 	f.sendOrphans(t.Context())
 	require.Zero(t, f.tombstoneCount.Load())
 	f.DiscardNeedlesDurably(t.Context(), makeKeys(6)...)
-	require.ErrorIs(t, f.DeleteNeedles(t.Context(), makeKeys(7)...), errMemoryRollback)
+	require.ErrorIs(t, f.CommitDiscards(t.Context(), makeKeys(7)...), errMemoryRollback)
 	require.Zero(t, f.tombstoneCount.Load())
 	require.Empty(t, readOrphansAfterPowerLoss(f.file, memory.CloneAfterPowerLoss(0, 0)))
 	require.ErrorIs(t, f.WatchRollback(t.Context()), errMemoryRollback)
-	require.NoError(t, f.DeleteRequestedNeedles(t.Context(), makeKeys(8)...))
+	require.NoError(t, f.DeleteRequestedNeedles(t.Context(), metadata.DeleteRequest{}, makeKeys(8)...))
 }
 
 func TestDiscardIsRepeatedAfterAReportHasOvertakenIt(t *testing.T) {
 	f := newRollbackFixture(t)
 	f.isOvertaken.Store(true)
 	f.startLoop(f.sendBatches)
-	require.NoError(t, f.DeleteNeedles(t.Context(), makeKeys(5)...))
+	require.NoError(t, f.CommitDiscards(t.Context(), makeKeys(5)...))
 	require.EqualValues(t, 1, f.tombstoneCount.Load())
 }

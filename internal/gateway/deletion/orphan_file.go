@@ -27,7 +27,7 @@ var endian = binary.LittleEndian
 
 // orphanFile mirrors the orphan queue, so that the next process deletes what this one could not. A needle without an
 // ID never gets one, so every valid record is safe to delete, however old, torn or copied the file is. See
-// journal/orphans.md.
+// journal/decisions/gateway/orphans.md.
 type orphanFile struct {
 	fileSystem vfs.FS
 	path       string
@@ -39,7 +39,7 @@ type orphanFile struct {
 	isRemoved bool
 }
 
-// LoadOrphans queues the orphans and copy links that earlier processes left in directory, and makes Run keep the queues there.
+// LoadOrphans queues the orphans and copy links that earlier processes left in directory, and makes Run keep the orphans there.
 func (b *Batcher) LoadOrphans(fileSystem vfs.FS, directory string) {
 	salt := computeOrphanSalt(b.directory.Client.GetIdentity().Cluster)
 	b.file = &orphanFile{fileSystem: fileSystem, path: filepath.Join(directory, orphanFileName), salt: salt}
@@ -132,6 +132,7 @@ func (b *Batcher) mirrorOrphans(ctx context.Context) {
 			b.savedCount = 0
 			b.mutex.Unlock()
 			wakeup.Sleep(ctx, orphanFileBackoff)
+			b.orphansChanged.Notify()
 			continue
 		}
 		close(synced)

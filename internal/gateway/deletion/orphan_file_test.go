@@ -4,7 +4,11 @@ import (
 	"encoding/hex"
 	"log/slog"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +49,25 @@ func TestDurablyDiscardedNeedlesSurviveAPowerLoss(t *testing.T) {
 		f.DiscardNeedlesDurably(t.Context(), orphan)
 		require.Equal(t, sampleOrphans[:index+1], readOrphansAfterPowerLoss(f.file, memory.CloneAfterPowerLoss(0, 0)))
 	}
+}
+
+func TestFailedWriteOfTheOrphanFileIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batcher, memory := NewBatcher(nil, nil, slog.New(slog.DiscardHandler)), vfs.NewMemory()
+		var hasSpace atomic.Bool
+		batcher.file = &orphanFile{path: "/orphans", fileSystem: vfs.WithHook(memory, func(vfs.Operation) error {
+			if hasSpace.Load() {
+				return nil
+			}
+			return syscall.ENOSPC
+		})}
+		go batcher.mirrorOrphans(t.Context())
+		batcher.DiscardNeedles(sampleOrphans...)
+		synctest.Wait()
+		hasSpace.Store(true)
+		time.Sleep(2 * orphanFileBackoff)
+		require.Equal(t, sampleOrphans, readOrphansAfterPowerLoss(batcher.file, memory.CloneAfterPowerLoss(0, 0)))
+	})
 }
 
 func readOrphansAfterPowerLoss(file *orphanFile, survivor vfs.FS) []cluster.NeedleKey {

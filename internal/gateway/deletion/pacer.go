@@ -12,6 +12,10 @@ import (
 const (
 	// minCallInterval separates two calls. They overlap, so that no delete waits for an earlier one's round trip.
 	minCallInterval = 5 * time.Millisecond
+	// lowPriorityCallInterval precedes a call that has only batch traffic, and fewer than minLowPriorityNeedles.
+	// A commit costs the directories as much as hundreds of needles in it.
+	lowPriorityCallInterval = 200 * time.Millisecond
+	minLowPriorityNeedles   = 256
 	// overdueCallAge exceeds the time of a commit in both sites.
 	overdueCallAge = 200 * time.Millisecond
 )
@@ -40,6 +44,12 @@ func (p *pacer) tryStartCall(now time.Time) bool {
 	}
 	p.pending, p.lastStartAt = append(p.pending, now), now
 	return true
+}
+
+func (p *pacer) getTimeSinceCall(now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.lastStartAt)
 }
 
 func (p *pacer) endCall(startedAt time.Time) {

@@ -21,9 +21,9 @@ func TestBatchRefusesOnlyTheDeleteThatExceedsTheVolumeLimit(t *testing.T) {
 	f, keys := newFixture(t), makeKeysOfVolumes(protocol.MaxDeleteVolumes+1)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, f.DeleteNeedles(ended, keys[1:]...), context.Canceled)
-	require.ErrorIs(t, f.DeleteNeedles(ended, keys[0]), errQueueFull)
-	require.ErrorIs(t, f.DeleteNeedles(ended, keys[1]), context.Canceled)
+	require.ErrorIs(t, f.CommitDiscards(ended, keys[1:]...), context.Canceled)
+	require.ErrorIs(t, f.CommitDiscards(ended, keys[0]), errQueueFull)
+	require.ErrorIs(t, f.CommitDiscards(ended, keys[1]), context.Canceled)
 	require.Len(t, f.next.needles, protocol.MaxDeleteVolumes+1)
 }
 

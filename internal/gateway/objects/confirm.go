@@ -139,9 +139,9 @@ func (w *partWriter) replaceUnconfirmedParts() error {
 // readPart reads a stored part back from any copy.
 func (w *partWriter) readPart(index int) (*receivedNeedle, error) {
 	start, length := int64(index)*manifest.PartSize, w.manifest.GetPartLength(index)
-	content := &ContentReader{download: w.upload.service.newDownload(), remainingBytes: int64(length)}
+	download := w.upload.service.newPartsDownload(w.upload.ctx, w.manifest, Range{start, start + int64(length)})
+	content := &ContentReader{download: download, remainingBytes: int64(length)}
 	defer content.Close()
-	content.download.parts = newPartReader(w.upload.ctx, w.manifest, Range{start, start + int64(length)})
 	part, _, err := w.upload.receiveNeedle(content, length, "")
 	return part, err
 }

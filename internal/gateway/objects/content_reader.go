@@ -3,6 +3,7 @@ package objects
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -10,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 )
 
-// ContentReader reads whole objects, one after the other.
+// ContentReader reads objects, one after the other.
 //
 // An upload that copies them waits for memory and the link after each manifest.PartSize bytes, and after one further
 // Read that looks ahead. The reader holds no read memory at those points.
@@ -20,8 +21,8 @@ type ContentReader struct {
 	// unopened lacks the first openedBytes of its first object.
 	unopened    []objectid.ID
 	openedBytes int64
-	// offset counts the bytes that Read has returned.
-	offset int64
+	// offset counts the bytes that Read has returned, of at most length.
+	offset, length int64
 	// download has remainingBytes left, of which unread are the first.
 	download       *Download
 	remainingBytes int64
@@ -30,19 +31,28 @@ type ContentReader struct {
 
 // NewContentReader returns a reader, which the caller must close.
 func (s *Service) NewContentReader(ctx context.Context, ids ...objectid.ID) *ContentReader {
-	return &ContentReader{service: s, ctx: ctx, unopened: ids}
+	return s.NewRangeReader(ctx, ids, Range{End: math.MaxInt64})
+}
+
+// NewRangeReader is NewContentReader for the selected bytes of the objects' concatenation.
+func (s *Service) NewRangeReader(ctx context.Context, ids []objectid.ID, selected Range) *ContentReader {
+	r := &ContentReader{service: s, ctx: ctx, unopened: ids, openedBytes: selected.Start, length: selected.End - selected.Start}
+	for r.openedBytes > 0 && len(r.unopened) > 0 && r.openedBytes >= r.unopened[0].Size {
+		r.unopened, r.openedBytes = r.unopened[1:], r.openedBytes-r.unopened[0].Size
+	}
+	return r
 }
 
 func (r *ContentReader) Read(destination []byte) (_ int, err error) {
 	for r.remainingBytes == 0 {
-		if len(r.unopened) == 0 {
+		if len(r.unopened) == 0 || r.offset == r.length {
 			return 0, io.EOF
 		}
 		maxLength := manifest.PartSize - r.offset%manifest.PartSize
 		if r.offset > 0 && maxLength == manifest.PartSize {
 			maxLength = min(maxLength, int64(max(len(destination), 1)))
 		}
-		if err := r.openRange(maxLength); err != nil {
+		if err := r.openRange(min(maxLength, r.length-r.offset)); err != nil {
 			return 0, newContentError(err)
 		}
 	}

@@ -2,31 +2,15 @@ package objects
 
 import (
 	"context"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/protocol"
 )
 
 const maxConcurrentManifests = 16
-
-// DeleteObjects returns nil once both sites have committed the tombstones. After an error the outcome is unknown.
-func (s *Service) DeleteObjects(ctx context.Context, ids []objectid.ID) error {
-	// Manifests come first, so a failure leaves only parts that no live manifest names.
-	for needles := range slices.Chunk(s.ListNeedles(ctx, ids), protocol.MaxDeleteBatch/2) {
-		if err := s.Deletion.DeleteRequestedNeedles(ctx, needles...); err != nil {
-			return err
-		}
-	}
-	for _, id := range ids {
-		s.Reader.MarkDeleted(id.Needle)
-	}
-	return nil
-}
 
 // ListNeedles returns the objects' own needles, and then their parts. The directory's collector deletes the parts of
 // a manifest that is unreadable here.

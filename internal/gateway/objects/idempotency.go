@@ -15,21 +15,23 @@ import (
 	"github.com/mipic/haystore/internal/gateway/register"
 )
 
-// maxUploadsPerSlot bounds the registers that the holder of one signed URL can create.
-const maxUploadsPerSlot = 16
+// maxUploadsPerRecord bounds the registers that the holder of one signed URL can create.
+const maxUploadsPerRecord = 16
 
 var (
-	// ErrOtherContent refuses an upload into a slot that holds a different object.
+	// ErrOtherContent refuses an upload into an idempotency record that holds a different object.
 	ErrOtherContent = errors.New("an upload with other content, Content-Type or ttl came first")
-	// ErrSlotUsed refuses a further resumable upload into a slot.
-	ErrSlotUsed = errors.New("the slot has an object of another size, or too many uploads")
+	// ErrIdempotencyRecordUsed refuses a further resumable upload into an idempotency record.
+	ErrIdempotencyRecordUsed = errors.New("the idempotency record has an object of another size, or too many uploads")
+	// ErrIdempotencyUndecided means that an idempotency record's holders answered, and have no object of the upload.
+	ErrIdempotencyUndecided = errors.New("the idempotency record has no object yet")
 )
 
-// Slot takes one object, however often and wherever it is uploaded. An idempotency key, a signed upload URL or a
+// IdempotencyRecord takes one object, however often and wherever it is uploaded. An idempotency key, a signed upload URL or a
 // resumable upload names it.
-type Slot struct {
+type IdempotencyRecord struct {
 	Name RegisterName `cbor:"1,keyasint"`
-	// Lifetime is how long the slot is remembered after its last use.
+	// Lifetime is how long the idempotency record is remembered after its last use.
 	Lifetime time.Duration `cbor:"2,keyasint"`
 	// IsKey is set for an idempotency key, which may take another object after its Lifetime.
 	IsKey bool `cbor:"4,keyasint,omitempty"`
@@ -39,19 +41,18 @@ type Slot struct {
 	UndatedExpiresUnix int64 `cbor:"6,keyasint,omitempty"`
 }
 
-func (s *Service) openSlot(ctx context.Context, slot Slot) (*register.Register, error) {
-	return s.OpenRegister(ctx, slot.Name, slot.Lifetime)
+func (s *Service) openIdempotencyRecord(ctx context.Context, idempotency IdempotencyRecord) (*register.Register, error) {
+	return s.OpenRegister(ctx, idempotency.Name, idempotency.Lifetime)
 }
 
-// slotRecord is the value of a slot's register.
-type slotRecord struct {
+// idempotencyState is the value of an idempotency record's register.
+type idempotencyState struct {
 	ObjectID string `cbor:"1,keyasint,omitempty"`
 	// Attributes is a checksum of the media type and the TTL.
 	Attributes  uint32 `cbor:"2,keyasint,omitempty"`
 	UploadCount int    `cbor:"3,keyasint,omitempty"`
-	// Holders is a checksum of the holders as the proposer saw them at ProposedUnix.
-	Holders      uint32 `cbor:"4,keyasint,omitempty"`
-	ProposedUnix int64  `cbor:"5,keyasint,omitempty"`
+	// Key 4 is in use up to cluster version 3.
+	ProposedUnix int64 `cbor:"5,keyasint,omitempty"`
 	// IsRevocable is set while only the upload that stored the object can return its ID. Any other clears it first.
 	IsRevocable bool `cbor:"6,keyasint,omitempty"`
 	// RevocationCount makes each settlement a change of the register.
@@ -59,18 +60,25 @@ type slotRecord struct {
 	// Owner is the resumable upload that stored the object. Uploads has those that UploadCount counts.
 	Owner   uint64   `cbor:"8,keyasint,omitempty"`
 	Uploads []uint64 `cbor:"9,keyasint,omitempty"`
-	// Digest starts the SHA-256 of the content, which cannot be read after a delete. Earlier builds leave it zero.
-	Digest uint64 `cbor:"10,keyasint,omitempty"`
-	// Proposer is the gateway that stored the object, if that expires before the slot.
+	// Key 10 is in use up to cluster version 3.
+	// Digest is the XXH64 of the content, whose bytes cannot be compared after a delete. Earlier builds leave it zero.
+	Digest uint64 `cbor:"13,keyasint,omitempty"`
+	// HeaderChecksum covers Content.Headers. It is zero for an object from before cluster version 4, which dropped them.
+	HeaderChecksum uint32 `cbor:"16,keyasint,omitempty"`
+	// Proposer is the gateway that stored the object, if that expires before the idempotency record.
 	Proposer cluster.Endpoint `cbor:"11,keyasint,omitzero"`
 	// IsTimeUnconfirmed is set if ProposedUnix may be wrong.
 	IsTimeUnconfirmed bool `cbor:"12,keyasint,omitempty"`
 }
 
-// updateSlot is register.Register.UpdateValue for a slot.
-func updateSlot(ctx context.Context, opened *register.Register, change func(record *slotRecord, isOnMajority bool) error) (slotRecord, error) {
-	return DecodeRecord[slotRecord](opened.UpdateValue(ctx, func(current []byte, isOnMajority bool) ([]byte, error) {
-		record, err := DecodeRecord[slotRecord](current, nil)
+func (s idempotencyState) hasSameAttributes(other idempotencyState) bool {
+	return s.Attributes == other.Attributes && (s.HeaderChecksum == other.HeaderChecksum || s.HeaderChecksum == 0 || other.HeaderChecksum == 0)
+}
+
+// updateIdempotencyState is register.Register.UpdateValue for an idempotency record.
+func updateIdempotencyState(ctx context.Context, opened *register.Register, change func(record *idempotencyState, isOnMajority bool) error) (idempotencyState, error) {
+	return DecodeRecord[idempotencyState](opened.UpdateValue(ctx, func(current []byte, isOnMajority bool) ([]byte, error) {
+		record, err := DecodeRecord[idempotencyState](current, nil)
 		if err == nil {
 			err = change(&record, isOnMajority)
 		}
@@ -78,66 +86,61 @@ func updateSlot(ctx context.Context, opened *register.Register, change func(reco
 	}))
 }
 
-// mayConflict reports whether two proposals of epoch 0 may each have lost to the other: they overlapped in time, and a node had
-// joined or left between their proposers' views, so their majorities need not intersect.
-func (r slotRecord) mayConflict(other slotRecord) bool {
-	const overlapSeconds = 10
-	return r.Holders != other.Holders && max(r.ProposedUnix-other.ProposedUnix, other.ProposedUnix-r.ProposedUnix) <= overlapSeconds
-}
-
-// CountSlotUpload permits the resumable upload owner into a slot that is empty, or whose object has the same size.
-func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64, size int64) error {
-	if err := s.recordFirstUse(ctx, slot); err != nil {
+// CountRecordUpload permits the resumable upload owner into an idempotency record that is empty, or whose object has the same size.
+func (s *Service) CountRecordUpload(ctx context.Context, idempotency IdempotencyRecord, owner uint64, size int64) error {
+	if err := s.recordFirstUse(ctx, idempotency); err != nil {
 		return err
 	}
-	opened, err := s.openSlot(ctx, slot)
+	opened, err := s.openIdempotencyRecord(ctx, idempotency)
 	if err != nil {
 		return err
 	}
-	counted, err := updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
+	counted, err := updateIdempotencyState(ctx, opened, func(record *idempotencyState, _ bool) error {
 		if slices.Contains(record.Uploads, owner) {
 			return nil
 		}
-		if err := s.checkSlotLoss(ctx, slot, opened, *record); err != nil {
+		if err := s.checkIdempotencyLoss(ctx, idempotency, opened, *record); err != nil {
 			return err
 		}
 		first, err := objectid.Parse(record.ObjectID)
-		if record.UploadCount++; record.ObjectID != "" && (err != nil || first.Size != size) || record.UploadCount > maxUploadsPerSlot {
-			return ErrSlotUsed
+		if record.UploadCount++; record.ObjectID != "" && (err != nil || first.Size != size) || record.UploadCount > maxUploadsPerRecord {
+			return ErrIdempotencyRecordUsed
 		}
 		record.Uploads = append(record.Uploads, owner)
 		return nil
 	})
 	if err == nil {
-		s.linkOtherUploads(ctx, counted, 0)
+		err = s.linkOtherUploads(ctx, counted, 0)
 	}
 	return err
 }
 
-// ConfirmSlotObject makes the slot's object irrevocable and returns its ID, if a Proposal with that Owner stored it.
-func (s *Service) ConfirmSlotObject(ctx context.Context, slot Slot, owner uint64) (objectid.ID, error) {
-	opened, err := s.openSlot(ctx, slot)
+// ConfirmRecordedObject makes the idempotency record's object irrevocable and returns its ID, if a Proposal with that Owner stored it.
+func (s *Service) ConfirmRecordedObject(ctx context.Context, idempotency IdempotencyRecord, owner uint64) (objectid.ID, error) {
+	opened, err := s.openIdempotencyRecord(ctx, idempotency)
 	if err != nil {
 		return objectid.ID{}, err
 	}
-	confirmObject := func(record *slotRecord, _ bool) error {
+	confirmObject := func(record *idempotencyState, _ bool) error {
 		if record.IsRevocable = false; record.ObjectID == "" || record.Owner != owner {
-			return ErrSlotUndecided
+			return ErrIdempotencyUndecided
 		}
 		return nil
 	}
 	// The read preempts no proposal in progress.
-	record, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
+	record, err := DecodeRecord[idempotencyState](opened.ReadValue(ctx))
 	if err = cmp.Or(err, s.revokeExpiredObject(ctx, opened, record)); err != nil {
 		return objectid.ID{}, err
 	}
 	if err = confirmObject(&record, true); err == nil {
-		record, err = updateSlot(ctx, opened, confirmObject)
+		record, err = updateIdempotencyState(ctx, opened, confirmObject)
+	}
+	if err == nil {
+		err = s.linkOtherUploads(ctx, record, owner)
 	}
 	if err != nil {
 		return objectid.ID{}, err
 	}
-	s.linkOtherUploads(ctx, record, owner)
 	return s.SignRecordedID(record.ObjectID)
 }
 

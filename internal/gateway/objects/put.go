@@ -14,6 +14,8 @@ import (
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/storedheaders"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/sys/panics"
 )
@@ -25,8 +27,12 @@ var ErrAbandoned = errors.New("the client has closed the connection")
 type Content struct {
 	// Body must return io.EOF only after the last byte of the object.
 	Body io.Reader
-	// MediaType has 1 to needle.MaxMediaTypeLength bytes.
+	// MediaType has 1 to needle.MaxMediaTypeLength bytes, unless IsNamed is set.
 	MediaType string
+	// Headers are dropped until cluster version 4 is committed.
+	Headers storedheaders.Fields
+	// IsNamed marks the object with objectid.NamedMediaCode.
+	IsNamed bool
 	// VerifyBody may refuse the complete body, given its CRC32C.
 	VerifyBody func(checksum uint32) error
 	// IsAbandoned reports whether the client is certain not to receive a response.
@@ -39,13 +45,17 @@ type Content struct {
 
 // Upload is an admitted request to store one object.
 type Upload struct {
+	// Tenant owns the object. The caller sets it before it stores any content.
+	Tenant cluster.TenantID
+
 	service *Service
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	// size is negative if it is unknown.
-	size      int64
-	maxWait   time.Duration
-	admission permit
+	size          int64
+	maxWait       time.Duration
+	admission     permit
+	admissionWait time.Duration
 
 	content Content
 	// input reads content.Body, and can look ahead for its end.
@@ -56,14 +66,13 @@ type Upload struct {
 	// stored lists the needles that are durable.
 	stored      []cluster.NeedleKey
 	expiresUnix atomic.Uint32
-	// observeAttempt, if set, gets each needle that may become the object or its manifest.
-	observeAttempt func(cluster.NeedleKey)
+	uploadOutcome
 }
 
 // AdmitUpload waits until the link and the disks have room for an object of size bytes, which is negative if unknown.
-// It refuses after maxWait, unless that is zero. The caller must close the upload.
+// maxWait is that of limiter.WaitInQueue. The caller must close the upload.
 func (s *Service) AdmitUpload(ctx context.Context, size int64, maxWait time.Duration) (*Upload, error) {
-	if err := s.Link.CheckLink(); err != nil {
+	if err := cmp.Or(s.Link.CheckLink(), s.Ledger.CheckCapacity()); err != nil {
 		return nil, err
 	}
 	u := &Upload{service: s, size: size, maxWait: maxWait}
@@ -84,15 +93,26 @@ func (u *Upload) getFirstCapacity() int {
 
 func (u *Upload) acquireAdmission(contentLength int) error {
 	s := u.service
-	appends := s.appends.getLimiter(contentLength)
+	appends := s.getAppendLimiter(u.ctx, contentLength)
 	appends.RecordDelay(s.measureAppendDelay(contentLength))
 	u.admission.release()
 	amount := contentLength + uploadOverhead
-	if err := appends.Acquire(u.ctx, amount, u.maxWait); err != nil {
-		return err
+	if !appends.TryAcquire(amount) {
+		defer u.failOnOutage()()
+		start := time.Now()
+		if err := appends.Acquire(u.ctx, amount, u.maxWait); err != nil {
+			return err
+		}
+		u.admissionWait = time.Since(start)
 	}
 	u.admission = permit{appends, amount}
-	return nil
+	return s.Link.GetOutage()
+}
+
+// failOnOutage ends a wait that may be longer than the 2 s in which a link cut has to refuse the upload.
+func (u *Upload) failOnOutage() (stop func() bool) {
+	link := u.service.Link
+	return context.AfterFunc(link.WatchLinkContext(), func() { u.fail(cmp.Or[error](link.GetOutage(), remotesite.ErrLinkDown)) })
 }
 
 // GetFailure returns an error once the upload cannot succeed, so that a read of its body need not go on.
@@ -101,6 +121,7 @@ func (u *Upload) GetFailure() error { return cmp.Or(u.service.Link.CheckLink(), 
 // Close ends the upload. It may be repeated, and returns nil.
 func (u *Upload) Close() error {
 	u.fail(nil)
+	u.recordOutcomes()
 	u.admission.release()
 	return nil
 }
@@ -109,7 +130,11 @@ func (u *Upload) Close() error {
 // be called once.
 func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 	u.content, u.input = content, bufio.NewReaderSize(content.Body, 0) // the minimum, so that reads bypass the buffer
-	if u.mediaCode = objectid.FindMediaCode(content.MediaType); u.mediaCode == 0 {
+	if content.IsNamed {
+		u.mediaCode = objectid.NamedMediaCode
+	} else if content.Headers != "" && u.service.StoresOrigins.Load() {
+		u.storedMediaType, u.mediaCode = needle.PadExtendedSection(content.MediaType + string(content.Headers))
+	} else if u.mediaCode = objectid.FindMediaCode(content.MediaType); u.mediaCode == 0 {
 		u.storedMediaType = content.MediaType
 	}
 	id, err := u.storeNeedles()
@@ -119,8 +144,11 @@ func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 	if err == nil && content.IsAbandoned() {
 		err = ErrAbandoned
 	}
-	if err == nil {
+	if u.isAcknowledged = err == nil; err == nil {
 		return id, nil
+	}
+	if appends := u.admission.limiter; appends != nil && u.admissionWait > u.maxWait && content.IsAbandoned() {
+		appends.ReportClientTimeout(u.admissionWait)
 	}
 	if len(u.stored) > 0 {
 		u.service.Deletion.DiscardNeedles(u.stored...)
@@ -163,10 +191,8 @@ func (u *Upload) commitObject(builder *needle.RecordBuilder) (objectid.ID, error
 		return objectid.ID{}, err
 	}
 	u.stored = append(u.stored, receipt.Needle)
-	return receipt.Signer.Sign(objectid.ID{
-		Needle: receipt.Needle, IsManifest: header.Kind == needle.KindManifest, Size: header.ObjectSize,
-		Checksum: header.ObjectChecksum, MediaCode: u.mediaCode, MediaTypeLength: uint8(len(u.storedMediaType)), ExpiresUnix: header.ExpiresUnix,
-	}), nil
+	header.Key = receipt.Needle
+	return receipt.Signer.Sign(objectid.FromHeader(*header)), nil
 }
 
 func (u *Upload) checkClient() error {
@@ -181,13 +207,11 @@ func (u *Upload) appendNeedle(builder *needle.RecordBuilder) (receipt writer.Rec
 	if builder.Header.ExpiresUnix, err = u.getExpiry(); err != nil {
 		return receipt, err
 	}
+	builder.Header.Tenant = u.Tenant
 	builder.Header.UploadUnixMilli = u.service.Clock.GetWallTime().UnixMilli()
 	ctx, cancel := u.newAppendContext(builder.Header.ExpiresUnix)
 	defer cancel()
-	if u.observeAttempt != nil && builder.Header.Kind != needle.KindPart {
-		ctx = writer.WithAttemptObserver(ctx, u.observeAttempt)
-	}
-	if receipt, err = u.service.Writer.Append(ctx, builder); err != nil {
+	if receipt, err = u.appendWithLedger(ctx, builder); err != nil {
 		if _, expiryErr := u.getExpiry(); errors.Is(expiryErr, ErrExpiredDuringUpload) {
 			err = expiryErr
 		}

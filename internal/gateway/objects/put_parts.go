@@ -45,6 +45,9 @@ func (u *Upload) storeParts(first *receivedNeedle) (id objectid.ID, err error) {
 		_ = w.waitForAppends(0) // err has the first failure
 		u.service.claims.removeClaims(w.claims)
 	}()
+	if u.storedMediaType != "" {
+		first.builder.Header.MediaCode = u.mediaCode // it gives the length of an extended section
+	}
 	w.addPart(first)
 	if err = w.receiveRemainingParts(); err != nil {
 		return id, err
@@ -64,7 +67,7 @@ func (u *Upload) storeParts(first *receivedNeedle) (id objectid.ID, err error) {
 			return id, cmp.Or(err, errPartsUnconfirmed)
 		}
 		// The next manifest names the same parts. This one must not stay listed, since its delete would delete them.
-		if err := u.service.Deletion.DeleteNeedles(u.ctx, id.Needle); err != nil {
+		if err := u.service.Deletion.CommitDiscards(u.ctx, id.Needle); err != nil {
 			return id, err
 		}
 	}
@@ -89,7 +92,7 @@ func (w *partWriter) receiveRemainingParts() error {
 		}
 		// Waiting until the upload's earlier parts release their memory is faster than spooling.
 		maxPending := maxPendingParts
-		if !u.service.uploadMemory.getLimiter(capacity).HasSpare(capacity + uploadOverhead) {
+		if !u.service.uploadMemory.SelectForContent(capacity).HasSpare(capacity + uploadOverhead) {
 			maxPending = 0
 		}
 		if err := w.waitForAppends(maxPending); err != nil {

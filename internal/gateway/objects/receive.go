@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/latency/memory"
 )
 
 // uploadOverhead is charged besides the content, so that the limiters bound tiny uploads too.
@@ -14,14 +15,14 @@ const uploadOverhead = 16 << 10
 // receivedNeedle is a record builder with its share of the upload memory.
 type receivedNeedle struct {
 	builder *needle.RecordBuilder
-	memory  permit
+	memory  memory.Grant
 }
 
 // release may be repeated.
 func (r *receivedNeedle) release() {
 	if r != nil {
 		r.builder.Release()
-		r.memory.release()
+		r.memory.Release()
 	}
 }
 
@@ -30,8 +31,9 @@ func (r *receivedNeedle) release() {
 // A client may be slow, so bytes arrive in memory only while half of it stays free for appends. Otherwise they arrive in
 // the spool, and take memory once they are complete.
 func (u *Upload) receiveNeedle(source io.Reader, capacity int, mediaType string) (_ *receivedNeedle, hasMore bool, err error) {
-	memory := u.service.uploadMemory.getLimiter(capacity)
-	if !memory.TryAcquireSpare(capacity + uploadOverhead) {
+	pool := u.service.uploadMemory.SelectForContent(capacity)
+	grant, isGranted := pool.TryAcquireSpare(u.ctx, capacity+uploadOverhead)
+	if !isGranted {
 		maxWait := u.maxWait
 		if file, err := u.service.Spool.CreateFile(capacity); err == nil {
 			defer file.Close()
@@ -47,11 +49,13 @@ func (u *Upload) receiveNeedle(source io.Reader, capacity int, mediaType string)
 		if len(u.stored) > 0 {
 			maxWait = 0 // a refusal would waste the stored parts
 		}
-		if err := memory.Acquire(u.ctx, capacity+uploadOverhead, maxWait); err != nil {
+		stopWatching := u.failOnOutage()
+		grant, err = pool.AcquireForClient(u.ctx, capacity+uploadOverhead, maxWait)
+		if stopWatching(); err != nil {
 			return nil, false, err
 		}
 	}
-	received := &receivedNeedle{builder: needle.NewRecordBuilder(capacity, mediaType), memory: permit{memory, capacity + uploadOverhead}}
+	received := &receivedNeedle{builder: needle.NewRecordBuilder(capacity, mediaType), memory: grant}
 	if err = u.GetFailure(); err == nil {
 		err = received.builder.FillContent(source, capacity)
 	}

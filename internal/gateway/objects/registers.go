@@ -3,13 +3,13 @@ package objects
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/registerkey"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
@@ -25,8 +25,7 @@ type RegisterName struct {
 
 // DeriveRegisterKey returns the key for text among those of one purpose.
 func DeriveRegisterKey(purpose string, text []byte) protocol.RegisterKey {
-	digest := sha256.Sum256(append([]byte(purpose+"\n"), text...))
-	return protocol.RegisterKey(digest[:])
+	return registerkey.DeriveKey(purpose, text)
 }
 
 // locateTimeout is how long one node of the other site may take before the next is asked too.
@@ -34,29 +33,13 @@ const locateTimeout = 500 * time.Millisecond
 
 const locateRetryDelay, locateRetryTimeout = 50 * time.Millisecond, 1500 * time.Millisecond
 
-// LocateHolders serves protocol.LocateRegister. Until the site has a layout, it needs the complete list of nodes.
-func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
-	holders, err := s.Registers.LocateHolders(ctx, key)
-	if err == nil && s.layoutSeenAt.Load() == nil {
-		s.layoutSeenAt.Store(new(time.Now()))
-	}
-	if err == nil || !s.HasAllNodes() || s.Registers.IsEpoch0Suspended() {
-		return holders, err
-	}
-	if holders.Endpoints = register.ChooseHolders(key, s.ListNodes()); len(holders.Endpoints) == 0 {
-		return holders, err
-	}
-	holders.LossUnix = s.Registers.GetReport().GetLossUnix(s.GetRebuiltUnix())
-	return holders, nil
-}
-
 // OpenRegister returns a register that is kept for lifetime after each change.
 func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (opened *register.Register, err error) {
-	opened = &register.Register{Key: name.Key, Lifetime: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister)}
-	// A gateway that has just started may lack its peers, its site's nodes, or a layout.
+	opened = s.newRegister(name.Key, lifetime)
+	// A gateway that has just started may lack its peers or a layout.
 	for start := time.Now(); ; wakeup.Sleep(ctx, locateRetryDelay) {
 		if name.Site == s.Client.GetIdentity().Site {
-			opened.Holders, err = s.LocateHolders(ctx, name.Key)
+			opened.Holders, err = s.Registers.LocateHolders(ctx, name.Key)
 		} else {
 			opened.Holders, err = s.locateRemoteHolders(ctx, opened)
 		}
@@ -66,10 +49,35 @@ func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime 
 	}
 }
 
+func (s *Service) newRegister(key protocol.RegisterKey, lifetime time.Duration) *register.Register {
+	return &register.Register{Key: key, Lifetime: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister)}
+}
+
+// openRelayedRegister is OpenRegister, but reaches the holders in the other site through a peer that is connected already.
+// That saves the round trips which locate and dial them.
+func (s *Service) openRelayedRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (*register.Register, error) {
+	peers := s.Link.ListPeers()
+	if name.Site == s.Client.GetIdentity().Site || len(peers) == 0 || !s.StoresOrigins.Load() {
+		return s.OpenRegister(ctx, name, lifetime)
+	}
+	opened := s.newRegister(name.Key, lifetime)
+	opened.Relay = func(ctx context.Context, request protocol.RegisterRequest) (protocol.RelayedAnswers, error) {
+		relayCtx, cancel := context.WithTimeout(ctx, locateTimeout)
+		defer cancel()
+		relayed, err := bindHolderCall(s, protocol.RelayRegister)(relayCtx, peers[0].Endpoint, request)
+		if err == nil || len(opened.Holders.Quorums) > 0 {
+			return relayed, err
+		}
+		located, err := s.OpenRegister(ctx, name, lifetime)
+		return protocol.RelayedAnswers{Holders: located.Holders}, err
+	}
+	return opened, nil
+}
+
 // bindHolderCall returns a call that ends when the link fails, so that its upload is refused in time.
 func bindHolderCall[Request, Response any](s *Service, method protocol.Method[Request, Response]) func(context.Context, cluster.Endpoint, Request) (Response, error) {
 	return func(ctx context.Context, holder cluster.Endpoint, request Request) (Response, error) {
-		outage := s.Link.WatchLink()
+		outage := s.Link.WatchLinkContext()
 		if holder.Site == s.Client.GetIdentity().Site && s.Link.GetOutage() != nil {
 			ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 			defer cancel()
@@ -81,13 +89,7 @@ func bindHolderCall[Request, Response any](s *Service, method protocol.Method[Re
 		}
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		go func() {
-			select {
-			case <-outage:
-				cancel(remotesite.ErrLinkDown)
-			case <-ctx.Done():
-			}
-		}()
+		defer context.AfterFunc(outage, func() { cancel(remotesite.ErrLinkDown) })()
 		response, err := rpc.Call(ctx, s.Client, holder, method, request)
 		if err != nil {
 			err = cmp.Or(context.Cause(ctx), err)
@@ -105,7 +107,7 @@ func (s *Service) locateRemoteHolders(ctx context.Context, opened *register.Regi
 	for remaining := len(peers); remaining > 0; {
 		if len(peers) > 0 {
 			go func(peer cluster.Endpoint) {
-				if holders, err := opened.Locate(callCtx, peer, opened.Key); err == nil && len(holders.Endpoints)+len(holders.Quorums) > 0 {
+				if holders, err := opened.Locate(callCtx, peer, opened.Key); err == nil && len(holders.Quorums) > 0 {
 					located <- &holders
 				} else {
 					located <- nil

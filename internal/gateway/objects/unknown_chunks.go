@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 )
 
@@ -23,13 +24,17 @@ func NewUnknownChunksID(id objectid.ID, expiresAt time.Time) objectid.ID {
 	return id
 }
 
-// linkOtherUploads makes the erasure check of the slot's object, if any, cover the chunks of the slot's resumable uploads.
+// NewChunkGroupID returns the copy that stands for the unacknowledged chunks of the resumable upload owner.
+func NewChunkGroupID(owner uint64) objectid.ID {
+	return objectid.ID{Needle: metadata.UploadOrigin{ChunkOwner: owner}.GetGroupKey(0), MediaCode: 1}
+}
+
+// linkOtherUploads makes the erasure check of the idempotency record's object, if any, cover the chunks of the idempotency record's resumable uploads.
 // exemptUpload, unless zero, links its own.
-func (s *Service) linkOtherUploads(ctx context.Context, record slotRecord, exemptUpload uint64) {
-	if !slices.ContainsFunc(record.Uploads, func(upload uint64) bool { return upload != exemptUpload }) {
-		return
+func (s *Service) linkOtherUploads(ctx context.Context, record idempotencyState, exemptUpload uint64) error {
+	id, err := objectid.Parse(record.ObjectID)
+	if hasObject := err == nil; !hasObject || !slices.ContainsFunc(record.Uploads, func(upload uint64) bool { return upload != exemptUpload }) {
+		return nil
 	}
-	if id, err := objectid.Parse(record.ObjectID); err == nil {
-		s.Deletion.LinkCopies(ctx, id.Needle, NewUnknownChunksID(id, s.ExpiryClock.GetLatestTime().Add(ChunkLifetime)))
-	}
+	return s.Deletion.CommitCopies(ctx, id.Needle, NewUnknownChunksID(id, s.ExpiryClock.GetLatestTime().Add(ChunkLifetime)))
 }

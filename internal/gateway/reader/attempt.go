@@ -28,6 +28,8 @@ type attempt struct {
 	// isFinished is set once the read has received the attempt. Until then the call owns the fields below.
 	isFinished bool
 
+	// inline is set if the call began on the read's goroutine.
+	inline   *rpc.InlineRead
 	location routes.Location
 	record   buffer.Ref
 	isHot    bool
@@ -60,8 +62,15 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 	now := time.Now()
 	a := &attempt{source: next, startedAt: now, stallsAt: now.Add(stallDelay), maxLatency: maxLatency, refusesHot: h.scope.refusesHot, location: h.location}
 	h.attempts = append(h.attempts, a)
+	if h.callInline(a) {
+		h.answered = a
+		return
+	}
+	if h.outcomes == nil {
+		h.outcomes, h.ended, h.timer = make(chan *attempt), make(chan struct{}), time.NewTimer(stallTimeout)
+	}
 	go func() {
-		stall := time.AfterFunc(stallDelay, func() {
+		stall := time.AfterFunc(time.Until(a.stallsAt), func() {
 			if a.kind.isDirect() {
 				h.options.Peers.RecordStatus(a.node, peerstats.Failed)
 			}
@@ -84,6 +93,27 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 	}()
 }
 
+// callInline makes the first call to a holder on the read's goroutine, until a hedge is due, and reports whether it has
+// ended. That saves two wake-ups and three timers. A disk read could not be interrupted, and a clip would gain little.
+func (h *hedgedRead) callInline(a *attempt) bool {
+	if len(h.attempts) > 1 || a.kind != kindHolder || h.query.LocateRecord().Length > tokenBytes {
+		return false
+	}
+	a.inline = h.beginRead(a.node.Endpoint, a.newReadRequest(h.query), a.startedAt.Add(h.getWaitTime()))
+	if a.inline == nil || !a.inline.IsAnswered() {
+		return false
+	}
+	a.record, a.isHot, a.err = a.inline.FinishRead(context.Background())
+	h.recordFailure(a)
+	return true
+}
+
+func (a *attempt) newReadRequest(query Query) protocol.ReadRequest {
+	request := query.newReadRequest()
+	request.MaxWait, request.RefuseIfHot = a.maxLatency, a.refusesHot
+	return request
+}
+
 // recordFailure marks a node as failed after a transport error. An error reply is fast, and concerns one disk or another node.
 func (r *Reader) recordFailure(a *attempt) {
 	if a.kind == kindRemote && a.err != nil {
@@ -102,12 +132,15 @@ func (r *Reader) recordFailure(a *attempt) {
 // sendCall makes the call of an attempt, and stores its results there.
 func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err error) {
 	query.MaxWait = a.maxLatency
-	request := query.newReadRequest()
-	request.RefuseIfHot = a.refusesHot
+	request := a.newReadRequest(query)
 	switch options := &r.options; a.kind {
 	case kindLocal:
 		a.record, err = options.Store.ReadNeedle(ctx, request)
 	case kindHolder:
+		if a.inline != nil {
+			a.record, a.isHot, err = a.inline.FinishRead(ctx)
+			break
+		}
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadNeedle, request)
 	case kindDecoder:
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.DecodeNeedle, r.newDecodeRequest(request, query.Layout, a.location))

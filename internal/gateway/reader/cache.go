@@ -27,8 +27,10 @@ const (
 
 // cacheFlight is a fill or revalidation in progress. err is valid once done is closed.
 type cacheFlight struct {
-	done chan struct{}
-	err  error
+	// maxWait is that of the query that began the flight.
+	maxWait time.Duration
+	done    chan struct{}
+	err     error
 }
 
 type cacheEntry struct {
@@ -79,6 +81,14 @@ func (c *cache) readNeedle(ctx context.Context, query Query, result *Result) (is
 	if entry == nil {
 		return false, nil
 	}
+	if query.LocateRecord().Length == 0 {
+		query.WithHeader = entry.whole.WithHeader
+	} else if query.WithHeader != entry.whole.WithHeader { // one of them precedes the commit of cluster version 4
+		if entry.flight == nil {
+			c.removeLocked(entry)
+		}
+		return false, nil
+	}
 	entry.usedAt = arrival
 	c.recency.MoveToFront(entry.element)
 	entry.readerCount++
@@ -90,15 +100,18 @@ func (c *cache) readNeedle(ctx context.Context, query Query, result *Result) (is
 	for c.entries[query.Needle] == entry {
 		age := arrival.Sub(entry.checkedAt)
 		if entry.flight == nil && (!entry.isFilled || age > refreshAge) {
-			entry.flight = &cacheFlight{done: make(chan struct{})}
+			entry.flight = &cacheFlight{done: make(chan struct{}), maxWait: query.MaxWait}
 			go c.runFlight(entry, entry.isFilled)
 		}
 		if entry.isFilled && age < cacheValidity {
 			query.sliceWhole(entry.record.Retain(), result)
 			return true, nil
 		}
-		wasFilled := entry.isFilled
-		if err := c.awaitFlightLocked(ctx, entry.flight); err != nil {
+		wasFilled, flight := entry.isFilled, entry.flight
+		if err := c.awaitFlightLocked(ctx, flight); err != nil {
+			if flight.maxWait != query.MaxWait {
+				return false, nil
+			}
 			// Damage elsewhere in the needle fails a fill, but need not fail this range.
 			return wasFilled || query.isWhole() || errors.Is(err, errcode.ErrDeleted) || ctx.Err() != nil, err
 		}
@@ -126,7 +139,7 @@ func (c *cache) addHotNeedle(query Query, record buffer.Ref, sentAt clock.Instan
 		return
 	}
 	if entry := c.addEntryLocked(query, c.getTime()); entry != nil {
-		if entry.isHot = true; query.isWhole() {
+		if entry.isHot = true; query.isWhole() && len(record.Bytes) > 0 {
 			entry.record, entry.isFilled, entry.checkedAt = record.Retain(), true, sentAt
 		}
 	}
@@ -160,6 +173,7 @@ func (c *cache) removeIfUnusedLocked(entry *cacheEntry) {
 
 func (c *cache) runFlight(entry *cacheEntry, isFilled bool) {
 	query := entry.whole
+	query.MaxWait = entry.flight.maxWait
 	if isFilled {
 		query = query.narrowToProbe()
 	}

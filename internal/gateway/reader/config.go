@@ -21,14 +21,14 @@ type Config struct {
 	// CacheSize bounds the cache of popular needles that other nodes hold. Zero turns it off.
 	CacheSize units.Bytes `toml:"cache_size"`
 	// DegradedRead is the path to try first when a needle's holders fail. The other one backs it up. Decoding is
-	// faster. Choose DegradedRemote where a small site has no seeks to spare; see journal/degraded-reads.md.
+	// faster. Choose DegradedRemote where a small site has no seeks to spare; see journal/decisions/gateway/degraded-reads.md.
 	DegradedRead string `toml:"degraded_read"`
 	// MinHedgeDelay is the least time after which a read is also sent to the next source.
 	MinHedgeDelay units.Duration `toml:"min_hedge_delay"`
 	// HedgePercent bounds the hedges, after an initial burst, as a share of the reads that leave memory.
 	HedgePercent int `toml:"hedge_percent"`
 	// PeerHistory makes the gateway avoid a peer for two seconds after a slow or failed call. Turn it off to measure
-	// with few nodes what a site of 1,500 does, where that history is nearly empty. See journal/read-policy.md.
+	// with few nodes what a site of 1,500 does, where that history is nearly empty. See journal/decisions/gateway/read-policy.md.
 	PeerHistory bool `toml:"peer_history"`
 }
 

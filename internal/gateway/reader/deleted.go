@@ -49,3 +49,9 @@ func (d *deletedSet) hasNeedle(needle cluster.NeedleKey) bool {
 	shard.mutex.Unlock()
 	return isCurrent || isPrevious
 }
+
+// IsCheckValid reports whether the bytes of a ReadNeedle that began age ago may answer a new request. The validity adds
+// to that of the cache, which may have answered the read.
+func (r *Reader) IsCheckValid(needle cluster.NeedleKey, age time.Duration) bool {
+	return age < cacheValidity && !r.deleted.hasNeedle(needle)
+}

@@ -16,7 +16,7 @@ import (
 
 // One copy of a hot clip for each of n gateways would saturate its holders' network. So the gateways form groups of
 // cbrt(n), which read it from their first member, the distributor. The distributors form such groups too, and only the
-// first of those read from a holder. See journal/viral-clips.md.
+// first of those read from a holder. See journal/decisions/gateway/viral-clips.md.
 
 func (q Query) isDistributable() bool { return q.Layout.ContentLength >= minSharedBytes }
 

@@ -82,6 +82,8 @@ type scope struct {
 	withRemote bool
 	// refusesHot lets a holder end the read with errcode.ErrHot.
 	refusesHot bool
+	// isBatch leaves the hedge budget to other reads.
+	isBatch bool
 	// distributor, if set, is the first source.
 	distributor *cluster.Node
 }

@@ -17,6 +17,8 @@ type Result struct {
 	// Pieces is the requested content, in order. It and MediaType alias record.
 	Pieces    [][]byte
 	MediaType []byte
+	// UploadUnix is zero unless the query has read an intact header.
+	UploadUnix int64
 	// IsHot means that the source asks for the needle to be cached.
 	IsHot  bool
 	record buffer.Ref
@@ -42,13 +44,16 @@ func (q Query) LocateRecord() needle.Span {
 		}
 		span.Length = mediaType.End() - span.Offset
 	}
+	if q.WithHeader && span.Offset <= needle.HeaderSize {
+		return needle.Span{Length: max(span.End(), needle.HeaderSize)}
+	}
 	return span
 }
 
 // Validate checks a query that another process sent.
 func (q Query) Validate() error {
 	isWithin := func(value, limit int) bool { return value >= 0 && value <= limit }
-	if !isWithin(q.Layout.ContentLength, needle.MaxContentLength) || !isWithin(q.Layout.MediaTypeLength, needle.MaxMediaTypeLength) ||
+	if !isWithin(q.Layout.ContentLength, needle.MaxContentLength) || !isWithin(q.Layout.MediaTypeLength, needle.MaxSectionLength) ||
 		!isWithin(q.Content.Offset, q.Layout.ContentLength) || !isWithin(q.Content.Length, q.Layout.ContentLength-q.Content.Offset) {
 		return errcode.Errorf(errcode.Invalid, "content span %+v does not fit layout %+v", q.Content, q.Layout)
 	}
@@ -75,9 +80,13 @@ func (q Query) verifyRecord(record buffer.Ref, result *Result) (err error) {
 	if len(record.Bytes) != span.Length {
 		return fmt.Errorf("%w: source returned %d bytes, expected %d", needle.ErrCorrupt, len(record.Bytes), span.Length)
 	}
+	if q.WithHeader && span.Offset == 0 {
+		result.UploadUnix = needle.GetUploadUnix(record.Bytes)
+	}
 	if q.WithContent {
 		var checksum uint32
-		if result.Pieces, checksum, err = q.Layout.VerifyContent(q.Needle, q.Content, record.Bytes, result.Pieces); err != nil {
+		content := record.Bytes[q.Layout.LocateContent(q.Content).Offset-span.Offset:]
+		if result.Pieces, checksum, err = q.Layout.VerifyContent(q.Needle, q.Content, content, result.Pieces); err != nil {
 			return err
 		}
 		// Sums are chained, so the last chunk's is the checksum of the whole content.
@@ -105,13 +114,15 @@ func (q Query) isWhole() bool {
 
 // narrowToProbe returns the query that reads nothing, and so checks only the lease and the tombstone.
 func (q Query) narrowToProbe() Query {
-	q.WithContent, q.WithMediaType = false, false
+	q.WithContent, q.WithMediaType, q.WithHeader = false, false, false
 	return q
 }
 
 // sliceWhole answers q from the verified bytes of q.widenToWhole, and hands whole over to result.
 func (q Query) sliceWhole(whole buffer.Ref, result *Result) {
-	result.record = whole
+	if result.record = whole; q.WithHeader {
+		result.UploadUnix, whole.Bytes = needle.GetUploadUnix(whole.Bytes), whole.Bytes[needle.HeaderSize:]
+	}
 	for offset := q.Content.Offset; q.WithContent && offset < q.Content.End(); {
 		skipped := offset % needle.ChunkSize
 		start := q.Layout.LocateChunk(offset/needle.ChunkSize).Offset + skipped - needle.HeaderSize

@@ -30,7 +30,7 @@ const (
 var errReadTimeout = &errcode.Error{Code: errcode.Unavailable, Message: "no source answered in time"}
 
 // hedgedRead is one read that has to wait for a disk or the network. It calls its cheapest source, and the next one
-// when that fails, refuses or is overdue. See journal/read-policy.md.
+// when that fails, refuses or is overdue. See journal/decisions/gateway/read-policy.md.
 type hedgedRead struct {
 	*Reader
 	query        Query
@@ -41,29 +41,42 @@ type hedgedRead struct {
 	// plan has the sources that can be called next, cheapest first.
 	plan     []source
 	attempts []*attempt
+	// answered is an attempt that has ended on the read's goroutine, until its outcome is handled.
+	answered *attempt
+	// These exist from the first attempt that has its own goroutine.
 	outcomes chan *attempt
 	ended    chan struct{}
+	timer    *time.Timer
 }
 
 func (r *Reader) readFromSources(ctx context.Context, query Query, allowed scope, result *Result) error {
 	h := &hedgedRead{
 		Reader: r, query: query, scope: allowed, transferTime: time.Duration(query.LocateRecord().Length) * transferTimePerByte,
-		location: r.options.Routes.LocateNeedle(query.Needle), outcomes: make(chan *attempt), ended: make(chan struct{}),
+		location: r.options.Routes.LocateNeedle(query.Needle),
 	}
-	defer close(h.ended)
+	defer func() {
+		if h.ended != nil {
+			close(h.ended)
+			h.timer.Stop()
+		}
+	}()
 	defer requesttrace.RecordStage(ctx, time.Now(), h.describeAttempts)
 	h.plan = r.planSources(h.location, allowed)
 	deadline := time.Now().Add(h.getTimeout())
-	timer := time.NewTimer(stallTimeout)
-	defer timer.Stop()
 	for h.callNextSource(); slices.ContainsFunc(h.attempts, (*attempt).isRunning); h.callNextSource() {
-		timer.Reset(h.getWaitTime())
+		if finished := h.answered; finished != nil {
+			if h.answered = nil; h.handleOutcome(finished, result) {
+				return finished.err
+			}
+			continue
+		}
+		h.timer.Reset(h.getWaitTime())
 		select {
 		case finished := <-h.outcomes:
 			if h.handleOutcome(finished, result) {
 				return finished.err
 			}
-		case now := <-timer.C:
+		case now := <-h.timer.C:
 			if now.After(deadline) {
 				return h.describeFailure(errReadTimeout)
 			}
@@ -156,6 +169,9 @@ func (h *hedgedRead) chargeBudget(next source) bool {
 	})
 	if next.kind.isDirectory() || !isDuplicate && !h.isOptional(next) {
 		return true
+	}
+	if h.scope.isBatch {
+		return false
 	}
 	needsHandshake := next.kind != kindLocal && !h.isConnected(next.node.Endpoint)
 	if needsHandshake && !h.handshakeHedges.TakeTokens(1) || !h.hedges.TakeTokens(next.getWeight()*(1+h.query.LocateRecord().Length/tokenBytes)) {

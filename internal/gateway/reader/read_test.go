@@ -17,8 +17,10 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/peerstats"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const seekTime = 13 * time.Millisecond
@@ -41,6 +43,8 @@ type fakeSite struct {
 	peers []cluster.Node
 }
 
+func skipInlineRead(cluster.Endpoint, protocol.ReadRequest, time.Time) *rpc.InlineRead { return nil }
+
 func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 	getViralRecord()
 	synctest.Test(t, func(t *testing.T) {
@@ -52,7 +56,7 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 		}
 		site.peers = []cluster.Node{site.remote.record.Node}
 		site.Reader = New(Options{Config: DefaultConfig(), Routes: site, Link: site, Peers: &peerstats.Recorder{}, Logger: slog.New(slog.DiscardHandler)})
-		site.isConnected = isAlwaysConnected
+		site.isConnected, site.beginRead = isAlwaysConnected, skipInlineRead
 		site.pingPeer = func(context.Context, cluster.Endpoint) error { return nil }
 		site.callSource = func(ctx context.Context, query Query, a *attempt) error {
 			if a.kind.isDirectory() {
@@ -218,7 +222,7 @@ func TestSlowOrFailedHolderIsAvoidedAndTriedAgainLater(t *testing.T) {
 	}
 }
 
-// journal/gray-store.md: the healthy replica had lost one hedge, so the read waited for the paused one and crossed the link.
+// journal/decisions/gateway/gray-store.md: the healthy replica had lost one hedge, so the read waited for the paused one and crossed the link.
 func TestReplicaThatLostAHedgeStillTakesAnEarlyOne(t *testing.T) {
 	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
 		site.first.latency, site.second.predicted, site.second.latency = time.Hour, 0, 0
@@ -227,7 +231,7 @@ func TestReplicaThatLostAHedgeStillTakesAnEarlyOne(t *testing.T) {
 	})
 }
 
-// journal/gray-store.md: a decoder refused whenever one of its four disks had a read pending, after the other three had sought.
+// journal/decisions/gateway/gray-store.md: a decoder refused whenever one of its four disks had a read pending, after the other three had sought.
 func TestDecoderDoesNotRefuseInFavourOfTheOtherSite(t *testing.T) {
 	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
 		site.first.record.Health, site.decoder.predicted = cluster.Down, 2*seekTime

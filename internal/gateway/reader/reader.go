@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -82,7 +83,8 @@ type Reader struct {
 	cache   *cache
 	// handshakeHedges is used only as a budget.
 	hedges, handshakeHedges hedge.Policy
-	// Except in tests, callSource is sendCall, and isConnected and pingPeer use the client.
+	// Except in tests, callSource is sendCall, and beginRead, isConnected and pingPeer use the client.
+	beginRead     func(cluster.Endpoint, protocol.ReadRequest, time.Time) *rpc.InlineRead
 	pingPeer      func(context.Context, cluster.Endpoint) error
 	isConnected   func(cluster.Endpoint) bool
 	callSource    func(context.Context, Query, *attempt) error
@@ -101,6 +103,7 @@ func New(options Options) *Reader {
 		reportLimiter:   rate.NewLimiter(reportsPerSecond, reportBurst),
 	}
 	r.callSource, r.isConnected, r.pingPeer = r.sendCall, options.Client.IsConnected, sitelink.RPCNetwork{Client: options.Client}.PingNode
+	r.beginRead = options.Client.BeginRead
 	r.cache = &cache{
 		capacity: int64(options.Config.CacheSize), getTime: options.Clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
 		fetch: r.fetchForCache,
@@ -120,6 +123,9 @@ func (r *Reader) Run(ctx context.Context) {
 // ReadNeedle fills result, which must be empty, and which the caller must release. Whatever the query asks for,
 // success means that a holder with a lease had no tombstone.
 func (r *Reader) ReadNeedle(ctx context.Context, query Query, result *Result) error {
+	if requesttrace.IsBatch(ctx) {
+		return r.readForBatch(ctx, query, result)
+	}
 	return r.readInScope(ctx, query, scope{withRemote: true}, result)
 }
 
@@ -172,7 +178,7 @@ func (r *Reader) readThroughCache(ctx context.Context, query Query, allowed scop
 	case result.IsHot:
 		r.cache.addHotNeedle(query, result.record, sentAt)
 	case allowed.refusesHot && errors.Is(err, errcode.ErrHot):
-		r.cache.addHotNeedle(query.narrowToProbe(), buffer.Ref{}, sentAt)
+		r.cache.addHotNeedle(query, buffer.Ref{}, sentAt)
 		allowed.refusesHot = false // in case the cache has no room
 		return r.readThroughCache(ctx, query, allowed, result)
 	}

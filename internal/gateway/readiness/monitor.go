@@ -143,6 +143,7 @@ func (m *Monitor) runRound(ctx context.Context) {
 func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem string, mayWithdraw bool) {
 	m.mutex.Lock()
 	share, limit := max(float64(m.site.UnreadableShare), float64(round.unreadableCount)/float64(max(round.volumeCount, 1))), maxUnreadableShare
+	isIncomplete := m.site.IsIncomplete
 	if m.readProblem != "" {
 		limit /= 2
 	}
@@ -152,6 +153,8 @@ func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem s
 	switch {
 	case share >= limit && round.isUnanswered():
 		return isolationProblem, true
+	case isIncomplete:
+		return "the site is a substitute that still lacks volumes", m.hasHealthyMajority(ctx, m.ListRemotePeers())
 	case share >= limit:
 		others := [][]cluster.Node{m.ListRemotePeers(), round.responders}
 		return fmt.Sprintf("the gateway cannot read %.0f%% of the volumes in its site", 100*share),

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -57,21 +56,6 @@ func selectCandidates(key protocol.RegisterKey, candidates []candidate, spreadsR
 		selected = append(selected, best)
 	}
 	return selected
-}
-
-// ChooseHolders returns a register's holders in epoch 0, among all nodes of a site.
-func ChooseHolders(key protocol.RegisterKey, nodes []*metadata.NodeRecord) (holders []cluster.Endpoint) {
-	members, candidates := make([]metadata.RegisterMember, len(nodes)), make([]candidate, 0, len(nodes))
-	for index, record := range nodes {
-		if !record.Removed {
-			members[index] = metadata.RegisterMember{Name: record.Node.Name, Machine: record.Node.Machine, Endpoint: record.Node.Endpoint}
-			candidates = append(candidates, newCandidate(&members[index]))
-		}
-	}
-	for _, holder := range selectCandidates(key, candidates, false) {
-		holders = append(holders, holder.Endpoint)
-	}
-	return holders
 }
 
 // placement is an immutable layout, indexed so that a key costs one pass over the site, however many epochs there are.
@@ -135,15 +119,24 @@ func newQuorum(members []*metadata.RegisterMember) (quorum protocol.RegisterQuor
 // locateHolders includes an earlier epoch's holders until each majority of them has one that has transferred its value.
 func (p *placement) locateHolders(key protocol.RegisterKey) protocol.RegisterHolders {
 	sets, last := p.listHolderSets(key), len(p.Epochs)-1
-	holders := protocol.RegisterHolders{Epoch: p.GetEpoch(), Quorums: []protocol.RegisterQuorum{newQuorum(sets[last])}, LossUnix: p.siteLossUnix}
+	holders := protocol.RegisterHolders{Epoch: p.GetEpoch(), Quorums: []protocol.RegisterQuorum{newQuorum(sets[last])}, LossUnix: p.siteLossUnix, IsSiteLoss: p.siteLossUnix != 0}
 	for index, members := range sets[:last] {
 		pendingCount, lostCount := metadata.CountUntransferred(members, p.Epochs[index])
 		if pendingCount > 0 && pendingCount+lostCount >= getMajority(len(members)) && !slices.Equal(members, sets[last]) {
 			holders.Quorums = append(holders.Quorums, newQuorum(members))
 		}
+		if sources, restartUnixMilli := metadata.FindRefillSources(members, p.Epochs[index]); len(sources) > 0 {
+			holders.RefillSources = append(holders.RefillSources, newQuorum(sources).Holders...)
+			holders.RestartUnix = max(holders.RestartUnix, getLatestUnix(restartUnixMilli))
+		}
 		if lossUnixMilli := metadata.GetLossUnixMilli(members, p.Epochs[index], getMajority(len(members))); lossUnixMilli != 0 {
-			holders.LossUnix = max(holders.LossUnix, time.UnixMilli(int64(lossUnixMilli)).Add(protocol.ClockTolerance).Unix())
+			holders.LossUnix, holders.IsSiteLoss = max(holders.LossUnix, getLatestUnix(lossUnixMilli)), false
 		}
 	}
 	return holders
+}
+
+// getLatestUnix returns the latest time that a gateway's clock may have shown when an epoch began.
+func getLatestUnix(epoch uint64) int64 {
+	return time.UnixMilli(int64(epoch)).Add(protocol.ClockTolerance).Unix()
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -30,8 +31,6 @@ func (t *Table) SetLayout(layout *metadata.RegisterLayout) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if layout.GetRevision() > t.GetLayout().GetRevision() {
-		t.recordEpoch0LossLocked(layout)
-		t.recordVersion2EndLocked()
 		t.advanceEpochLocked(layout.GetEpoch())
 		t.storePlacementLocked(layout)
 		t.log.addRecords(appendLayout(nil, layout))
@@ -57,19 +56,14 @@ type LayoutFollower struct {
 
 	isEnabled        atomic.Bool
 	transferredEpoch atomic.Uint64
-	// version2RebuiltUnix is the RebuiltUnix of the last heartbeat under cluster version 2 that had one.
-	version2RebuiltUnix atomic.Int64
 }
 
 // HandleHeartbeat takes the committed cluster version.
 func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
-	f.recordRebuildVersion(response)
-	if !f.isEnabled.Load() {
-		f.Table.updateEpoch0Suspension(response)
-		f.Table.recordCompleteSince(response)
+	if f.Table.GetLayout() == nil {
+		f.Table.layoutExpectedAt.Store(new(time.Now()))
 	}
-	if response.ClusterVersion >= cluster.Version3 && !f.isEnabled.Swap(true) {
-		f.Table.recordVersion2End()
+	if response.ClusterVersion >= cluster.OldestWritableVersion && !f.isEnabled.Swap(true) {
 		f.Table.layoutOutdated.Notify()
 	}
 }
@@ -108,18 +102,16 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 			startRevision, hasUpdate = update.Revision, true
 		}
 		isDirectoryBehind = err == nil && update.Revision < report.Revision
-		t.SetLayout(update.Layout)
-		polled.Notify()
+		if t.SetLayout(update.Layout); hasUpdate { // the directory must learn of a restart no later than of a transfer
+			t.RecordStartRevision(startRevision)
+			polled.Notify()
+		}
 	}
 }
 
 // GetReport returns the fields of a report that describe the table.
 func (t *Table) GetReport() protocol.RegisterReport {
-	report := protocol.RegisterReport{LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
-	if !t.mayBeVersion2Copy() {
-		report.CompleteSinceUnix = t.completeSinceUnix.Load()
-	}
-	return report
+	return protocol.RegisterReport{LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
 }
 
 func (f *LayoutFollower) transferIfDue(ctx context.Context) {

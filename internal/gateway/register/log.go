@@ -65,10 +65,10 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 	l := &acceptLog{fileSystem: fileSystem, path: path, hasPending: wakeup.NewSignal(), next: &logBatch{1, make(chan struct{})}, needsSnapshot: true}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	newLogID := t.logID.Load()
 	if err := errors.Join(t.loadFileLocked(fileSystem, path+previousFileSuffix), t.loadFileLocked(fileSystem, path)); err != nil {
 		logger.Warn("cannot load all registers; their other holders will transfer them", "error", err)
 		t.logID.Store(cluster.NewRandomID[uint64]())
-		t.completeSinceUnix.Store(0)
 	}
 	if t.startedAt = time.Now(); t.epoch > 0 {
 		t.silence = 0
@@ -79,6 +79,7 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 		loaded.batch = firstBatch
 	}
 	t.log, l.loadedLogID = l, t.logID.Load()
+	t.isRejoining.Store(l.loadedLogID != newLogID)
 	for index := range t.uncheckedUnix {
 		t.uncheckedUnix[index].CompareAndSwap(0, t.startUnix)
 	}
@@ -100,7 +101,6 @@ func (t *Table) loadFileLocked(fileSystem vfs.FS, path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	t.completeSinceUnix.Store(earliestUnix) // for a file of an earlier build, which has no kindCompleteSince
 	if validBytes := parseRecords(encoded, t.loadRecordLocked); hasHeaderRecord(encoded[validBytes:]) {
 		return fmt.Errorf("%s is damaged at offset %d", path, validBytes)
 	}
@@ -164,7 +164,7 @@ func (t *Table) flushRecords(ctx context.Context, logger *slog.Logger) {
 func (t *Table) writeBatch() (*logBatch, error) {
 	l := t.log
 	t.mutex.Lock()
-	batch, header, records, epoch := l.next, t.encodeHeaderLocked(), l.pending, t.epoch
+	batch, header, records := l.next, t.encodeHeaderLocked(), l.pending
 	// An entry's records take less than twice its memory, and less than its memory after epoch 0.
 	isSnapshot := l.needsSnapshot || l.fileBytes > 3*t.usedBytes+minSnapshotBytes
 	var entries []*entry
@@ -176,12 +176,12 @@ func (t *Table) writeBatch() (*logBatch, error) {
 	if !isSnapshot {
 		return batch, l.writeRecords(append(header, records...))
 	}
-	snapshot := t.appendVersion2End(t.appendCompleteSince(slices.Concat(header, uncheckedPositions)))
+	snapshot := slices.Concat(header, uncheckedPositions)
 	if layout := t.GetLayout(); layout != nil {
 		snapshot = appendLayout(snapshot, layout)
 	}
 	for _, saved := range entries {
-		snapshot = t.appendEntry(snapshot, *saved, epoch)
+		snapshot = appendEntry(snapshot, *saved)
 	}
 	l.fileBytes = len(snapshot) + len(header)
 	if err := vfs.WriteFileAtomically(l.fileSystem, l.path, append(snapshot, header...)); err != nil {
@@ -191,7 +191,7 @@ func (t *Table) writeBatch() (*logBatch, error) {
 }
 
 func (l *acceptLog) writeRecords(records []byte) error {
-	file, err := l.fileSystem.Open(l.path, vfs.ReadWrite)
+	file, err := l.fileSystem.Open(l.path, vfs.ReadWrite|vfs.Queued)
 	if err != nil {
 		return err
 	}

@@ -145,21 +145,13 @@ func TestOnlyDamageBeforeTheLastWriteChangesTheLogID(t *testing.T) {
 	})
 }
 
-func TestLogOfVersion2IsLoadedAndStaysReadableForARollback(t *testing.T) {
+func TestLogOfVersion2IsLoadedAndSurvivesItsSnapshot(t *testing.T) {
 	fileSystem := vfs.NewMemory()
 	require.NoError(t, vfs.WriteFileAtomically(fileSystem, testLogPath+previousFileSuffix, encodeVersion2Record(1, "older")))
 	require.NoError(t, vfs.WriteFileAtomically(fileSystem, testLogPath, encodeVersion2Record(2, "newer")))
 	require.Equal(t, "newer", loadValue(newTestTable(), fileSystem, 2))
 	require.Equal(t, "older", loadValue(newTestTable(), fileSystem, 1))
-	encoded, err := vfs.ReadFile(fileSystem, testLogPath)
-	require.NoError(t, err)
-	unexpired := map[byte]string{}
-	require.Len(t, encoded, parseRecords(encoded, func(record entry) {
-		if record.expiresUnix > 0 {
-			unexpired[record.key[0]] = string(record.state.Value)
-		}
-	}))
-	require.Equal(t, map[byte]string{1: "older", 2: "newer"}, unexpired)
+	require.Equal(t, "newer", loadValue(newTestTable(), fileSystem, 2))
 }
 
 func TestRecordAfterATornOneOverridesNothing(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/registerlayout"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestLossIsReportedForExactlyTheRegistersWithTwoLostLogs(t *testing.T) {
@@ -62,7 +61,8 @@ func TestLossOfASiteOutlastsChangesOfTheLayout(t *testing.T) {
 	})
 }
 
-func TestRollbackOfEveryLogIsReportedAsALoss(t *testing.T) {
+// The execution equals a power loss at the time of the copies. See "Old disks" in docs/use/guarantees.md.
+func TestUnwitnessedRollbackOfEveryLogLosesAValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, oldDisks := newSite(t, 0), map[string]*vfs.Memory{}
 		s.settleLayout()
@@ -75,9 +75,9 @@ func TestRollbackOfEveryLogIsReportedAsALoss(t *testing.T) {
 			s.startNode(name, disk)
 		}
 		s.settleLayout()
-		knownbug.ExpectFailure(t, "registers-lost-with-their-holders", func(t require.TestingT) {
-			require.ErrorIs(t, s.openRegister(0).CheckLoss(0, time.Now()), ErrMayBeLost)
-		})
+		value, err := s.readChecked(0, 0)
+		require.NoError(t, err)
+		require.Empty(t, value)
 	})
 }
 
@@ -98,5 +98,21 @@ func TestRestartedHoldersAreRefilled(t *testing.T) {
 		require.Len(t, s.layout.Load().Members, holderCount)
 		s.nodes["1"].isSilent.Store(true)
 		s.requireValues(t, 10, "second", "first")
+	})
+}
+
+func TestPriorLossIsUnknownUntilTheLayoutDatesARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0)
+		s.settleLayout()
+		s.cutPower("0")
+		for _, expected := range []error{nil, ErrRefillPending} {
+			r := s.openRegister(0)
+			_, err := r.ReadValue(t.Context())
+			require.NoError(t, err)
+			_, err = r.GetPriorLossUnix()
+			require.Equal(t, expected, err)
+			s.nodes["2"].isSilent.Store(true)
+		}
 	})
 }

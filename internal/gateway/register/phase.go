@@ -18,8 +18,6 @@ const lastHolderTimeout = 20 * time.Millisecond
 // ErrUnused accompanies ErrNoQuorum if a majority of the holders have no entry for the register, and no capacity for one.
 var ErrUnused = errors.New("the register has no chosen value")
 
-var errVersion2Holder = errors.New("the holder runs a build of cluster version 2, which has no values after epoch 0")
-
 // phase is the outcome of one request to all holders: a read, a prepare or an accept.
 type phase struct {
 	ballot uint64
@@ -30,8 +28,8 @@ type phase struct {
 	// value is the latest among the answers.
 	value    []byte
 	isChosen bool
-	// hasAllAnswers is set if each holder has answered, and isOnAllHolders if each has done so with value.
-	hasAllAnswers, isOnAllHolders bool
+	// hasAllAnswers is set if each holder has answered.
+	hasAllAnswers bool
 	// isRedirected is set if the phase has ended because the holders have changed.
 	isRedirected bool
 	// err is the failure of some call.
@@ -43,17 +41,6 @@ type answer struct {
 	protocol.RegisterState
 	holder protocol.RegisterHolder
 	err    error
-}
-
-func (r *Register) listQuorums() []protocol.RegisterQuorum {
-	if r.Holders.Epoch > 0 {
-		return r.Holders.Quorums
-	}
-	quorum := protocol.RegisterQuorum{Size: getMajority(len(r.Holders.Endpoints))}
-	for _, endpoint := range r.Holders.Endpoints {
-		quorum.Holders = append(quorum.Holders, protocol.RegisterHolder{Endpoint: endpoint})
-	}
-	return []protocol.RegisterQuorum{quorum}
 }
 
 // hasQuorums reports whether each quorum has enough answers that satisfy isCounted.
@@ -92,8 +79,8 @@ func selectValue(answers []answer) answer {
 	})
 }
 
-// startCalls sends request once to each holder. A late holder still gets it after the phase has ended.
-func (r *Register) startCalls(quorums []protocol.RegisterQuorum, request protocol.RegisterRequest) <-chan answer {
+// startCalls sends request once to each holder whose answer is not in relayed. A late holder still gets it after the phase has ended.
+func startCalls(call CallHolder, quorums []protocol.RegisterQuorum, request protocol.RegisterRequest, relayed []protocol.RelayedAnswer) <-chan answer {
 	var holders []protocol.RegisterHolder
 	for _, quorum := range quorums {
 		for _, holder := range quorum.Holders {
@@ -102,31 +89,45 @@ func (r *Register) startCalls(quorums []protocol.RegisterQuorum, request protoco
 			}
 		}
 	}
-	replies, call := make(chan answer, len(holders)), r.Call
+	replies := make(chan answer, len(holders))
 	for _, holder := range holders {
+		if index := slices.IndexFunc(relayed, func(a protocol.RelayedAnswer) bool { return a.Holder == holder }); index >= 0 {
+			replies <- answer{relayed[index].State, holder, nil}
+			continue
+		}
 		addressed := request
 		addressed.LogID = holder.LogID
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
 			defer cancel()
 			state, err := call(ctx, holder.Endpoint, addressed)
-			// Later builds set Uptime in the reply to a read, and Lifetime in any other.
-			if err == nil && request.Epoch > 0 && state.Uptime == 0 && state.Lifetime == 0 {
-				err = errVersion2Holder
-			}
 			replies <- answer{state, holder, err}
 		}()
 	}
 	return replies
 }
 
+// selectQuorums returns the quorums that a phase needs, and those whose holders it calls.
+func selectQuorums(holders protocol.RegisterHolders, isAccept bool) (required, called []protocol.RegisterQuorum) {
+	if isAccept {
+		return holders.Quorums[:1], holders.Quorums[:1]
+	}
+	return holders.Quorums, append(slices.Clip(holders.Quorums), protocol.RegisterQuorum{Holders: holders.RefillSources})
+}
+
 // callHolders runs one phase. If a holder knows a later epoch, it updates r.Holders and the phase fails.
 func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte) phase {
-	result, quorums, isAccept := phase{ballot: ballot, usableUntil: time.Now().Add(r.Lifetime / 2)}, r.listQuorums(), len(value) > 0
-	if r.highestBallot = max(r.highestBallot, ballot); isAccept {
-		quorums = quorums[:1]
+	result, isAccept := phase{ballot: ballot, usableUntil: time.Now().Add(r.Lifetime / 2)}, len(value) > 0
+	if r.highestBallot = max(r.highestBallot, ballot); !isAccept {
+		r.preparedAt = time.Now()
 	}
-	replies := r.startCalls(quorums, protocol.RegisterRequest{Key: r.Key, Ballot: ballot, Value: value, Lifetime: r.Lifetime, IsDurable: isAccept, Epoch: r.Holders.Epoch})
+	request := protocol.RegisterRequest{Key: r.Key, Ballot: ballot, Value: value, Lifetime: r.Lifetime, Epoch: r.Holders.Epoch}
+	relayed, err := r.callRelay(ctx, request)
+	if request.Epoch = r.Holders.Epoch; err != nil {
+		return phase{err: err}
+	}
+	quorums, called := selectQuorums(r.Holders, isAccept)
+	replies := startCalls(r.Call, called, request, relayed)
 	var answers, failures []answer
 	var expired <-chan time.Time
 	for remaining := cap(replies); remaining > 0 && (!isAccept || !result.isGranted); remaining-- {
@@ -140,9 +141,12 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 			}
 			// A new value must outlive the earlier ones, which would otherwise become the latest again.
 			answers, r.highestBallot, r.Lifetime = append(answers, reply), max(r.highestBallot, reply.Promised), max(r.Lifetime, reply.Lifetime)
-			result.isGranted = hasQuorums(quorums, answers, func(a answer) bool { return a.Promised == ballot && (!isAccept || bytes.Equal(a.Value, value)) })
-			if !result.isAnswered && hasQuorums(quorums, answers, func(answer) bool { return true }) {
-				result.isAnswered, expired = true, time.After(lastHolderTimeout)
+			result.isGranted = hasQuorums(quorums, answers, func(a answer) bool {
+				// A holder that has restarted since the prepare may have forgotten a later promise.
+				return a.Promised == ballot && (!isAccept || bytes.Equal(a.Value, value) && (!a.IsRejoining || a.Uptime >= time.Since(r.preparedAt)))
+			})
+			if hasQuorums(quorums, answers, func(answer) bool { return true }) {
+				result.isAnswered, expired = true, time.After(getLastHolderTimeout(r.Holders, answers))
 			}
 		case <-expired:
 			remaining = 0
@@ -150,13 +154,17 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 			remaining = 0
 		}
 	}
+	if !isAccept && len(answers) > 0 {
+		if r.restart = findUnverifiedRestart(r.Holders, answers); r.refreshAfterRestart(ctx, answers, failures) {
+			return phase{isRedirected: true}
+		}
+	}
 	if len(failures) > 0 && hasQuorums(quorums, failures, isTableFull) {
 		result.err = errors.Join(errTableFull, ErrUnused)
 	}
 	if len(answers) > 0 {
 		latest := selectValue(answers)
-		result.hasAllAnswers = len(answers) == cap(replies)
-		result.isOnAllHolders = countAnswers(answers, func(a answer) bool { return bytes.Equal(a.Value, latest.Value) }) == cap(replies)
+		result.hasAllAnswers = !slices.ContainsFunc(quorums, func(quorum protocol.RegisterQuorum) bool { return !haveAllAnswered(quorum.Holders, answers) })
 		result.value, result.isChosen = latest.Value, latest.Accepted > firstBallot && latest.AcceptedEpoch == r.Holders.Epoch &&
 			hasQuorums(quorums[:1], answers, func(a answer) bool {
 				return !a.IsTransferred && compareAccepted(a.RegisterState, latest.RegisterState) == 0
@@ -165,12 +173,12 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 	return result
 }
 
-// refreshHolders reports whether source has given the holders of a later epoch.
+// refreshHolders reports whether source has given the holders of a later epoch, or fewer refill sources.
 func (r *Register) refreshHolders(ctx context.Context, source protocol.RegisterHolder) bool {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	holders, err := r.Locate(ctx, source.Endpoint, r.Key)
-	if err != nil || holders.Epoch <= r.Holders.Epoch {
+	if err != nil || cmp.Or(cmp.Compare(holders.Epoch, r.Holders.Epoch), len(r.Holders.RefillSources)-len(holders.RefillSources)) <= 0 {
 		return false
 	}
 	r.Holders = holders

@@ -15,16 +15,16 @@ import (
 // A record is the key, ballot, expiry and value length, followed by the value and a checksum.
 const recordHeaderSize = 16 + 8 + 8 + 4
 
-// An extension record has the zero key and expiry, so that builds of cluster version 2 ignore it, and its kind as the ballot.
+// An extension record has the zero key and expiry, and its kind as the ballot.
 const (
 	// kindHeader begins every write, and ends a snapshot. So all bytes before one have been synced.
 	kindHeader = iota + 1
 	kindEntry
 	kindLayout
 	kindTransferredEntry
-	kindCompleteSince
+	_ // only in logs of cluster version 3
 	kindUncheckedPositions
-	kindVersion2End
+	_ // only in logs of cluster version 3
 )
 
 var (
@@ -65,14 +65,10 @@ func appendExtension(encoded []byte, kind uint64, tail []byte, fields ...uint64)
 	return appendRecord(encoded, entry{state: protocol.RegisterState{Accepted: kind, Value: append(value, tail...)}})
 }
 
-// appendEntry also appends the record of cluster version 2 while tableEpoch is 0, when a rollback is possible.
-func (t *Table) appendEntry(encoded []byte, saved entry, tableEpoch uint64) []byte {
+func appendEntry(encoded []byte, saved entry) []byte {
 	state, kind := saved.state, uint64(kindEntry)
 	if state.IsTransferred {
 		kind = kindTransferredEntry
-	}
-	if tableEpoch == 0 && len(state.Value) > 0 {
-		encoded = appendRecord(encoded, entry{key: saved.key, state: state, expiresUnix: saved.expiresUnix + t.getWallLeadSeconds()})
 	}
 	return appendExtension(encoded, kind, append(saved.key[:], state.Value...), state.Promised, state.Accepted, state.AcceptedEpoch, uint64(saved.expiresUnix))
 }
@@ -83,17 +79,6 @@ func (t *Table) getWallLeadSeconds() int64 { return t.startWallUnix - t.startUni
 func appendLayout(encoded []byte, layout *metadata.RegisterLayout) []byte {
 	value, _ := cbor.Marshal(layout) // it holds only strings and integers
 	return appendExtension(encoded, kindLayout, value)
-}
-
-func (t *Table) appendCompleteSince(encoded []byte) []byte {
-	return appendExtension(encoded, kindCompleteSince, nil, uint64(t.completeSinceUnix.Load()))
-}
-
-func (t *Table) appendVersion2End(encoded []byte) []byte {
-	if t.version2EndUnix.Load() == 0 {
-		return encoded
-	}
-	return appendExtension(encoded, kindVersion2End, nil, uint64(t.version2EndUnix.Load()))
 }
 
 func (t *Table) appendUncheckedPositions(encoded []byte) []byte {
@@ -122,10 +107,6 @@ func (t *Table) loadRecordLocked(record entry) {
 	case (kind == kindEntry || kind == kindTransferredEntry) && len(value) >= 48:
 		state := protocol.RegisterState{Promised: getField(0), Accepted: getField(1), AcceptedEpoch: getField(2), Value: bytes.Clone(value[48:]), IsTransferred: kind != kindEntry}
 		t.putEntryLocked(entry{key: protocol.RegisterKey(value[32:]), state: state, expiresUnix: int64(getField(3))})
-	case kind == kindCompleteSince && len(value) == 8:
-		t.completeSinceUnix.Store(int64(getField(0)))
-	case kind == kindVersion2End && len(value) == 8:
-		t.version2EndUnix.Store(int64(getField(0)))
 	case kind == kindUncheckedPositions && len(value) == 8*len(t.uncheckedUnix):
 		for index := range t.uncheckedUnix {
 			t.uncheckedUnix[index].Store(int64(getField(index)))

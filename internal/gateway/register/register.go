@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// firstBallot is shared by the proposers of cluster version 2. A value is chosen in it only if every holder accepts it.
+	// firstBallot was shared by the proposers of cluster version 2. A value is chosen in it only if every holder accepts it.
 	firstBallot = 1
 	// operationTimeout is how long an operation starts new rounds while no majority answers.
 	operationTimeout = 1500 * time.Millisecond
@@ -33,18 +33,29 @@ var errAmbiguousUptime = errors.New("the call's latency hides whether the holder
 
 var errLayoutBehind = errors.New("the holder lacks the layout of the current epoch")
 
+// CallHolder sends protocol.AccessRegister.
+type CallHolder func(context.Context, cluster.Endpoint, protocol.RegisterRequest) (protocol.RegisterState, error)
+
 // Register is a handle of one register, for one goroutine at a time.
 type Register struct {
+	// WasUnusedAtSiteLoss makes CheckLoss ignore the loss of the site.
+	WasUnusedAtSiteLoss bool
+
 	Key protocol.RegisterKey
 	// Holders is replaced when a holder knows a later epoch.
 	Holders protocol.RegisterHolders
 	// Lifetime is how long the holders keep the register after a change.
 	Lifetime time.Duration
-	// Call sends protocol.AccessRegister, and Locate sends protocol.LocateRegister.
-	Call   func(context.Context, cluster.Endpoint, protocol.RegisterRequest) (protocol.RegisterState, error)
+	Call     CallHolder
+	// Relay, unless nil, sends protocol.RelayRegister. Holders may then be empty before the first read or change.
+	Relay func(context.Context, protocol.RegisterRequest) (protocol.RelayedAnswers, error)
+	// Locate sends protocol.LocateRegister.
 	Locate func(context.Context, cluster.Endpoint, protocol.RegisterKey) (protocol.RegisterHolders, error)
 
 	highestBallot uint64
+	// preparedAt is when the last read or prepare began, and restart is what its answers leave unverified.
+	preparedAt time.Time
+	restart    unverifiedRestart
 	// prepared is the result of PrepareUpdate, until UpdateValue uses it.
 	prepared *phase
 }
@@ -64,11 +75,11 @@ func (r *Register) HasCompleteHistory(ctx context.Context, initial protocol.Regi
 	epoch := initial.Epoch
 	if r.Holders.Epoch < epoch {
 		return false, errStaleHolders
-	} else if epoch == 0 || !slices.Equal(r.Holders.Quorums[0].Holders, initial.Quorums[0].Holders) {
+	} else if !slices.Equal(r.Holders.Quorums[0].Holders, initial.Quorums[0].Holders) {
 		return false, nil
 	}
 	ageAtCall := time.Since(start)
-	replies := r.startCalls(r.listQuorums()[:1], protocol.RegisterRequest{Key: r.Key, Epoch: r.Holders.Epoch})
+	replies := startCalls(r.Call, r.Holders.Quorums[:1], protocol.RegisterRequest{Key: r.Key, Epoch: r.Holders.Epoch}, nil)
 	for range cap(replies) {
 		select {
 		case reply := <-replies:
@@ -77,7 +88,7 @@ func (r *Register) HasCompleteHistory(ctx context.Context, initial protocol.Regi
 				err = reply.err
 			case reply.Uptime < ageAtCall:
 				return false, nil
-			case hasLaterEpoch && (reply.LayoutEpoch == 0 || reply.HoldingEpoch > epoch): // earlier builds send zero
+			case hasLaterEpoch && (reply.LayoutEpoch == 0 || reply.HoldingEpoch > epoch):
 				return false, nil
 			case hasLaterEpoch && reply.LayoutEpoch < r.Holders.Epoch:
 				err = errLayoutBehind
@@ -124,13 +135,11 @@ func (r *Register) UpdateValue(ctx context.Context, change Change) (next []byte,
 			next = prepared.value
 		}
 		isSettled := bytes.Equal(next, prepared.value) && (prepared.isChosen || len(next) == 0)
-		// This prepare may have kept the value from a holder, and in epoch 0 no transfer follows the loss of another.
-		needsRewrite := r.Holders.Epoch == 0 && len(next) > 0 && !prepared.isOnAllHolders
-		if isSettled && !needsRewrite || !prepared.isGranted {
+		if isSettled || !prepared.isGranted {
 			return prepared, isSettled
 		}
 		accepted := r.callHolders(ctx, prepared.ballot, next)
-		return accepted, isSettled || accepted.isGranted
+		return accepted, accepted.isGranted
 	})
 	if err != nil {
 		return nil, err

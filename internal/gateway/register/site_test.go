@@ -61,7 +61,9 @@ func newSite(t *testing.T, seed uint64, directories ...ExchangePosition) *site {
 func (s *site) addNodes(count int) {
 	for range count {
 		name := fmt.Sprint(len(s.nodes))
+		s.mutex.Lock()
 		s.nodes[name] = &testNode{Node: registerlayout.Node{Node: cluster.Node{Name: name, Machine: name, Rack: fmt.Sprint(len(s.nodes) % 3), Endpoint: cluster.Endpoint{Address: name}}}}
+		s.mutex.Unlock()
 		s.startNode(name, vfs.NewMemory())
 	}
 	time.Sleep(operationTimeout)
@@ -114,6 +116,7 @@ func (s *site) transferValues(names ...string) {
 	for _, name := range names {
 		if node := s.nodes[name]; !node.isSilent.Load() {
 			node.table.Load().SetLayout(s.layout.Load())
+			node.table.Load().RecordStartRevision(node.StartRevision)
 			epoch, _ := node.table.Load().TransferValues(s.t.Context(), func(ctx context.Context, holder cluster.Endpoint, transfer protocol.RegisterTransfer) error {
 				_, err := bindCall(s, (*Table).ServeTransfer)(ctx, holder, transfer)
 				return err
@@ -143,7 +146,9 @@ func bindCall[Request, Response any](s *site, serve func(*Table, context.Context
 	return func(ctx context.Context, holder cluster.Endpoint, request Request) (none Response, _ error) {
 		s.waitRandomly()
 		defer s.waitRandomly()
+		s.mutex.Lock()
 		node := s.nodes[holder.Address]
+		s.mutex.Unlock()
 		if table := node.table.Load(); table != nil && !node.isSilent.Load() {
 			if response, err := serve(table, ctx, request); node.table.Load() == table {
 				return response, err
@@ -162,11 +167,16 @@ func (s *site) openRegister(index int) *Register {
 		r.Holders = newPlacement(layout).locateHolders(r.Key)
 		return r
 	}
-	var records []*metadata.NodeRecord
-	for _, node := range s.nodes {
-		records = append(records, &metadata.NodeRecord{Node: node.Node.Node})
+	// Without a layout, the test writes values as a gateway of cluster version 2 did.
+	var candidates []candidate
+	for name, node := range s.nodes {
+		candidates = append(candidates, newCandidate(&metadata.RegisterMember{Name: name, Machine: node.Machine, Endpoint: node.Endpoint}))
 	}
-	r.Holders.Endpoints = ChooseHolders(r.Key, records)
+	var members []*metadata.RegisterMember
+	for _, holder := range selectCandidates(r.Key, candidates, false) {
+		members = append(members, holder.RegisterMember)
+	}
+	r.Holders.Quorums = []protocol.RegisterQuorum{newQuorum(members)}
 	return r
 }
 

@@ -1,6 +1,6 @@
 // Package register keeps small values for hours, each on three nodes of a site, and changes them atomically by
 // single-value Paxos. Every vote is durable. When the site's nodes change, the holders transfer their values to those
-// of the new epoch. See docs/registers.md.
+// of the new epoch. See docs/design/registers.md.
 package register
 
 import (
@@ -61,16 +61,11 @@ type Table struct {
 	silence time.Duration
 	// logID changes whenever the node may have lost a vote.
 	logID atomic.Uint64
-	// completeSinceUnix is that of protocol.RegisterReport.
-	completeSinceUnix atomic.Int64
-	// mayPredateVersion3 is set unless the directory ran under cluster version 2 after its rebuild. A log of that
-	// version may then be an old copy.
-	mayPredateVersion3 atomic.Bool
-	// version2EndUnix is the table's time when a node that ran under cluster version 2 learned of version 3, or zero.
-	version2EndUnix atomic.Int64
 	// uncheckedUnix has, for each directory, the earliest loaded position that it has not checked, or zero. The
 	// directory gets no position until a zero is durable.
 	uncheckedUnix [2]atomic.Int64
+	// isRejoining is protocol.RegisterState.IsRejoining.
+	isRejoining atomic.Bool
 	// rollbackCheck is done once the log may vote. It is nil without a RollbackDetector.
 	rollbackCheck context.Context
 	// log is nil without OpenLog.
@@ -80,11 +75,8 @@ type Table struct {
 	layoutOutdated wakeup.Signal
 	// The table has had the layout of each epoch that it has entered from continuousSinceEpoch on, except the latest.
 	continuousSinceEpoch atomic.Uint64
-	// layoutExpectedAt is when a heartbeat last announced the first layout while isEpoch0Suspended, or nil.
-	layoutExpectedAt  atomic.Pointer[time.Time]
-	isEpoch0Suspended atomic.Bool
-	// isVersion2Confirmed is set once a heartbeat has ended the suspension.
-	isVersion2Confirmed atomic.Bool
+	// layoutExpectedAt is the time of the last heartbeat before the first layout, or nil.
+	layoutExpectedAt atomic.Pointer[time.Time]
 
 	mutex   sync.Mutex
 	entries map[protocol.RegisterKey]*entry
@@ -130,6 +122,7 @@ func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterReque
 			return protocol.RegisterState{}, context.Cause(ctx)
 		}
 	}
+	isRejoining := t.isRejoining.Load() // read first: once it is clear, the table refuses the earlier epochs
 	current, err := t.applyRequest(request)
 	if err == nil {
 		err = t.log.awaitSync(ctx, current.batch)
@@ -138,8 +131,7 @@ func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterReque
 		return protocol.RegisterState{}, err
 	}
 	state := t.exportState(&current)
-	if request.Ballot == 0 {
-		state.Uptime = time.Since(t.startedAt)
+	if state.Uptime, state.IsRejoining = time.Since(t.startedAt), isRejoining; request.Ballot == 0 {
 		if p := t.placement.Load(); p != nil {
 			state.LayoutEpoch, state.HoldingEpoch = p.GetEpoch(), max(p.holdingEpoch, t.continuousSinceEpoch.Load())
 		}
@@ -212,7 +204,7 @@ func (e *entry) getSize() int { return entryOverhead + len(e.state.Value) }
 
 func (t *Table) saveEntryLocked(changed entry, lifetime time.Duration) entry {
 	changed.expiresUnix = max(changed.expiresUnix, t.getUnixTime()+int64(lifetime/time.Second))
-	changed.batch = t.log.addRecords(t.appendEntry(nil, changed, t.epoch))
+	changed.batch = t.log.addRecords(appendEntry(nil, changed))
 	t.putEntryLocked(changed)
 	return changed
 }

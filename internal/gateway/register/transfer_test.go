@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
@@ -134,11 +133,10 @@ func TestLayoutSeparatesRacksAndKeepsTheHoldersOfVersion2InEpoch0(t *testing.T) 
 		s.planLayout()
 		for _, r := range registers {
 			sets, racks := newPlacement(s.layout.Load()).listHolderSets(r.Key), map[string]*metadata.RegisterMember{}
-			var endpoints []cluster.Endpoint
 			for index := range holderCount {
-				endpoints, racks[sets[1][index].Rack] = append(endpoints, sets[0][index].Endpoint), sets[1][index]
+				require.Equal(t, r.Holders.Quorums[0].Holders[index].Endpoint, sets[0][index].Endpoint)
+				racks[sets[1][index].Rack] = sets[1][index]
 			}
-			require.Equal(t, r.Holders.Endpoints, endpoints)
 			require.Len(t, racks, holderCount)
 		}
 	})

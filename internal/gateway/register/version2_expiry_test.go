@@ -21,18 +21,12 @@ func TestRecordsOfVersion2ExpireByWallTimeAfterADowntime(t *testing.T) {
 		}
 		require.NoError(t, vfs.WriteFileAtomically(fileSystem, testLogPath, encoded))
 		table := newTestTable()
-		closeLog := openTestLog(table, fileSystem)
-		acceptValue(table, 2, firstBallot, "value")
-		closeLog()
-
-		encoded, err := vfs.ReadFile(fileSystem, testLogPath)
-		require.NoError(t, err)
-		expiries, expected := map[byte]int64{}, time.Now().Add(time.Hour).Unix()
-		parseRecords(encoded, func(record entry) {
-			if record.expiresUnix != 0 {
-				expiries[record.key[0]] = record.expiresUnix
-			}
-		})
-		require.Equal(t, map[byte]int64{1: expected, 2: expected}, expiries)
+		defer openTestLog(table, fileSystem)()
+		for key, expected := range []time.Duration{0, time.Hour} {
+			state, err := table.ServeRequest(t.Context(), protocol.RegisterRequest{Key: protocol.RegisterKey{byte(key)}})
+			require.NoError(t, err)
+			require.Equal(t, expected, state.Lifetime.Round(time.Minute))
+			require.Equal(t, expected == 0, len(state.Value) == 0)
+		}
 	})
 }

@@ -1,38 +1,15 @@
 package register
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
-
-func TestBuildOfVersion2HasNoVoteAfterEpoch0(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSite(t, 0)
-		s.settleLayout()
-		s.requireValues(t, 1, "first", "first")
-		s.nodes["2"].isSilent.Store(true)
-		r := s.openRegister(0)
-		call := r.Call
-		r.Call = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
-			if holder.Address == "2" {
-				return call(ctx, holder, request)
-			}
-			return protocol.RegisterState{Promised: request.Ballot, Value: request.Value}, nil
-		}
-		_, err := r.ReadValue(t.Context())
-		require.ErrorIs(t, err, ErrNoQuorum)
-		_, err = setOnce(t.Context(), r, "second")
-		require.ErrorIs(t, err, ErrNoQuorum)
-	})
-}
 
 func TestRecordOfVersion2ReplacesNoVoteAfterEpoch0(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

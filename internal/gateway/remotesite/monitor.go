@@ -2,7 +2,7 @@
 //
 // Detection must be timely in a process whose run queue is seconds long. So no goroutine waits for a probe's reply:
 // a poll reads the replies that the kernel holds, and any request runs a poll that is overdue. See
-// journal/link-monitor.md.
+// journal/decisions/gateway/link-monitor.md.
 package remotesite
 
 import (
@@ -50,8 +50,8 @@ type Monitor struct {
 	isAnswered atomic.Bool
 	// lastAnsweredAt is the timestamp of the latest request that a node of the other site has answered.
 	lastAnsweredAt, directoryAnsweredAt atomic.Int64
-	// down is closed during an outage, and replaced afterwards.
-	down atomic.Pointer[chan struct{}]
+	// down is cancelled during an outage, and replaced afterwards.
+	down atomic.Pointer[outageSignal]
 	// peers is ordered with the failed nodes last. Neither it nor probers is modified in place.
 	peers   atomic.Pointer[[]cluster.Node]
 	probers atomic.Pointer[[]*prober]
@@ -67,6 +67,16 @@ type Monitor struct {
 	history pollHistory
 }
 
+type outageSignal struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newOutageSignal() *outageSignal {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &outageSignal{ctx, cancel}
+}
+
 // NewMonitor returns a monitor of the site that peerDirectory serves. The link counts as up until probes fail.
 func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monitor {
 	monitor := &Monitor{
@@ -74,7 +84,7 @@ func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monito
 		demanded: wakeup.NewSignal(), resample: wakeup.NewSignal(), peersChanged: wakeup.NewSignal(), sampled: wakeup.NewSignal(),
 	}
 	monitor.lastPollAt.Store(math.MaxInt64) // until Run
-	monitor.down.Store(new(make(chan struct{})))
+	monitor.down.Store(newOutageSignal())
 	monitor.peers.Store(new([]cluster.Node))
 	monitor.probers.Store(new([]*prober))
 	return monitor
@@ -83,13 +93,16 @@ func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monito
 func (m *Monitor) getTimestamp() time.Duration { return time.Since(m.startedAt) }
 
 // WatchLink starts or prolongs probing, and returns a channel that is closed if or when there is an outage.
-func (m *Monitor) WatchLink() <-chan struct{} {
+func (m *Monitor) WatchLink() <-chan struct{} { return m.WatchLinkContext().Done() }
+
+// WatchLinkContext is WatchLink for context.AfterFunc, which needs no goroutine.
+func (m *Monitor) WatchLinkContext() context.Context {
 	if m.remainingPolls.Load() != demandPolls {
 		m.remainingPolls.Store(demandPolls)
 		m.demanded.Notify()
 	}
 	m.PollIfOverdue()
-	return *m.down.Load()
+	return m.down.Load().ctx
 }
 
 // BeginRequest keeps probing at the full rate until EndRequest, so that an upload or delete learns of a cut in time.
@@ -121,7 +134,7 @@ func (m *Monitor) IsLinkDown() bool { return errors.Is(m.GetOutage(), ErrLinkDow
 
 func (m *Monitor) hasOutage() bool {
 	select {
-	case <-*m.down.Load():
+	case <-m.down.Load().ctx.Done():
 		return true
 	default:
 		return false
@@ -210,9 +223,9 @@ func (m *Monitor) updateLinkState(now time.Duration) (wasDown, isDown bool, unan
 	switch {
 	case isDown == wasDown:
 	case isDown:
-		close(*m.down.Load())
+		m.down.Load().cancel()
 	default:
-		m.down.Store(new(make(chan struct{})))
+		m.down.Store(newOutageSignal())
 	}
 	if remaining := m.remainingPolls.Load(); m.requestCount.Load() == 0 {
 		m.remainingPolls.CompareAndSwap(remaining, max(remaining-int32(m.getPollInterval()/pollInterval), 0))

@@ -95,6 +95,7 @@ func (u *Upload) storeChunk(ctx context.Context, received io.Reader, end int64) 
 		return err
 	}
 	own := chunk.FormatUnsigned()
+	defer func() { u.recordOutcome(u.LastChunk == own) }()
 	err = u.updateState(ctx, func(state *State) error {
 		if state.LastChunk == previous && state.ObjectID == "" {
 			state.Offset, state.ChunkCount, state.LastChunk = end, state.ChunkCount+1, own
@@ -104,16 +105,10 @@ func (u *Upload) storeChunk(ctx context.Context, received io.Reader, end int64) 
 	})
 	switch {
 	case errors.Is(err, ErrNotFound) || u.ObjectID != "":
-		u.discardUnusedChunk(ctx, chunk)
+		u.objects.Deletion.DiscardNeedles(chunk.Needle)
 		return err
-	case err != nil:
-		u.queueSettlement(token, chunk)
+	case err != nil || u.LastChunk == own:
 		return err
-	case u.LastChunk == own:
-		return nil
-	}
-	if isDiscarded, _ := u.settleChunk(ctx, token, chunk); isDiscarded { // otherwise the chain decides
-		return ErrOverlap
 	}
 	// Another request may have extended the chain between two rounds of the update, after the first had recorded the chunk.
 	recorded, err := u.listChunks(ctx, u.LastChunk, previous)

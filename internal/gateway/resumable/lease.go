@@ -20,7 +20,7 @@ const (
 )
 
 // Lease names the request that is completing an upload, so that repeats wait for its copy instead of starting theirs.
-// It only saves work: the slot ensures that there is one object.
+// It only saves work: the idempotency record ensures that there is one object.
 type Lease struct {
 	Holder       uint64 `cbor:"1,keyasint"`
 	RenewalCount int    `cbor:"2,keyasint"`

@@ -10,11 +10,9 @@ import (
 // The last holder cannot tell whether it has missed a change.
 func (u *Upload) checkLoss(state State) error {
 	switch {
-	case state.Slot == objects.Slot{}:
+	case state.IdempotencyRecord == objects.IdempotencyRecord{}:
 		return u.register.CheckLoss(u.openedAt.Add(-Lifetime).Unix(), u.openedAt)
 	case state.ObjectID != "" || state.ExpiresUnix <= u.openedAt.Unix(): // completion, termination and expiry are final
-		return nil
-	case u.register.Holders.Epoch == 0: // LossUnix is only the time of a rebuild, which the holders' logs have outlasted
 		return nil
 	default:
 		return u.register.CheckLoss(max(time.Unix(state.ExpiresUnix, 0).Add(-Lifetime).Unix(), state.PriorLossUnix), u.openedAt)

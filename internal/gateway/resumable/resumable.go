@@ -2,7 +2,7 @@
 //
 // An upload's state is in a register. The bytes received so far are chunks: expiring objects, each of which names its
 // predecessor in place of a media type. The gateway that receives the last byte copies them into one ordinary object.
-// See journal/upload-registers.md.
+// See journal/decisions/gateway/upload-registers.md.
 package resumable
 
 import (
@@ -14,10 +14,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/storedheaders"
+	"github.com/mipic/haystore/internal/gateway/ledger"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
 )
@@ -46,8 +50,12 @@ type State struct {
 	ObjectTTL time.Duration `cbor:"3,keyasint,omitempty"`
 	// Metadata is the client's, and opaque.
 	Metadata string `cbor:"4,keyasint,omitempty"`
-	// Slot takes the finished object.
-	Slot objects.Slot `cbor:"5,keyasint"`
+	// Headers is a storedheaders.Fields, which need not be valid UTF-8.
+	Headers []byte `cbor:"24,keyasint,omitempty"`
+	// Tenant owns the object and the chunks.
+	Tenant cluster.TenantID `cbor:"25,keyasint,omitempty"`
+	// IdempotencyRecord takes the finished object.
+	IdempotencyRecord objects.IdempotencyRecord `cbor:"5,keyasint"`
 
 	// ExpiresUnix is zero once the upload is terminated.
 	ExpiresUnix int64 `cbor:"6,keyasint"`
@@ -59,11 +67,13 @@ type State struct {
 	// IsCompleting bars a termination, which would leave an object whose ID nobody gets, until Lease ends.
 	IsCompleting bool  `cbor:"11,keyasint,omitempty"`
 	Lease        Lease `cbor:"12,keyasint,omitzero"`
-	// PendingChunks has a random token for each chunk that may be stored, but is neither in the chain nor in UnusedChunks.
+	// PendingChunks has a random token for each chunk that may be stored, but is not in the chain.
 	PendingChunks []uint64 `cbor:"13,keyasint,omitempty"`
-	// UnusedChunks has the unsigned IDs of discarded chunks, which the completion links to the object.
-	UnusedChunks []string `cbor:"14,keyasint,omitempty"`
-	// PriorLossUnix is the register's LossUnix at the upload's creation. That loss cannot affect the upload.
+	// Version3UnusedChunks has further such chunks, whose tokens a build of cluster version 3 has removed.
+	Version3UnusedChunks []string `cbor:"14,keyasint,omitempty"`
+	// HasChunkOrigins is set if each chunk names the upload, which needs cluster version 4.
+	HasChunkOrigins bool `cbor:"15,keyasint,omitempty"`
+	// PriorLossUnix is the register's LossUnix or RestartUnix at the upload's creation. That loss cannot affect the upload.
 	PriorLossUnix int64 `cbor:"20,keyasint,omitempty"`
 }
 
@@ -79,9 +89,11 @@ type Upload struct {
 	register *register.Register
 	// openedAt is the confirmed time of Create or Open.
 	openedAt time.Time
+	// stored is the ledger's entry for the last result of storeObject, until recordOutcome.
+	stored *ledger.Entry
 }
 
-// Create starts an upload in the gateway's site. It takes the fields of initial up to Slot, which may be zero.
+// Create starts an upload in the gateway's site. It takes the fields of initial up to IdempotencyRecord, which may be zero.
 func Create(ctx context.Context, service *objects.Service, initial State) (*Upload, error) {
 	now, err := service.AwaitConfirmedTime(ctx)
 	if err != nil {
@@ -91,19 +103,22 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	_, _ = rand.Read(name.Key[:]) // documented never to fail
 	u := &Upload{State: initial, ID: fmt.Sprintf("%s%x", name.Site, name.Key), objects: service, openedAt: now}
 	u.ExpiresUnix = now.Add(Lifetime).Unix()
-	if u.Slot == (objects.Slot{}) {
-		u.Slot = objects.Slot{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
+	u.HasChunkOrigins = true
+	if u.IdempotencyRecord == (objects.IdempotencyRecord{}) {
+		u.IdempotencyRecord = objects.IdempotencyRecord{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
 	}
-	// This also creates the slot's register, which a full table would refuse at the completion.
-	if err := service.CountSlotUpload(ctx, u.Slot, u.getOwner(), u.Length); err != nil {
+	// This also creates the idempotency record's register, which a full table would refuse at the completion.
+	if err := service.CountRecordUpload(ctx, u.IdempotencyRecord, u.getOwner(), u.Length); err != nil {
 		return nil, err
 	}
 	if err = u.openRegister(ctx, name); err != nil {
 		return nil, err
 	}
-	u.PriorLossUnix = u.register.Holders.LossUnix
-	encoded := objects.EncodeRecord(u.State)
-	if _, err = u.register.UpdateValue(ctx, func([]byte, bool) ([]byte, error) { return encoded, nil }); err == nil && u.Length == 0 {
+	createState := func([]byte, bool) (_ []byte, err error) {
+		u.PriorLossUnix, err = u.register.GetPriorLossUnix()
+		return objects.EncodeRecord(u.State), err
+	}
+	if _, err = u.register.UpdateValue(ctx, createState); err == nil && u.Length == 0 {
 		err = u.completeObject(ctx, strings.NewReader(""), func() bool { return true })
 	}
 	return u, err
@@ -130,26 +145,26 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		if u.ExpiresUnix == 0 {
 			u.discardRecordedChunks(ctx) // the termination may have had an unknown outcome
 		}
-		err = ErrNotFound
+		err = cmp.Or(service.ExpiryClock.ConfirmExpiry(u.ExpiresUnix), ErrNotFound)
 	}
 	if err == nil {
-		// If the slot has no object of the upload or does not answer, the client resumes at Offset.
-		if id, slotErr := u.findUnrecordedObject(ctx); slotErr == nil {
+		// If the idempotency record has no object of the upload or does not answer, the client resumes at Offset.
+		if id, recordErr := u.findUnrecordedObject(ctx); recordErr == nil {
 			err = u.recordObject(ctx, id, "", nil)
 		}
 	}
 	return u, err
 }
 
-// findUnrecordedObject returns the object of a completion that failed after it had filled the slot, or objects.ErrSlotUndecided.
+// findUnrecordedObject returns the object of a completion that failed after it had filled the idempotency record, or objects.ErrIdempotencyUndecided.
 func (u *Upload) findUnrecordedObject(ctx context.Context) (objectid.ID, error) {
 	if !u.IsCompleting || u.ObjectID != "" {
-		return objectid.ID{}, objects.ErrSlotUndecided
+		return objectid.ID{}, objects.ErrIdempotencyUndecided
 	}
-	return u.objects.ConfirmSlotObject(ctx, u.Slot, u.getOwner())
+	return u.objects.ConfirmRecordedObject(ctx, u.IdempotencyRecord, u.getOwner())
 }
 
-// getOwner identifies the upload in its slot, without revealing its ID.
+// getOwner identifies the upload in its idempotency record, without revealing its ID.
 func (u *Upload) getOwner() uint64 {
 	key := objects.DeriveRegisterKey("resumable owner", []byte(strings.ToLower(u.ID)))
 	return binary.LittleEndian.Uint64(key[:])
@@ -202,18 +217,26 @@ func (u *Upload) updateState(ctx context.Context, change func(*State) error) err
 }
 
 // storeObject never refuses for load, since the client has already sent the bytes.
-func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Content, slot *objects.Slot) (objectid.ID, error) {
+func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Content, idempotency *objects.IdempotencyRecord) (objectid.ID, error) {
 	upload, err := u.objects.AdmitUpload(ctx, size, 0)
 	if err != nil {
 		return objectid.ID{}, err
 	}
 	defer upload.Close()
-	if slot == nil {
-		return upload.StoreObject(content)
+	upload.Tenant = u.Tenant
+	defer func() { u.stored = upload.DeferOutcome() }()
+	if idempotency == nil {
+		return upload.StoreChunk(u.IdempotencyRecord, u.getOwner(), content)
 	}
-	proposal := u.objects.PrepareProposal(*slot)
+	proposal := u.objects.PrepareProposal(*idempotency)
 	proposal.Owner = u.getOwner()
-	return upload.FillSlot(proposal, content)
+	return upload.FillIdempotencyRecord(proposal, content)
+}
+
+// recordOutcome must follow storeObject. isRecorded means that the upload's state has its result.
+func (u *Upload) recordOutcome(isRecorded bool) {
+	u.stored.RecordOutcome(isRecorded)
+	u.stored = nil
 }
 
 // completeObject stores the chunks followed by rest, unless another request does. It goes on after the client has gone,
@@ -223,6 +246,7 @@ func (u *Upload) completeObject(ctx context.Context, rest io.Reader, shouldStopW
 	if err := u.acquireLease(ctx, shouldStopWaiting); err != nil || u.ObjectID != "" {
 		return err
 	}
+	defer func() { u.recordOutcome(u.ObjectID != "") }()
 	id, chunks, err := u.copyChunks(ctx, ownLastChunk, rest)
 	if err == nil {
 		return u.recordObject(ctx, id, ownLastChunk, chunks)
@@ -233,7 +257,7 @@ func (u *Upload) completeObject(ctx context.Context, rest io.Reader, shouldStopW
 	return err
 }
 
-// copyChunks fills the slot with the chain that ends with lastChunk, followed by rest. It renews the request's lease meanwhile.
+// copyChunks fills the idempotency record with the chain that ends with lastChunk, followed by rest. It renews the request's lease meanwhile.
 func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reader) (id objectid.ID, chunks []objectid.ID, err error) {
 	renewer := u.startRenewals(ctx)
 	defer renewer.stopRenewals()
@@ -243,31 +267,46 @@ func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reade
 	received := u.objects.NewContentReader(renewer.ctx, chunks...)
 	defer received.Close()
 	id, err = u.storeObject(renewer.ctx, u.Length, objects.Content{
-		Body: io.MultiReader(received, rest), MediaType: u.MediaType, TTL: u.ObjectTTL,
+		Body: io.MultiReader(received, rest), MediaType: u.MediaType, Headers: storedheaders.Fields(u.Headers), TTL: u.ObjectTTL,
 		VerifyBody: func(uint32) error { return renewer.renewLease(true) }, IsAbandoned: renewer.isTerminated,
-	}, &u.Slot)
+	}, &u.IdempotencyRecord)
 	if err != nil {
 		err = cmp.Or(context.Cause(renewer.ctx), err)
 	}
 	return id, chunks, err
 }
 
-// recordObject completes the upload with the slot's object. It deletes chunks, which end with ownLastChunk, and the recorded chain.
+// recordObject completes the upload with the idempotency record's object, once the directories have linked every chunk to
+// that. It deletes chunks, which end with ownLastChunk, and the recorded chain.
 func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk string, chunks []objectid.ID) error {
-	u.objects.Deletion.LinkCopies(ctx, id.Needle, chunks...)
-	u.linkUnrecordedChunks(ctx, id)
-	err := u.updateState(ctx, func(state *State) error {
-		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.FormatUnsigned())
-		state.Lease.IsActive = false
-		return nil
-	})
-	if err != nil {
-		return err
+	for u.ObjectID == "" {
+		linked := u.State
+		later, err := u.listChunks(ctx, linked.LastChunk, ownLastChunk)
+		chunks, ownLastChunk = append(chunks, later...), linked.LastChunk
+		if err == nil {
+			err = u.objects.Deletion.CommitCopies(ctx, id.Needle, slices.Concat(chunks, u.listUnrecordedChunks(id))...)
+		}
+		if err == nil {
+			err = u.updateState(ctx, func(state *State) error {
+				if state.ObjectID == "" && state.hasSameChunks(linked) {
+					state.Offset, state.ObjectID, state.Lease.IsActive = state.Length, id.FormatUnsigned(), false
+				}
+				return nil
+			})
+		} else if u.reloadState(ctx) == nil && u.ObjectID != "" {
+			return nil // another request has linked and deleted the chunks
+		}
+		if err != nil {
+			return err
+		}
 	}
-	u.linkUnrecordedChunks(ctx, id)                          // the state may have gained some
-	later, _ := u.listChunks(ctx, u.LastChunk, ownLastChunk) // the rest expire
-	u.objects.Deletion.LinkCopies(ctx, id.Needle, later...)
-	u.discardChunks(append(chunks, later...))
+	var needles []cluster.NeedleKey
+	for _, chunk := range chunks {
+		needles = append(needles, chunk.Needle)
+	}
+	if len(needles) > 0 { // after a crash, the chunks would keep the object's erasure pending until they expire
+		u.objects.Deletion.DiscardNeedlesDurably(ctx, needles...)
+	}
 	return nil
 }
 
@@ -301,7 +340,7 @@ func (u *Upload) discardRecordedChunks(ctx context.Context) {
 	u.discardChunks(chunks)
 }
 
-// settleCompletion returns nil once a completion that may have filled the slot has ended, and its object is recorded if it has one.
+// settleCompletion returns nil once a completion that may have filled the idempotency record has ended, and its object is recorded if it has one.
 func (u *Upload) settleCompletion(ctx context.Context) error {
 	if !u.IsCompleting {
 		return nil
@@ -310,7 +349,7 @@ func (u *Upload) settleCompletion(ctx context.Context) error {
 		return err
 	}
 	id, err := u.findUnrecordedObject(ctx)
-	if errors.Is(err, objects.ErrSlotUndecided) {
+	if errors.Is(err, objects.ErrIdempotencyUndecided) {
 		return nil
 	} else if err != nil {
 		return err

@@ -48,6 +48,8 @@ type keyFetch struct {
 type keyring struct {
 	// keys is replaced under mutex, never modified.
 	keys atomic.Pointer[[]*Key]
+	// lostKeys has each cluster.Incarnation of protocol.GetKeysResponse.LostKeys.
+	lostKeys sync.Map
 
 	mutex sync.Mutex
 	// nextFetch has not been sent yet. A call in flight may miss a key that a later request needs.
@@ -104,6 +106,9 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	}
 	if err != nil {
 		return nil, fmt.Errorf("fetch keys: %w", err)
+	}
+	if _, isLost := m.keyring.lostKeys.Load(volume.GetIncarnation()); isLost {
+		return nil, fmt.Errorf("both directories have lost the key of volume %s: restore a backup", volume)
 	}
 	return nil, ErrUnknownKey
 }
@@ -170,5 +175,8 @@ func (m *Map) fetchKeys(directory *rpc.DirectoryClient) error {
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, directory, protocol.GetKeys, protocol.Empty{})
 	m.keyring.addKeys(response.Keys)
+	for _, incarnation := range response.LostKeys {
+		m.keyring.lostKeys.Store(incarnation, struct{}{})
+	}
 	return err
 }

@@ -61,7 +61,6 @@ type Map struct {
 	lookups singleflight.Group
 	// hasAllNodes is set once the feed of the current incarnation has been read to its end.
 	hasAllNodes atomic.Bool
-	rebuiltUnix atomic.Int64
 
 	// Only Run's goroutine modifies table, so it reads it without the mutex.
 	mutex sync.RWMutex
@@ -91,14 +90,18 @@ func (m *Map) IsReady() bool { return len(m.keyring.listKeys()) > 0 }
 // HasAllNodes reports whether ListNodes is complete. A saved map may be old, so only the directory can show that.
 func (m *Map) HasAllNodes() bool { return m.hasAllNodes.Load() }
 
-// GetRebuiltUnix returns when the directory replaced an earlier one, or zero. It is valid if HasAllNodes.
-func (m *Map) GetRebuiltUnix() int64 { return m.rebuiltUnix.Load() }
-
 // CountRoutes returns the number of volumes that have a route.
 func (m *Map) CountRoutes() int {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return m.table.routeCount
+}
+
+// CountNodes returns the number of the site's nodes.
+func (m *Map) CountNodes() int {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return len(m.table.nodes)
 }
 
 // ListNodes returns the site's nodes in no particular order. The records are read-only.
@@ -163,7 +166,6 @@ func (m *Map) Run(ctx context.Context) {
 		}
 		hadAllNodes := m.HasAllNodes() && page.Cursor.Incarnation == m.cursor.Incarnation
 		m.applyPage(page)
-		m.rebuiltUnix.Store(page.RebuiltUnix)
 		m.hasAllNodes.Store(hadAllNodes || !page.More)
 		m.savePage(page)
 		if wait = protocol.MaxLongPoll; !page.More {

@@ -14,17 +14,17 @@ import (
 const downloadContent = "content"
 
 func spoolDownload(t *testing.T, s *Spool) *File {
-	file, err := s.CreateDownloadFile(len(downloadContent))
+	file, err := s.WriteDownloadFile([]byte(downloadContent))
 	require.NoError(t, err)
 	t.Cleanup(file.Close)
-	require.NoError(t, file.WritePieces([]byte(downloadContent)))
 	return file
 }
 
 func requireDownloadContent(t *testing.T, file *File) {
-	block, err := file.ReadBlock()
+	block, err := file.ReadBlockAt(0)
 	require.NoError(t, err)
-	require.Equal(t, downloadContent, string(block))
+	require.Equal(t, downloadContent, string(block.Bytes))
+	block.Release()
 }
 
 func TestDownloadUsesASlowDiskWhileUploadsAreRefused(t *testing.T) {
@@ -64,7 +64,7 @@ func TestHungReadFailsOnlyItsDownload(t *testing.T) {
 			return nil
 		}), "/", 100, nil)
 		hung, other := spoolDownload(t, s), spoolDownload(t, s)
-		_, err := hung.ReadBlock()
+		_, err := hung.ReadBlockAt(0)
 		require.ErrorIs(t, err, vfs.ErrStalled)
 		require.Less(t, time.Since(start), vfs.OperationTimeout+time.Second)
 		require.True(t, s.IsStalled())

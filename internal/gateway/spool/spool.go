@@ -17,14 +17,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mipic/haystore/internal/format/needle"
-	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 const fileName = "spool"
 
-// blockSize is the unit of reads and checksums, and the memory that a file holds.
+// blockSize is the unit of reads and checksums, and the memory that a spooled transfer holds.
 const blockSize = 32 << 10
 
 // ErrFull means that the spool has reached its size, or half of the space that would be free without it.
@@ -32,7 +32,7 @@ var ErrFull = errors.New("the spool is full")
 
 // Spool is safe for concurrent use.
 type Spool struct {
-	// CheckUploads, if set, ends a wait for the disk with its error. It does not apply to CreateDownloadFile and its files.
+	// CheckUploads, if set, ends a wait for the disk with its error. It does not apply to WriteDownloadFile and its files.
 	CheckUploads func() error
 
 	watchdog *vfs.Watchdog
@@ -40,7 +40,7 @@ type Spool struct {
 	writtenBytes atomic.Int64
 	fileSystem   vfs.FS
 	directory    string
-	space        *limiter.Limiter
+	space        *memory.Pool
 	spaceMutex   sync.Mutex
 	// nameMutex guards the one name under which every file is created.
 	nameMutex sync.Mutex
@@ -52,20 +52,38 @@ func New(fileSystem vfs.FS, directory string, capacity int64, registerer prometh
 	_ = vfs.RemoveIfExists(fileSystem, filepath.Join(directory, fileName))
 	return &Spool{
 		watchdog: vfs.NewWatchdog(), fileSystem: fileSystem, directory: directory,
-		space: limiter.NewWithMetrics(limiter.Options{Name: "spool", Capacity: capacity}, registerer),
+		space: memory.NewPool(memory.Options{Name: "spool", Limit: capacity, Registerer: registerer}),
 	}
 }
 
-// IsStalled reports whether the disk hangs, so that all operations but File.ReadBlock fail at once.
+// IsStalled reports whether the disk hangs, so that all operations but File.ReadBlockAt fail at once.
 func (s *Spool) IsStalled() bool { return s.watchdog.IsStalled() }
 
 // CreateFile returns an empty file that has room for capacity bytes of an upload.
 func (s *Spool) CreateFile(capacity int) (*File, error) {
-	return s.createFile(capacity, s.CheckUploads)
+	file, err := s.createFile(capacity, s.CheckUploads)
+	if err == nil {
+		file.block = buffer.Get(blockSize)
+	}
+	return file, err
 }
 
-// CreateDownloadFile is CreateFile for a download, which continues while uploads are refused.
-func (s *Spool) CreateDownloadFile(capacity int) (*File, error) { return s.createFile(capacity, nil) }
+// WriteDownloadFile returns a file with pieces, for downloads. These continue while uploads are refused.
+func (s *Spool) WriteDownloadFile(pieces ...[]byte) (*File, error) {
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	file, err := s.createFile(size, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.WritePieces(pieces...); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
 
 func (s *Spool) createFile(capacity int, checkCanceled func() error) (*File, error) {
 	var freeBytes int64
@@ -78,23 +96,26 @@ func (s *Spool) createFile(capacity int, checkCanceled func() error) (*File, err
 	if err != nil {
 		return nil, err
 	}
-	if !s.reserveSpace(capacity, freeBytes) {
+	space, isReserved := s.reserveSpace(capacity, freeBytes)
+	if !isReserved {
 		return nil, ErrFull
 	}
 	file, err := s.watchdog.OpenFile(checkCanceled, s.openUnlinked)
 	if err != nil {
-		s.space.Release(capacity)
+		space.Release()
 		return nil, err
 	}
-	return &File{spool: s, file: file, checkCanceled: checkCanceled, capacity: capacity, block: buffer.Get(blockSize)}, nil
+	return &File{spool: s, file: file, checkCanceled: checkCanceled, capacity: capacity, space: space}, nil
 }
 
 // reserveSpace takes the space that would be free without the spool.
-func (s *Spool) reserveSpace(capacity int, freeBytes int64) bool {
+func (s *Spool) reserveSpace(capacity int, freeBytes int64) (memory.Grant, bool) {
 	s.spaceMutex.Lock()
 	defer s.spaceMutex.Unlock()
-	space := s.space.GetStatus()
-	return space.Used+int64(capacity) <= min(space.Limit, freeBytes/2) && s.space.TryAcquire(capacity)
+	if space := s.space.GetStatus(); space.Used+int64(capacity) > min(space.Limit, freeBytes/2) {
+		return memory.Grant{}, false
+	}
+	return s.space.TryAcquire(capacity, 0)
 }
 
 func (s *Spool) openUnlinked() (vfs.File, error) {
@@ -114,12 +135,13 @@ func (s *Spool) openUnlinked() (vfs.File, error) {
 	return file, nil
 }
 
-// File is written and then read once, in order, by one goroutine.
+// File is written and then read. Only ReadBlockAt is safe for concurrent use.
 type File struct {
 	spool                      *Spool
 	file                       vfs.File
 	checkCanceled              func() error
 	capacity, size, readOffset int
+	space                      memory.Grant
 	checksums                  []uint32
 	block                      buffer.Ref
 	// unread is the rest of the block that Read has fetched.
@@ -131,13 +153,6 @@ type File struct {
 func (f *File) runOperation(operation func() error) error {
 	if f.failure == nil {
 		f.failure = f.spool.watchdog.RunOperation(f.checkCanceled, operation)
-	}
-	return f.failure
-}
-
-func (f *File) runRead(read func() error) error {
-	if f.failure == nil {
-		f.failure = f.spool.watchdog.RunRead(read)
 	}
 	return f.failure
 }
@@ -181,34 +196,43 @@ func (f *File) FillFrom(source io.Reader) error {
 	return nil
 }
 
-// ReadBlock returns the next bytes, which stay valid until the next call, or io.EOF.
-func (f *File) ReadBlock() ([]byte, error) { return f.fetchBlock(f.runRead) }
-
-func (f *File) fetchBlock(runRead func(func() error) error) ([]byte, error) {
-	block := f.block.Bytes[:min(blockSize, f.size-f.readOffset)]
-	if len(block) == 0 {
-		return nil, io.EOF
+// ReadBlockAt returns the bytes from offset, which must be below the size, to the end of their block.
+func (f *File) ReadBlockAt(offset int) (buffer.Ref, error) {
+	start := offset - offset%blockSize
+	block := buffer.Get(min(blockSize, f.size-start))
+	if err := f.fetchBlock(block.Bytes, start, f.spool.watchdog.RunRead); err != nil {
+		return buffer.Ref{}, err // the failed read may still be using block
 	}
+	return block.Slice(offset-start, len(block.Bytes)), nil
+}
+
+func (f *File) fetchBlock(block []byte, offset int, runRead func(func() error) error) error {
 	var count int
 	err := runRead(func() (err error) {
-		if count, err = f.file.ReadAt(block, int64(f.readOffset)); errors.Is(err, io.EOF) {
+		if count, err = f.file.ReadAt(block, int64(offset)); errors.Is(err, io.EOF) {
 			return nil
 		}
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("read from the spool: %w", err)
+		return fmt.Errorf("read from the spool: %w", err)
 	}
-	if count < len(block) || needle.UpdateChecksum(0, block) != f.checksums[f.readOffset/blockSize] {
-		return nil, fmt.Errorf("%w: spool file differs at offset %d from what was written", needle.ErrCorrupt, f.readOffset)
+	if count < len(block) || needle.UpdateChecksum(0, block) != f.checksums[offset/blockSize] {
+		return fmt.Errorf("%w: spool file differs at offset %d from what was written", needle.ErrCorrupt, offset)
 	}
-	f.readOffset += len(block)
-	return block, nil
+	return nil
 }
 
 func (f *File) Read(destination []byte) (count int, err error) {
 	if len(f.unread) == 0 {
-		f.unread, err = f.fetchBlock(f.runOperation)
+		block := f.block.Bytes[:min(blockSize, f.size-f.readOffset)]
+		if len(block) == 0 {
+			return 0, io.EOF
+		}
+		if err := f.fetchBlock(block, f.readOffset, f.runOperation); err != nil {
+			return 0, err
+		}
+		f.unread, f.readOffset = block, f.readOffset+len(block)
 	}
 	count = copy(destination, f.unread)
 	f.unread = f.unread[count:]
@@ -222,5 +246,5 @@ func (f *File) Close() {
 		f.block.Release()
 	}
 	f.spool.writtenBytes.Add(-int64(f.size))
-	f.spool.space.Release(f.capacity)
+	f.space.Release()
 }

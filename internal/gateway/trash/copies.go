@@ -73,5 +73,5 @@ func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID) (linke
 		})
 	}
 	err = calls.Wait()
-	return linked, err
+	return slices.DeleteFunc(linked, func(id objectid.ID) bool { return id.Needle.Volume == metadata.ChunkGroupVolume }), err
 }

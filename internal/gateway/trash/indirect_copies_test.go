@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
@@ -41,14 +42,15 @@ func TestErasureCoversTheCopiesOfACopy(t *testing.T) {
 					}
 					return response, nil
 				})
+				(&fakeOutcomes{}).registerHandlers(server)
 				rpc.Handle(server, protocol.ListConcurrentVolumes, func(context.Context, cluster.VolumeID) (protocol.ConcurrentVolumes, error) {
 					return protocol.ConcurrentVolumes{}, nil
 				})
 			})
 			directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{endpoint.Address})
 			s := &Service{Objects: &objects.Service{}, Directory: directory, PeerDirectory: directory}
-			s.VerifyID = func(string, <-chan struct{}) (objectid.ID, error) { return recovered, nil }
-			outcomes, err := s.CheckErasure(t.Context(), []string{recovered.String()})
+			s.VerifyID = func([]byte, <-chan struct{}) (objectid.ID, *routes.Key, error) { return recovered, nil, nil }
+			outcomes, err := s.CheckPurge(t.Context(), []string{recovered.String()})
 			require.NoError(t, err)
 			require.Equal(t, test.expectedState, outcomes[0].State)
 			require.Contains(t, outcomes[0].Detail, test.expectedDetail)

@@ -20,7 +20,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
@@ -45,29 +44,22 @@ type LogEntry struct {
 	DroppedSince time.Time `json:"dropped_since,omitzero"`
 	// CopyOf is set in a log of copy links, where Object is the copy.
 	CopyOf cluster.NeedleKey `json:"copy_of,omitzero"`
-	// Checkpoint is set in the log of checkpoints, where Time and Object are those of another gateway's entry.
-	Checkpoint protocol.LogCheckpoint `json:"checkpoint,omitzero"`
 }
 
-// Log records a gateway's deletes in one file per day.
+// Log records a gateway's deletes in one file per day, for a restore and for the time before the directories' delete history.
 type Log struct {
 	// Takedowns is a separate log, which only a restore reads.
 	Takedowns *Log
 	// So are these. chunkLinks has the links whose copies expire soon.
 	copyLinks, chunkLinks *Log
-	// checkpoints has those of other gateways' delete logs.
-	checkpoints *Log
 
 	fileSystem      vfs.FS
 	name, directory string
 	retention       time.Duration
 	logger          *slog.Logger
 	getTime         func() time.Time
-	forward         ForwardFunc
 	queue           entryQueue
 	creation        logCreation
-	tail            logTail
-	hasRejoined     atomic.Bool
 	hasCorruptLine  atomic.Bool
 }
 
@@ -79,12 +71,11 @@ func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 	l := newLog("deletes", logRetention)
 	l.Takedowns = newLog("takedowns", logRetention)
 	l.copyLinks, l.chunkLinks = newLog(protocol.CopyLogName, logRetention), newLog(protocol.ChunkLogName, chunkLogRetention)
-	l.checkpoints, l.tail.changed = newLog("checkpoints", checkpointRetention), wakeup.NewSignal()
 	return l
 }
 
 func (l *Log) listLogs() []*Log {
-	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks, l.checkpoints}
+	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks}
 }
 
 // SetClock makes l and its other logs date their entries and files by getTime. It precedes their use.

@@ -1,7 +1,6 @@
 package trash
 
 import (
-	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -13,7 +12,7 @@ import (
 const chunkLogRetention = 4 * 24 * time.Hour
 
 // RecordCopyLinks is RecordDeletes for links, which a restore would otherwise lose if they are newer than its backup.
-func (l *Log) RecordCopyLinks(links []metadata.CopyLink) (failures error) {
+func (l *Log) RecordCopyLinks(links []metadata.CopyLink) {
 	now, linesByLog := l.GetTime(), map[*Log][]byte{}
 	for _, link := range links {
 		log := l.copyLinks
@@ -23,9 +22,8 @@ func (l *Log) RecordCopyLinks(links []metadata.CopyLink) (failures error) {
 		linesByLog[log] = appendEntry(linesByLog[log], LogEntry{Time: now, Object: link.CopyID, CopyOf: link.Object})
 	}
 	for log, lines := range linesByLog {
-		failures = errors.Join(failures, log.recordLines(now, lines))
+		log.recordLines(now, lines)
 	}
-	return failures
 }
 
 // ListCopyLinks is ListDeletes for one of protocol.CopyLinkLogNames.

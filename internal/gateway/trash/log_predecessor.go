@@ -54,7 +54,7 @@ func (l *Log) RecordPredecessor(endUnix int64) {
 	go func() {
 		if endUnix != 0 {
 			end := time.Unix(min(endUnix, l.creation.time.Unix()), 0).UTC()
-			if _, err := l.writeLines(end, appendEntry(nil, LogEntry{DroppedSince: end.Add(-logRetention), Time: end})); err != nil {
+			if err := l.writeLines(end, appendEntry(nil, LogEntry{DroppedSince: end.Add(-logRetention), Time: end})); err != nil {
 				return // the log counts as incomplete, and the next process tries again
 			}
 		}

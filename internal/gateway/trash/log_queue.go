@@ -36,17 +36,21 @@ func (q *entryQueue) getFailure() error {
 	return q.failure
 }
 
-// RecordDeletes adds one entry for each of ids, with the other fields from entry. It returns nil once they are durable,
-// which is at another gateway while the disk fails or hangs.
-func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) error {
-	return l.recordLines(entry.Time, encodeEntries(entry, ids))
+// RecordDeletes adds one entry for each of ids, with the other fields from entry. It returns once they are durable, unless
+// the disk fails or hangs. Both directories have the deletes, so that fails no request.
+func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) {
+	l.recordLines(entry.Time, encodeEntries(entry, ids))
+}
+
+func (l *Log) recordLines(entryTime time.Time, lines []byte) {
+	_ = l.writeLines(entryTime, lines) // the queue repeats the write, and reads report the failure until then
 }
 
 // writeLines returns once lines are durable, or with an error at once while the disk fails or hangs.
-func (l *Log) writeLines(entryTime time.Time, lines []byte) (isQueued bool, _ error) {
+func (l *Log) writeLines(entryTime time.Time, lines []byte) error {
 	q := &l.queue
 	q.mutex.Lock()
-	if isQueued = len(q.lines) < maxQueuedBytes || q.failure == nil; isQueued { // waiting callers bound the queue of a working disk
+	if len(q.lines) < maxQueuedBytes || q.failure == nil { // waiting callers bound the queue of a working disk
 		q.lines = append(q.lines, lines...)
 	} else {
 		q.gap = LogEntry{DroppedSince: cmp.Or(q.gap.DroppedSince, entryTime), Time: entryTime}
@@ -56,7 +60,7 @@ func (l *Log) writeLines(entryTime time.Time, lines []byte) (isQueued bool, _ er
 	if err == nil {
 		err = q.awaitWrite(written, logSyncTimeout)
 	}
-	return isQueued, err
+	return err
 }
 
 // Flush waits for one attempt to write the queued entries, but at most for logSyncTimeout.
@@ -116,7 +120,6 @@ func (l *Log) writeQueue() {
 		}
 		q.mutex.Lock()
 		if err == nil {
-			l.tail.recordWrite(lines[:byteCount])
 			if q.lines = slices.Clone(q.lines[byteCount:]); q.gap == gap {
 				q.gap = LogEntry{}
 			}

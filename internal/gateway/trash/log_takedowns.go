@@ -10,9 +10,9 @@ import (
 
 // RecordTakedowns logs ids as deleted and marked, and copies as only marked. A copy may be live, so its entry has
 // status 0, which no build reads as a delete.
-func (l *Log) RecordTakedowns(ids, copies []objectid.ID) error {
+func (l *Log) RecordTakedowns(ids, copies []objectid.ID) {
 	now := l.GetTime()
-	return l.recordLines(now, append(encodeEntries(LogEntry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(LogEntry{Time: now}, copies)...))
+	l.recordLines(now, append(encodeEntries(LogEntry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(LogEntry{Time: now}, copies)...))
 }
 
 // ListTakedowns is ListDeletes for the tombstones and marks of RecordTakedowns.

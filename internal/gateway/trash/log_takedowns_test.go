@@ -16,7 +16,7 @@ import (
 func TestTakedownLogMarksACopyWithoutDeletingIt(t *testing.T) {
 	log := NewLog(vfs.OS{}, t.TempDir(), slog.New(slog.DiscardHandler)).Takedowns
 	object, duplicate := cluster.NeedleKey{Volume: 1}, cluster.NeedleKey{Volume: 2}
-	require.NoError(t, log.RecordTakedowns([]objectid.ID{{Needle: object, MediaCode: 1}}, []objectid.ID{{Needle: duplicate, MediaCode: 1}}))
+	log.RecordTakedowns([]objectid.ID{{Needle: object, MediaCode: 1}}, []objectid.ID{{Needle: duplicate, MediaCode: 1}})
 	tombstones, _, err := log.ListTakedowns(protocol.ListDeletesRequest{BeforeUnixMilli: math.MaxInt64})
 	require.NoError(t, err)
 	require.Equal(t, []cluster.NeedleKey{object, object.GetTakedownMark(), duplicate.GetTakedownMark()}, tombstones)

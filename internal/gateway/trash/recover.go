@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/storedheaders"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/protocol"
@@ -24,9 +25,13 @@ import (
 
 const readTimeout = 20 * time.Second
 
+// namedMediaType is that of a recovered named object, whose own type was in its row.
+const namedMediaType = "application/octet-stream"
+
 var (
-	errErased    = errors.New("its bytes have been erased")
-	errTakenDown = errors.New("it was taken down")
+	errErased         = errors.New("its bytes have been erased")
+	errEraseRequested = errors.New("an administrator has erased it")
+	errTakenDown      = errors.New("it was taken down")
 )
 
 // RecoverObjects stores deleted objects again under new IDs. The old IDs stay deleted.
@@ -43,13 +48,16 @@ func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protoco
 
 func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.GetTakedownMark().Sequence)
+	eraseMark := uint32(id.Needle.GetEraseMark().Sequence)
 	isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id.ID)
-	located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark))
+	located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark, eraseMark))
 	switch {
 	case err != nil:
 		return err
 	case located.Deleted.ToBitmap().Contains(mark):
 		return errTakenDown
+	case located.Deleted.ToBitmap().Contains(eraseMark):
+		return errEraseRequested
 	case clockErr != nil:
 		return clockErr
 	case isExpired:
@@ -64,11 +72,11 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	if err != nil {
 		return err
 	}
-	memory := s.Objects.GetReadMemory(int(min(id.Size, manifest.PartSize)))
-	if err := memory.Acquire(ctx, int(min(id.Size, manifest.PartSize)), 0); err != nil {
+	grant, err := s.Objects.AcquireCopyMemory(ctx, int(min(id.Size, manifest.PartSize)))
+	if err != nil {
 		return err
 	}
-	defer memory.Release(int(min(id.Size, manifest.PartSize)))
+	defer grant.Release()
 	content, err := s.openDeleted(ctx, id.ID)
 	if err != nil {
 		return err
@@ -78,15 +86,19 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 		return err
 	}
 	defer upload.Close()
+	upload.Tenant = id.Tenant
 	recovered, err := upload.StoreObject(content)
 	if err != nil {
 		return err
 	}
 	// A takedown follows only direct links, so the new object also gets those of the original.
-	s.Objects.Deletion.LinkCopies(ctx, recovered.Needle, append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID)...)
-	if err := s.checkTakedownMark(ctx, id.Needle); err != nil { // a takedown may have completed during the copy
+	err = s.Objects.Deletion.CommitCopies(ctx, recovered.Needle, append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID)...)
+	if err == nil {
+		err = s.checkTakedownMark(ctx, id.Needle) // a takedown may have completed during the copy
+	}
+	if err != nil {
 		ctx = context.WithoutCancel(ctx)
-		s.Objects.Deletion.LinkCopies(ctx, id.Needle, recovered)
+		_ = s.Objects.Deletion.CommitCopies(ctx, id.Needle, recovered) // the request fails anyway
 		s.Objects.Deletion.DiscardNeedlesDurably(ctx, s.Objects.ListNeedles(ctx, []objectid.ID{recovered})...)
 		return err
 	}
@@ -94,21 +106,25 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	return nil
 }
 
-// checkTakedownMark fails unless both directories answer that key has no takedown mark.
+// checkTakedownMark fails unless both directories answer that key has no takedown mark and no erase mark.
 func (s *Service) checkTakedownMark(ctx context.Context, key cluster.NeedleKey) error {
-	mark := uint32(key.GetTakedownMark().Sequence)
-	located, err := s.locateDeleted(ctx, key.Volume, roaring.BitmapOf(mark))
+	mark, eraseMark := uint32(key.GetTakedownMark().Sequence), uint32(key.GetEraseMark().Sequence)
+	located, err := s.locateDeleted(ctx, key.Volume, roaring.BitmapOf(mark, eraseMark))
 	if located.Deleted.ToBitmap().Contains(mark) {
 		return errTakenDown
+	}
+	if located.Deleted.ToBitmap().Contains(eraseMark) {
+		return errEraseRequested
 	}
 	return err
 }
 
 func (s *Service) openDeleted(ctx context.Context, id objectid.ID) (objects.Content, error) {
-	data, mediaType, err := s.readDeleted(ctx, objects.NewProbe(id))
+	data, section, err := s.readDeleted(ctx, objects.NewProbe(id))
+	mediaType, headers := storedheaders.SplitSection(section)
 	content := objects.Content{
-		Body: bytes.NewReader(data), MediaType: cmp.Or(mediaType, objectid.GetMediaType(id.MediaCode)),
-		ExpiresUnix: id.ExpiresUnix,
+		Body: bytes.NewReader(data), MediaType: cmp.Or(mediaType, objectid.GetMediaType(id.MediaCode), namedMediaType),
+		ExpiresUnix: id.ExpiresUnix, Headers: headers,
 		IsAbandoned: func() bool { return ctx.Err() != nil },
 		VerifyBody: func(checksum uint32) error {
 			if checksum != id.Checksum {
@@ -146,7 +162,7 @@ func (s *Service) readDeleted(ctx context.Context, query reader.Query) (content 
 	return nil, "", s.explainAbsence(ctx, query.Needle)
 }
 
-// explainAbsence returns errErased only on the evidence that CheckErasure needs.
+// explainAbsence returns errErased only on the evidence that CheckPurge needs.
 func (s *Service) explainAbsence(ctx context.Context, key cluster.NeedleKey) error {
 	found, err := s.findRemains(ctx, key.Volume, roaring.BitmapOf(uint32(key.Sequence)))
 	if err == nil && (found.obstacle != "" || !found.stored.IsEmpty()) {

@@ -1,4 +1,4 @@
-// Package trash deals with deleted objects: their log, takedowns, recovery and the proof of erasure.
+// Package trash deletes objects, and deals with deleted ones: their log, takedowns, recovery and the proof of erasure.
 package trash
 
 import (
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/gateway/tenants"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -24,18 +28,19 @@ import (
 // directoryTimeout outlasts an election, and ends a request soon when a site is unreachable.
 const directoryTimeout = 5 * time.Second
 
-// ErrNeverIssued is evidence that an ID is not the cluster's.
-var ErrNeverIssued = errors.New("the ID was never issued")
-
-// Service serves the administrative requests about deleted objects.
+// Service serves the deletes of every API, and the administrative requests about deleted objects.
 type Service struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	Objects                  *objects.Service
-	TakedownLog              *Log
-	// VerifyID fails with ErrNeverIssued, or with an error that proves nothing. It stops waiting once abort is closed.
-	VerifyID func(text string, abort <-chan struct{}) (objectid.ID, error)
+	// VerifyID and FindKey are those of routes.Map.
+	VerifyID func(text []byte, abort <-chan struct{}) (objectid.ID, *routes.Key, error)
+	FindKey  func(cluster.VolumeID) (*routes.Key, error)
+	Link     *remotesite.Monitor
+	Log      *Log
+	Tenants  *tenants.Registry
 
-	searchCount atomic.Int32
+	searchCount    atomic.Int32
+	skippedRestore skippedRestore
 }
 
 // verifiedID is an issued ID and its index in the response.
@@ -51,11 +56,14 @@ func (s *Service) verifyIDs(ctx context.Context, texts []string, unverifiedState
 	outcomes = make([]protocol.ObjectOutcome, len(texts))
 	for index, text := range texts {
 		outcomes[index] = protocol.ObjectOutcome{ID: text, State: protocol.ObjectNeverIssued}
-		if id, err := s.VerifyID(text, ctx.Done()); err == nil {
+		idText, _, _ := strings.Cut(text, ".")
+		// Text such as a URL may name a live object, so it must not count as never issued.
+		if _, err := objectid.Parse(idText); errors.Is(err, objectid.ErrMalformed) {
+			return nil, nil, errcode.Errorf(errcode.Invalid, "the entry of ids that starts with %.16q is not an object ID", text)
+		}
+		if id, _, err := s.VerifyID([]byte(idText), ctx.Done()); err == nil {
 			verified = append(verified, verifiedID{id, &outcomes[index]})
-		} else if errcode.GetCode(err) == errcode.Invalid {
-			return nil, nil, err
-		} else if !errors.Is(err, ErrNeverIssued) {
+		} else if !errors.Is(err, routes.ErrNeverIssued) {
 			outcomes[index].State, outcomes[index].Detail = unverifiedState, fmt.Sprintf("the ID cannot be verified: %v", err)
 			stopWaiting()
 		}
@@ -78,11 +86,13 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 	for _, id := range slices.Concat(copies, ids) {
 		marks = append(marks, id.Needle.GetTakedownMark())
 	}
-	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{Needles: append(s.Objects.ListNeedles(ctx, ids), marks...)})
+	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{
+		Needles: append(s.Objects.ListNeedles(ctx, ids), marks...), Requests: []metadata.DeleteRequest{{IsTakedown: true, IDs: objectid.AppendUnsigned(nil, ids...)}},
+	})
 	if err != nil {
 		return nil, err
 	}
-	logErr := s.TakedownLog.RecordTakedowns(ids, copies)
+	s.Log.Takedowns.RecordTakedowns(ids, copies)
 	for _, id := range verified {
 		s.Objects.Reader.MarkDeleted(id.Needle)
 		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {
@@ -90,8 +100,6 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 			id.outcome.Detail = fmt.Sprintf("deleted in site %s; site %s has not confirmed it", s.Directory.Site, s.PeerDirectory.Site)
 		} else if copiesErr != nil {
 			id.markPending("deleted, but the search for its copies failed, so try again: %v", copiesErr)
-		} else if logErr != nil {
-			id.markPending("deleted, but not logged, so try again: %v", logErr)
 		}
 	}
 	return outcomes, nil

@@ -6,7 +6,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/sitelink"
@@ -28,10 +27,9 @@ type Transport interface {
 
 // Deleter is the part of deletion.Batcher that the writer uses.
 type Deleter interface {
-	DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKey) error
+	CommitDiscards(ctx context.Context, needles ...cluster.NeedleKey) error
 	DiscardNeedles(needles ...cluster.NeedleKey)
 	DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey) (isCommitted bool)
-	LinkCopiesLater(ctx context.Context, object cluster.NeedleKey, copies ...objectid.ID)
 }
 
 // Directory has the calls of the same names.
@@ -40,6 +38,7 @@ type Directory interface {
 	SealVolume(ctx context.Context, request protocol.SealVolumeRequest) error
 	CommitManifest(ctx context.Context, count metadata.DurableCount) error
 	ReportDurableCounts(ctx context.Context, counts []metadata.DurableCount) error
+	DiscardAttempts(ctx context.Context, attempts []protocol.LosingAttempt) ([]protocol.AttemptOutcome, error)
 }
 
 // RPCDirectory is the Directory of a real process.
@@ -66,4 +65,9 @@ func (d RPCDirectory) CommitManifest(ctx context.Context, count metadata.Durable
 func (d RPCDirectory) ReportDurableCounts(ctx context.Context, counts []metadata.DurableCount) error {
 	_, err := rpc.CallDirectory(ctx, d.Client, protocol.ReportDurableCounts, counts)
 	return err
+}
+
+// DiscardAttempts implements Directory.
+func (d RPCDirectory) DiscardAttempts(ctx context.Context, attempts []protocol.LosingAttempt) ([]protocol.AttemptOutcome, error) {
+	return rpc.CallDirectory(ctx, d.Client, protocol.DiscardAttempts, attempts)
 }

@@ -107,9 +107,9 @@ func (e *expiringPools) stopPools() {
 
 // getIdleTimeout is short once the pool's volumes have expired. The directories then remove their replicas, which would
 // look like a failure of four stores if the volumes were still open.
-func (l *volumePool) getIdleTimeout(now time.Time) time.Duration {
-	if l.expiresUnix != 0 && now.Unix() >= int64(l.expiresUnix) {
+func (p *volumePool) getIdleTimeout(now time.Time) time.Duration {
+	if p.expiresUnix != 0 && now.Unix() >= int64(p.expiresUnix) {
 		return maintenanceInterval
 	}
-	return l.options.Config.VolumeIdleTimeout.Get()
+	return p.options.Config.VolumeIdleTimeout.Get()
 }

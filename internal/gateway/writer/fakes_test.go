@@ -18,6 +18,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
@@ -69,9 +70,15 @@ type fixture struct {
 	routes                    []replication.Route
 	recordCount, prepareCount int
 	seals                     map[cluster.VolumeID]cluster.Sequence
+	sealRequests              []protocol.SealVolumeRequest
 	// isDeleted is false for a needle that is only queued for its tombstone.
 	isDeleted   map[cluster.NeedleKey]bool
 	holderMasks map[cluster.NeedleKey]int
+	// storedAttempts has the first record under each key, and earlierAttempts what that names.
+	storedAttempts  map[cluster.NeedleKey]needle.Attempt
+	earlierAttempts map[cluster.NeedleKey][]needle.Attempt
+	// isVersion3 must be set before the first append.
+	isVersion3 bool
 }
 
 func runWithWriter(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -80,6 +87,7 @@ func runWithWriter(t *testing.T, test func(t *testing.T, f *fixture)) {
 		f := &fixture{
 			t: t, storesPerSite: 12, volumeBytes: 1 << 40, faults: map[string]storeFault{}, outageBegan: make(chan struct{}),
 			seals: map[cluster.VolumeID]cluster.Sequence{}, isDeleted: map[cluster.NeedleKey]bool{}, holderMasks: map[cluster.NeedleKey]int{},
+			storedAttempts: map[cluster.NeedleKey]needle.Attempt{}, earlierAttempts: map[cluster.NeedleKey][]needle.Attempt{},
 		}
 		f.Writer = New(Options{
 			Config: DefaultConfig(), Node: cluster.Node{Name: "a0", Process: 1}, Directory: f, Link: f, Transport: f, OpenReplicas: f.openReplicas,
@@ -142,7 +150,7 @@ func (f *fixture) GetProgressTime(sitelink.Class) (progressAt time.Time) {
 	return progressAt
 }
 
-func (f *fixture) DeleteNeedles(_ context.Context, needles ...cluster.NeedleKey) error {
+func (f *fixture) CommitDiscards(_ context.Context, needles ...cluster.NeedleKey) error {
 	f.markNeedles(needles, true)
 	return nil
 }
@@ -152,6 +160,23 @@ func (f *fixture) DiscardNeedles(needles ...cluster.NeedleKey) { f.markNeedles(n
 func (f *fixture) DiscardNeedlesDurably(_ context.Context, needles ...cluster.NeedleKey) bool {
 	f.DiscardNeedles(needles...)
 	return true
+}
+
+func (f *fixture) DiscardAttempts(_ context.Context, request []protocol.LosingAttempt) (outcomes []protocol.AttemptOutcome, _ error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.directoryErr != nil {
+		return nil, f.directoryErr
+	}
+	assert.False(f.t, f.isVersion3)
+	for _, losing := range request {
+		outcome := protocol.AttemptKept
+		if f.storedAttempts[losing.Attempt.Key] == losing.Attempt {
+			outcome, f.isDeleted[losing.Attempt.Key] = protocol.AttemptDiscarded, true
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	return outcomes, nil
 }
 
 func (f *fixture) markNeedles(needles []cluster.NeedleKey, isDeleted bool) {
@@ -178,12 +203,17 @@ func (f *fixture) AllocateVolume(_ context.Context, request protocol.AllocateVol
 			response.Volume.WriteReplicas[site][position].Node, response.Endpoints[site][position] = node, cluster.Endpoint{Site: site, Address: node}
 		}
 	}
+	if !f.isVersion3 {
+		response.Volume.StoredWriter = request.WriterProcess
+	}
 	return response, f.directoryErr
 }
 
 func (f *fixture) SealVolume(_ context.Context, request protocol.SealVolumeRequest) error {
 	assert.Equal(f.t, f.options.Node.Process, request.WriterProcess)
-	f.runLocked(func() { f.seals[request.Volume] = *request.NeedleCount })
+	f.runLocked(func() {
+		f.seals[request.Volume], f.sealRequests = *request.NeedleCount, append(f.sealRequests, request)
+	})
 	return nil
 }
 
@@ -202,6 +232,14 @@ func (f *fixture) openReplicas(log *replication.Log, route replication.Route) re
 }
 
 func (r *fakeReplicas) SendRecord(record buffer.Ref) {
+	header, err := needle.ParseHeader(record.Bytes, r.log.Volume.Salt)
+	assert.NoError(r.t, err)
+	r.runLocked(func() {
+		assert.False(r.t, r.isVersion3 && header.Layout.AttributeLength > 0)
+		if _, isStored := r.storedAttempts[header.Key]; !isStored {
+			r.storedAttempts[header.Key], r.earlierAttempts[header.Key] = header.GetAttempt(r.log.Volume.Salt), header.Layout.ListEarlierAttempts(record.Bytes)
+		}
+	})
 	record.Release()
 	var delay time.Duration
 	r.runLocked(func() {

@@ -25,7 +25,7 @@ func TestPausedStoreDelaysOnlyTheAppendsInFlight(t *testing.T) {
 				require.Equal(t, 1, countSlowerThan(outcomes, usualLatency))
 				require.Zero(t, f.GetQueueDelay(1), "one store is no overload")
 				f.assertVolumeCounts(2, 0)
-				require.Equal(t, map[cluster.NeedleKey]bool{{Volume: 1, Sequence: 1}: false}, f.isDeleted)
+				f.runLocked(func() { require.Equal(t, map[cluster.NeedleKey]bool{{Volume: 1, Sequence: 1}: true}, f.isDeleted) })
 				for _, report := range f.options.Peers.DrainReports() {
 					require.Equal(t, report.Node == node, report.SlowCount > 0)
 				}
@@ -38,7 +38,7 @@ func TestPausedStoreDelaysOnlyTheAppendsInFlight(t *testing.T) {
 	}
 }
 
-// journal/upload-hedging.md: a gateway stayed on a slow store, because it took that store's latency for the usual one.
+// journal/decisions/gateway/upload-hedging.md: a gateway stayed on a slow store, because it took that store's latency for the usual one.
 func TestSlowStoreDelaysOneAppendPerProgressTimeout(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
@@ -74,7 +74,7 @@ func TestAppendOutlastsStallsInBothVolumes(t *testing.T) {
 	})
 }
 
-// journal/upload-hedging.md: volumes that were placed while few stores were ready share them.
+// journal/decisions/gateway/upload-hedging.md: volumes that were placed while few stores were ready share them.
 func TestSlowStoreInBothVolumesCausesAThird(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.storesPerSite = 2
@@ -109,7 +109,7 @@ func TestVolumeThatDoesNotOpenIsAvoidedAndReplaced(t *testing.T) {
 	})
 }
 
-// journal/admission-control.md and journal/tail-at-peak.md: hedges and new volumes fed the overload that caused them.
+// journal/decisions/gateway/admission-control.md and journal/decisions/gateway/tail-at-peak.md: hedges and new volumes fed the overload that caused them.
 func TestOverloadOfAllStoresCausesFewHedgesAndNoVolume(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		const count = 1000
@@ -151,16 +151,17 @@ func TestHedgeDelayFollowsTheUsualStoreTimeAndTheSize(t *testing.T) {
 		for _, report := range f.options.Peers.DrainReports() {
 			require.Zero(t, report.SlowCount, "a hedge that loses blames nobody")
 		}
-		f.runLocked(func() { clear(f.isDeleted) })
+		var deletedCount int
+		f.runLocked(func() { deletedCount = len(f.isDeleted) })
 		f.appendImages(100, time.Second)
 		for range 3 {
 			f.appendDurably(8 << 20)
 		}
-		f.runLocked(func() { require.Empty(t, f.isDeleted) })
+		f.runLocked(func() { require.Len(t, f.isDeleted, deletedCount) })
 	})
 }
 
-// journal/gray-store.md: a burst of load raised the hedge delay for the next several hundred uploads.
+// journal/decisions/gateway/gray-store.md: a burst of load raised the hedge delay for the next several hundred uploads.
 func TestHedgeDelayRecoversSoonAfterABurstOfLoad(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.setFault(storeFault{extraDelay: 300 * time.Millisecond}, "*")
@@ -183,13 +184,22 @@ func TestSlowClipDoesNotStopHedgesOfImages(t *testing.T) {
 	})
 }
 
-func TestLosingManifestHasATombstoneBeforeTheAcknowledgement(t *testing.T) {
+func TestUnnamedLosingManifestHasATombstoneBeforeTheAcknowledgement(t *testing.T) {
+	testUnnamedLoser(t, needle.KindManifest)
+}
+
+func TestUnnamedLosingObjectHasATombstoneBeforeTheAcknowledgement(t *testing.T) {
+	testUnnamedLoser(t, needle.KindObject)
+}
+
+func testUnnamedLoser(t *testing.T, kind needle.Kind) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.runLocked(func() { f.isVersion3 = true })
 		f.openBothVolumes()
 		f.setFault(storeFault{isPaused: true}, "a1")
 		builder := needletest.NewRecordBuilder([]byte("manifest"), "")
 		defer builder.Release()
-		builder.Header.Kind = needle.KindManifest
+		builder.Header.Kind = kind
 		_, err := f.Append(t.Context(), builder)
 		require.NoError(t, err)
 		f.runLocked(func() { require.Equal(t, map[cluster.NeedleKey]bool{{Volume: 1, Sequence: 1}: true}, f.isDeleted) })

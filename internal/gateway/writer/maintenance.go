@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/peerstats"
@@ -60,6 +61,7 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 		idleTime := now.Sub(m.lastUsedAt)
 		m.mutex.Unlock()
 		m.closeExpiredVolumes(now, idleTime)
+		m.losers.releaseEnded()
 		// A volume pool without uploads replaces nothing, since the new volumes might stay empty.
 		isActive := idleTime < min(volumeWaitTimeout, m.getIdleTimeout(now))
 		if request, relayIndex, isNeeded := m.planAllocation(now); isNeeded && isActive && !m.lastOutageAt.Equal(now) {
@@ -104,9 +106,9 @@ func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Durati
 }
 
 // isStalled scales stallTimeout with the hedge delay, because saturated stores all pause for that long.
-func (l *volumePool) isStalled(volume volumeStatus, now time.Time) bool {
-	timeout := time.Duration(float64(stallTimeout) * float64(l.hedging.GetDelay()) / float64(minHedgeDelay))
-	return min(volume.getStallTime(now), l.getOverdueTime(volume.Oldest, now)) > timeout
+func (p *volumePool) isStalled(volume volumeStatus, now time.Time) bool {
+	timeout := time.Duration(float64(stallTimeout) * float64(p.hedging.GetDelay()) / float64(minHedgeDelay))
+	return min(volume.getStallTime(now), p.getOverdueTime(volume.Oldest, now)) > timeout
 }
 
 // planAllocation returns the request for the volume that the volume pool lacks. A late volume is not replaced while another
@@ -183,6 +185,9 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 		}
 		return
 	}
+	if allocation.Volume.StoredWriter != 0 {
+		m.RecordClusterVersion(cluster.Version4)
+	}
 	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: relayIndex}
 	index := slices.IndexFunc(m.volumes, func(volume *openVolume) bool { return volume.isSpare })
 	if request.Spare || index < 0 {
@@ -197,6 +202,7 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	close(m.volumeAdded)
+	m.siteFullAt = time.Time{}
 	m.volumes, m.volumeAdded = slices.Insert(slices.Clone(m.volumes), index, added), make(chan struct{})
 }
 
@@ -209,7 +215,10 @@ func (m *maintainer) recordAllocationFailure(err error) {
 	m.lastFailureAt = time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.lastAllocationErr = err
+	m.lastAllocationErr, m.siteFullAt = err, time.Time{}
+	if errcode.GetCode(err) == errcode.SiteFull {
+		m.siteFullAt = m.lastFailureAt
+	}
 }
 
 // closeVolume aborts the pending attempts and seals the volume. failed marks the replicas that are the cause.
@@ -220,7 +229,7 @@ func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed
 	needleCount := volume.log.Close()
 	m.startSeal(protocol.SealVolumeRequest{
 		Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount, AppendedCount: volume.log.GetStatus().EntryCount,
-	})
+	}, volume.log.ListUncommitted())
 
 	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}
 	if stores := volume.listStores(failed); len(stores) > 0 {

@@ -21,8 +21,10 @@ const (
 	allocationFailureTimeout = 9 * time.Second
 	// progressTimeout ends an upload, or a volume, that makes no progress.
 	progressTimeout = 30 * time.Second
+	// maxHedgeBackoff leaves a further hedge the time to commit.
+	maxHedgeBackoff = progressTimeout / 2
 	// maxAttempts bounds the hedges and retries of one needle.
-	maxAttempts = 8
+	maxAttempts = needle.MaxEarlierAttempts + 1
 )
 
 var (
@@ -36,10 +38,14 @@ type upload struct {
 	builder    *needle.RecordBuilder
 	changed    wakeup.Signal
 	attempts   []*attempt
+	// isVersion3 is set if the first attempt preceded cluster version 4. Only the later attempts under that version have attributes.
+	isVersion3 bool
 	// progressAt is when the upload began, or when it or those ahead of it last advanced.
 	startedAt, progressAt time.Time
 	// pendingAt is when the upload last had an attempt that could be committed.
 	pendingAt time.Time
+	// storeWait is how long all attempts together have waited for stores since the volume pool's last commit.
+	storeWait time.Duration
 	// allocationFailedAt is when the upload first saw an allocation error after the latest commit, or zero.
 	allocationFailedAt time.Time
 }
@@ -49,9 +55,11 @@ type attempt struct {
 	volume *openVolume
 	entry  *replication.Entry
 	status replication.EntryStatus
+	// isLosing is set once the attempt can no longer win.
+	isLosing bool
 }
 
-// waitForWinner returns the first attempt that is committed.
+// waitForWinner returns the last attempt once it is committed.
 func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 	outage := u.volumePool.options.Link.WatchLink()
 	timer := time.NewTimer(progressTimeout)
@@ -92,23 +100,62 @@ func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 	}
 }
 
-// refreshAttempts returns the first attempt that is committed, and the last one that still can be. Either may be nil.
+// refreshAttempts returns the last attempt as winner if it is committed, and as latest if it can still win.
 func (u *upload) refreshAttempts() (winner, latest *attempt) {
-	for _, a := range u.attempts {
-		if a.status = a.entry.GetStatus(); !a.status.CommittedAt.IsZero() {
-			return a, a
-		} else if !a.status.IsAborted {
-			latest = a
-		}
+	for _, latest = range u.attempts {
+		latest.status = latest.entry.GetStatus()
+	}
+	switch {
+	case latest == nil || latest.isLosing || latest.status.IsAborted:
+		return nil, nil
+	case isCommitted(latest.status):
+		return latest, latest
 	}
 	return nil, latest
+}
+
+// getHedgeDelay returns the time until latest is hedged. It gets longer than any earlier attempt took, or else uniformly
+// slow stores would have each attempt superseded just before its commit.
+func (u *upload) getHedgeDelay(latest *attempt, now time.Time) time.Duration {
+	delay := -u.volumePool.getOverdueTime(latest.status, now)
+	for _, a := range u.attempts {
+		if storeTime := getStoreTime(a.status, now); isCommitted(a.status) {
+			delay = max(delay, storeTime+min(storeTime, stallTimeout)-getStoreTime(latest.status, now))
+		}
+	}
+	return delay
+}
+
+// getHedgeBackoff bounds the time that hedges waste, since each restarts the upload. A hedge runs for twice as long as the upload
+// had taken before it.
+func (u *upload) getHedgeBackoff(latest *attempt, now time.Time) time.Duration {
+	status := latest.status
+	return min(2*status.AppendedAt.Sub(u.attempts[0].status.AppendedAt), maxHedgeBackoff) - now.Sub(status.AppendedAt)
+}
+
+// getClipHedgeDelay returns the time until a clip's stores are late relative to its faster site, or to its transfer while neither site
+// has it. A hedge repeats that transfer, and gains nothing if all stores are slow.
+func (p *volumePool) getClipHedgeDelay(entry replication.EntryStatus, now time.Time) time.Duration {
+	if entry.RecordBytes < 2*MaxImageBytes {
+		return 0
+	}
+	site, usualTime := p.options.Node.Endpoint.Site, entry.DeliveredAt.Sub(entry.AppendedAt)
+	if durableAt := entry.DurableAt[site]; !durableAt.IsZero() {
+		usualTime = durableAt.Sub(entry.AppendedAt)
+	} else if durableAt := entry.DurableAt[site.GetPeer()]; !durableAt.IsZero() {
+		usualTime = durableAt.Sub(entry.DeliveredAt)
+	}
+	return min(hedgeDelayFactor*usualTime, maxHedgeBackoff) - getStoreTime(entry, now)
 }
 
 // startDueAttempt starts the first attempt, a retry or a hedge. It returns zero if it has tried to, and otherwise the
 // delay until it should be called again.
 func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.Time) time.Duration {
-	l, isEligible := u.volumePool, u.isUntried
+	l, isEligible := u.volumePool, u.canUseVolume
 	if latest != nil {
+		if backoff := u.getHedgeBackoff(latest, now); backoff > 0 {
+			return min(backoff, stallTimeout)
+		}
 		late := latest.status
 		if late.DeliveredAt.IsZero() {
 			// A relay takes no more records of a stalled volume.
@@ -116,21 +163,27 @@ func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.
 			if late = volume.Oldest; !l.isStalled(volume, now) {
 				return stallTimeout
 			}
-		} else if overdueTime := l.getOverdueTime(latest.status, now); overdueTime < 0 {
-			return -overdueTime
+		} else if delay := u.getHedgeDelay(latest, now); delay > 0 {
+			return delay
+		}
+		if delay := l.getClipHedgeDelay(late, now); delay > 0 {
+			return min(delay, stallTimeout)
 		}
 		lateStores := latest.volume.listStores(late.Unconfirmed)
 		stalledAt := now.Add(-latest.volume.getStatus().getStallTime(now))
 		isEligible = func(volume volumeStatus) bool {
 			// If the late stores have since opened a volume through the other relay, the first relay is the cause.
 			hasOtherPath := volume.relayIndex != latest.volume.relayIndex && !volume.isOpening() && volume.openedAt.After(stalledAt)
-			return u.isUntried(volume) && (hasOtherPath || !volume.hasAnyStore(lateStores)) && l.getOverdueTime(volume.Oldest, now) < 0
+			return u.canUseVolume(volume) && (hasOtherPath || !volume.hasAnyStore(lateStores)) && l.getOverdueTime(volume.Oldest, now) < 0
 		}
 	}
 	volume := l.chooseVolume(now, isEligible)
 	if volume == nil || latest != nil && !l.hedging.TakeTokens(getCost(latest.status)) && !l.isStalled(latest.volume.getStatus(), now) {
 		l.needsMaintenance.Notify()
 		return min(l.hedging.GetDelay(), stallTimeout)
+	}
+	if !u.supersedeAttempts() {
+		return 0
 	}
 	if entry := volume.log.Append(u.builder, u.changed); entry != nil {
 		ReportAttempt(ctx, entry.Key)
@@ -141,8 +194,33 @@ func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.
 	return 0
 }
 
-func (u *upload) isUntried(volume volumeStatus) bool {
-	return len(u.attempts) < maxAttempts && !slices.ContainsFunc(u.attempts, func(a *attempt) bool { return a.volume == volume.openVolume })
+// supersedeAttempts makes the next record name all attempts so far. It returns false if the last one has won meanwhile.
+func (u *upload) supersedeAttempts() bool {
+	if len(u.attempts) == 0 {
+		if u.isVersion3 = !u.volumePool.hasVersion4.Load(); u.isVersion3 {
+			u.builder.ClearAttributes()
+		}
+		return true
+	}
+	if u.isVersion3 && !u.volumePool.hasVersion4.Load() {
+		return true
+	}
+	last := u.attempts[len(u.attempts)-1]
+	if last.isLosing = last.isLosing || u.volumePool.discards.markLosing(last.entry); !last.isLosing {
+		return false
+	}
+	var earlier []needle.Attempt
+	for _, a := range u.attempts {
+		earlier = append(earlier, a.entry.GetAttempt())
+	}
+	u.builder.SetEarlierAttempts(earlier)
+	return true
+}
+
+// canUseVolume permits a volume again once it has committed the earlier attempt, since a hedge may be the slower one.
+func (u *upload) canUseVolume(volume volumeStatus) bool {
+	return len(u.attempts) == 0 || len(u.attempts) < maxAttempts && u.volumePool.discards.hasRoom() &&
+		!slices.ContainsFunc(u.attempts, func(a *attempt) bool { return a.volume == volume.openVolume && !isCommitted(a.status) })
 }
 
 // checkProgress fails no upload that waits in a moving queue, however long that takes.
@@ -154,13 +232,19 @@ func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) 
 	}
 	u.progressAt = slices.MaxFunc(signs, time.Time.Compare)
 	if latest != nil {
+		if !u.pendingAt.IsZero() {
+			storeTime := min(now.Sub(u.pendingAt), getStoreTime(latest.volume.getStatus().Oldest, now))
+			u.storeWait = min(u.storeWait+storeTime, now.Sub(lastCommittedAt))
+		}
 		u.pendingAt = now
 	}
 	cannotAllocate := u.trackAllocationFailures(lastCommittedAt, now) >= allocationFailureTimeout && len(l.listVolumes()) == 0
 	switch idleTime := now.Sub(u.progressAt); {
+	case latest == nil && l.isSiteFull(now):
+		return errors.Join(errcode.ErrSiteFull, l.getAllocationError())
 	case latest == nil && (min(idleTime, now.Sub(u.pendingAt)) >= volumeWaitTimeout || len(u.attempts) == maxAttempts || cannotAllocate):
 		return errors.Join(errNoVolume, l.getAllocationError())
-	case idleTime >= progressTimeout:
+	case max(idleTime, u.storeWait) >= progressTimeout:
 		return errAppendTimeout
 	}
 	return nil
@@ -195,6 +279,30 @@ func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []clus
 		}
 	}
 	return receipt, orphans
+}
+
+// discardAttempts follows a failure. The orphan file outlasts a crash but gets no verification, so it takes only the
+// attempts that another process has confirmed on a connection that was never resumed.
+func (u *upload) discardAttempts() {
+	l := u.volumePool
+	for _, a := range u.attempts {
+		if !u.isVersion3 && !a.isLosing && l.discards.hasRoom() {
+			l.discards.markLosing(a.entry)
+		}
+		if u.isVersion3 || isCommitted(a.entry.GetStatus()) || a.isConfirmedLocally(l.options.Node) {
+			l.options.Deletion.DiscardNeedles(a.entry.Key)
+		}
+	}
+}
+
+func (a *attempt) isConfirmedLocally(writer cluster.Node) bool {
+	site := writer.Endpoint.Site
+	for position, isUnconfirmed := range a.entry.GetStatus().Unconfirmed[site] {
+		if !isUnconfirmed && a.volume.log.Volume.WriteReplicas[site][position].Process != writer.Process {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *Writer) recordStores(stores []cluster.Node, status peerstats.Status) {

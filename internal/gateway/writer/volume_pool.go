@@ -39,6 +39,8 @@ type volumePool struct {
 	lastUsedAt        time.Time
 	lastCommittedAt   time.Time
 	lastAllocationErr error
+	// siteFullAt is when the latest allocation failed with errcode.SiteFull, or zero if it had another result.
+	siteFullAt time.Time
 }
 
 func newVolumePool(w *Writer, class sitelink.Class) *volumePool {
@@ -48,10 +50,10 @@ func newVolumePool(w *Writer, class sitelink.Class) *volumePool {
 	}
 }
 
-func (l *volumePool) listVolumes() []volumeStatus {
-	l.mutex.Lock()
-	volumes := l.volumes
-	l.mutex.Unlock()
+func (p *volumePool) listVolumes() []volumeStatus {
+	p.mutex.Lock()
+	volumes := p.volumes
+	p.mutex.Unlock()
 	statuses := make([]volumeStatus, len(volumes))
 	for index, volume := range volumes {
 		statuses[index] = volume.getStatus()
@@ -60,16 +62,16 @@ func (l *volumePool) listVolumes() []volumeStatus {
 }
 
 // getOverdueTime is positive once an entry has waited for its stores for longer than the hedge delay.
-func (l *volumePool) getOverdueTime(entry replication.EntryStatus, now time.Time) time.Duration {
-	return getStoreTime(entry, now) - l.hedging.GetDelay()*time.Duration(getCost(entry))
+func (p *volumePool) getOverdueTime(entry replication.EntryStatus, now time.Time) time.Duration {
+	return getStoreTime(entry, now) - p.hedging.GetDelay()*time.Duration(getCost(entry))
 }
 
 // getLateness returns by how much a volume's oldest entry is overdue, or its last one recently was. A store that is slow
 // but alive therefore delays one upload in progressTimeout, rather than one whenever it has caught up.
-func (l *volumePool) getLateness(volume volumeStatus, now time.Time) time.Duration {
-	lateness, lastOverdueTime := max(l.getOverdueTime(volume.Oldest, now), 0), l.getOverdueTime(volume.LastCommitted, now)
+func (p *volumePool) getLateness(volume volumeStatus, now time.Time) time.Duration {
+	lateness, lastOverdueTime := max(p.getOverdueTime(volume.Oldest, now), 0), p.getOverdueTime(volume.LastCommitted, now)
 	// A healthy hard disk is often slightly overdue. That expires soon, because appends to the spare cost extra seeks.
-	severity := min(float64(lastOverdueTime)/float64(hedgeDelayFactor*l.hedging.GetDelay()), 1)
+	severity := min(float64(lastOverdueTime)/float64(hedgeDelayFactor*p.hedging.GetDelay()), 1)
 	switch {
 	case volume.isOpening():
 		return max(lateness, now.Sub(volume.openedAt), 1)
@@ -80,43 +82,43 @@ func (l *volumePool) getLateness(volume volumeStatus, now time.Time) time.Durati
 }
 
 // chooseVolume returns the least late of the eligible volumes that have room, or nil.
-func (l *volumePool) chooseVolume(now time.Time, isEligible func(volumeStatus) bool) *openVolume {
-	volumes := slices.DeleteFunc(l.listVolumes(), func(volume volumeStatus) bool { return !volume.HasRoom || !isEligible(volume) })
+func (p *volumePool) chooseVolume(now time.Time, isEligible func(volumeStatus) bool) *openVolume {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(volume volumeStatus) bool { return !volume.HasRoom || !isEligible(volume) })
 	if len(volumes) == 0 {
 		return nil
 	}
-	return slices.MinFunc(volumes, func(a, b volumeStatus) int { return cmp.Compare(l.getLateness(a, now), l.getLateness(b, now)) }).openVolume
+	return slices.MinFunc(volumes, func(a, b volumeStatus) int { return cmp.Compare(p.getLateness(a, now), p.getLateness(b, now)) }).openVolume
 }
 
 // markUsed returns a channel that is closed when a volume is added, and the time of the volume pool's last successful upload.
-func (l *volumePool) markUsed(now time.Time) (volumeAdded <-chan struct{}, lastCommittedAt time.Time) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.lastUsedAt = now
-	return l.volumeAdded, l.lastCommittedAt
+func (p *volumePool) markUsed(now time.Time) (volumeAdded <-chan struct{}, lastCommittedAt time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastUsedAt = now
+	return p.volumeAdded, p.lastCommittedAt
 }
 
-func (l *volumePool) recordCommit(entry replication.EntryStatus) {
-	l.hedging.RecordLatency(hedgeDelayFactor * getStoreTime(entry, entry.CommittedAt) / time.Duration(getCost(entry)))
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.lastCommittedAt = entry.CommittedAt
+func (p *volumePool) recordCommit(entry replication.EntryStatus) {
+	p.hedging.RecordLatency(hedgeDelayFactor * getStoreTime(entry, entry.CommittedAt) / time.Duration(getCost(entry)))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastCommittedAt = entry.CommittedAt
 }
 
-func (l *volumePool) getAllocationError() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.lastAllocationErr
+func (p *volumePool) getAllocationError() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastAllocationErr
 }
 
 // getQueueDelay takes the stores' delay from the volume that an upload would use, so one stalled store is no overload.
-func (l *volumePool) getQueueDelay(now time.Time) time.Duration {
-	delay := l.options.Transport.EstimateQueueDelay(l.class)
-	if volume := l.chooseVolume(now, func(volumeStatus) bool { return true }); volume != nil {
+func (p *volumePool) getQueueDelay(now time.Time) time.Duration {
+	delay := p.options.Transport.EstimateQueueDelay(p.class)
+	if volume := p.chooseVolume(now, func(volumeStatus) bool { return true }); volume != nil {
 		return delay + getStoreTime(volume.getStatus().Oldest, now)
 	}
 	var storeTime time.Duration
-	for _, volume := range l.listVolumes() {
+	for _, volume := range p.listVolumes() {
 		storeTime = max(storeTime, getStoreTime(volume.Oldest, now))
 	}
 	return delay + storeTime

@@ -2,7 +2,7 @@
 //
 // Images and clips have separate volume pools. An active volume pool keeps two open volumes with no store in common: a primary,
 // which prefers this process's own store, and a spare. An append that is overdue on one volume is hedged to
-// the other, and the first to reach all four replicas wins. The loser's needle gets a tombstone.
+// the other. Only the last attempt can win, and its needle names the earlier ones, so that its stores can have them discarded.
 package writer
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -29,7 +30,7 @@ import (
 
 const (
 	// MaxImageBytes separates the volume pools, so that a clip never queues ahead of an image.
-	MaxImageBytes = 1 << 20
+	MaxImageBytes = needle.MaxImageLength
 	// shutdownSealTimeout bounds the delay of a shutdown. The directory seals what the writer could not.
 	shutdownSealTimeout = 2 * time.Second
 )
@@ -55,8 +56,8 @@ type Options struct {
 	Directory Directory
 	Link      LinkMonitor
 	Transport Transport
-	// MaxLoserBytes, unless zero, bounds the records that wait for a late store after a hedge has ended their upload.
-	MaxLoserBytes int64
+	// LoserMemory, unless nil, bounds the records that wait for a late store after a hedge has ended their upload.
+	LoserMemory *memory.Pool
 	// OpenReplicas is replication.Connector.OpenReplicas.
 	OpenReplicas func(*replication.Log, replication.Route) replication.Replicas
 	Deletion     Deleter
@@ -75,6 +76,8 @@ type Writer struct {
 	expiring          expiringPools
 	durableCounts     durableCounts
 	losers            loserList
+	discards          *discardingDirectory
+	hasVersion4       atomic.Bool
 	failedVolumeCount atomic.Uint64
 	usesOwnStore      atomic.Bool
 
@@ -96,7 +99,9 @@ type Receipt struct {
 // New returns a writer, which opens volumes on first use while Run runs.
 func New(options Options) *Writer {
 	w := &Writer{options: options, metrics: newMetrics(options.Registerer)}
-	w.losers.maxBytes = options.MaxLoserBytes
+	w.discards = &discardingDirectory{Directory: options.Directory, entries: map[cluster.NeedleKey]*replication.Entry{}, discardedAt: map[cluster.NeedleKey]time.Time{}}
+	w.options.Directory = w.discards
+	w.losers.memory = options.LoserMemory
 	w.images, w.clips = newVolumePool(w, sitelink.Interactive), newVolumePool(w, sitelink.Bulk)
 	w.sealCtx, w.cancelSeals = context.WithCancel(context.Background())
 	return w
@@ -109,6 +114,7 @@ func (w *Writer) Run(ctx context.Context) {
 		loops.Go(func() { (&maintainer{volumePool: l}).runMaintenance(ctx) })
 	}
 	loops.Go(func() { w.durableCounts.runReports(ctx, w.options.Directory) })
+	loops.Go(func() { w.discards.runDiscards(ctx) })
 	loops.Wait()
 	w.expiring.stopPools()
 	defer time.AfterFunc(shutdownSealTimeout, w.cancelSeals).Stop()
@@ -156,36 +162,30 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	if err == nil {
 		w.durableCounts.recordWinner(winner)
 	}
-	if winner != nil && len(orphans) > 0 && w.losers.maxBytes > 0 {
+	if winner != nil && len(orphans) > 0 && w.losers.memory != nil {
 		w.losers.addLosers(u)
 	}
 	if err == nil && builder.Header.Kind == needle.KindManifest {
-		if err = w.commitManifest(ctx, winner); err != nil {
-			receipt, orphans = Receipt{}, append(orphans, receipt.Needle)
-		}
+		err = w.commitManifest(ctx, winner)
 	}
-	defer requesttrace.RecordStage(ctx, time.Now(), func() string { return "discard duplicate needles" })
-	if len(orphans) > 0 && err == nil && builder.Header.Kind == needle.KindManifest {
-		// A losing manifest names the winner's parts. If its tombstone were lost with this process, the admin listing
-		// would show it as an unacknowledged upload, and deleting that would delete the parts of a live object.
-		if err = w.options.Deletion.DeleteNeedles(ctx, orphans...); err == nil {
-			return receipt, nil
-		}
-		receipt, orphans = Receipt{}, append(orphans, receipt.Needle)
+	if err == nil && u.isVersion3 && len(orphans) > 0 {
+		err = w.discardUnnamedAttempts(ctx, builder.Header.Kind, orphans)
 	}
-	if len(orphans) > 0 && err == nil {
-		w.discardDuplicates(ctx, builder.Header, receipt.Needle, orphans)
-	} else if len(orphans) > 0 {
-		w.options.Deletion.DiscardNeedles(orphans...)
+	if err != nil {
+		u.discardAttempts()
+		return Receipt{}, err
 	}
-	return receipt, err
+	return receipt, nil
 }
 
-func (w *Writer) startSeal(request protocol.SealVolumeRequest) {
+func (w *Writer) startSeal(request protocol.SealVolumeRequest, aborted []*replication.Entry) {
+	if !w.hasVersion4.Load() {
+		aborted = nil
+	}
 	w.seals.Go(func() {
 		ctx, cancel := context.WithTimeout(w.sealCtx, progressTimeout)
 		defer cancel()
-		if err := w.options.Directory.SealVolume(ctx, request); err != nil {
+		if err := w.discards.discardAndSeal(ctx, request, aborted); err != nil {
 			w.options.Logger.Warn("seal failed; the directory will recover the length", "volume", request.Volume, "error", err)
 		}
 	})

@@ -95,7 +95,7 @@ func TestNewVolumeAvoidsImpairedPeersAndForgetsOldFailures(t *testing.T) {
 	})
 }
 
-// journal/allocation-storm.md
+// journal/decisions/directory/allocation-storm.md
 func TestNoVolumeIsAllocatedDuringAnOutage(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
@@ -108,7 +108,7 @@ func TestNoVolumeIsAllocatedDuringAnOutage(t *testing.T) {
 	})
 }
 
-// journal/allocation-storm.md
+// journal/decisions/directory/allocation-storm.md
 func TestFailingAllocationsBackOff(t *testing.T) {
 	for name, injectFault := range map[string]func(*fixture){
 		"directory": func(f *fixture) { f.directoryErr = errors.New("injected failure") },
@@ -144,7 +144,7 @@ func TestOutageRefusesAppendsAndSuspendsVolumes(t *testing.T) {
 	})
 }
 
-// journal/admission-control.md: on a saturated link, hedges doubled the traffic and 199 volumes were abandoned.
+// journal/decisions/gateway/admission-control.md: on a saturated link, hedges doubled the traffic and 199 volumes were abandoned.
 func TestSlowLinkCausesNoHedgeTimeoutOrVolume(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()

@@ -45,6 +45,12 @@ func (c *catalog) addObject(added *object) {
 	c.addedCount++
 }
 
+func (c *catalog) countAdded() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.addedCount
+}
+
 // pickObject returns nil if the catalog is empty. It considers only the first and the newest rankLimit objects.
 func (c *catalog) pickObject(random *rand.Rand, keys Keys, rankLimit int) *object {
 	c.mutex.RLock()

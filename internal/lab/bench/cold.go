@@ -1,8 +1,12 @@
 package bench
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 // coldGroup holds the cold images or clips that one site serves from one disk. Its objects are read in turn, in a
@@ -22,20 +26,36 @@ func (g *coldGroup) takeNextObject() *object {
 type coldSet struct {
 	objects                 []*object
 	imageGroups, clipGroups []*coldGroup
+	// volumes holds the objects of each volume, and deleteCount selects the volume of the next delete.
+	volumes     [][]*object
+	deleteCount *atomic.Uint64
 }
 
-// pickGroup returns nil if no site with a gateway has an object of the kind.
-func (s *coldSet) pickGroup(random *rand.Rand, isClip bool) *coldGroup {
+func (s *coldSet) pickFromNextVolume(random *rand.Rand) *object {
+	objects := s.volumes[s.deleteCount.Add(1)%uint64(len(s.volumes))]
+	return objects[random.IntN(len(objects))]
+}
+
+func groupByVolume(objects []*object) [][]*object {
+	volumes := map[cluster.VolumeID][]*object{}
+	for _, stored := range objects {
+		volumes[stored.Key.Volume] = append(volumes[stored.Key.Volume], stored)
+	}
+	return slices.Collect(maps.Values(volumes))
+}
+
+// pickObject returns nil if no site with a gateway has an object of the kind.
+func (s *coldSet) pickObject(random *rand.Rand, isClip bool) (*object, *site) {
 	groups := s.imageGroups
 	if isClip {
 		groups = s.clipGroups
 	}
 	for attempt := 0; attempt < maxPickCount && len(groups) > 0; attempt++ {
 		if group := groups[random.IntN(len(groups))]; group.site.hasGateway() {
-			return group
+			return group.takeNextObject(), group.site
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // MarkCold makes all remembered objects the target of the cold reads, and of no other request. Preload must follow.
@@ -43,10 +63,33 @@ func (s *coldSet) pickGroup(random *rand.Rand, isClip bool) *coldGroup {
 func (g *Generator) MarkCold(findDisk func(holderURL string, object Reference) string) {
 	w := g.workload
 	w.cold = coldSet{
-		objects:     w.listObjects(),
+		objects: w.listObjects(), volumes: groupByVolume(w.listObjects()), deleteCount: new(atomic.Uint64),
 		imageGroups: g.groupByDisk(w.images.objects, findDisk), clipGroups: g.groupByDisk(w.clips.objects, findDisk),
 	}
 	w.images, w.clips = catalog{}, catalog{}
+}
+
+// SplitColdReads returns a generator that reads only g's cold objects, with retryCount retries. It uses g's
+// connections, needs no Close, and may run beside g, which sends no more cold reads.
+func (g *Generator) SplitColdReads(retryCount int) *Generator {
+	g.config.ColdFraction, g.workload.config.ColdFraction = 0, 0
+	return g.newColdReader(retryCount)
+}
+
+// NewExport is SplitColdReads for batch traffic, beside which g keeps its own cold reads.
+func (g *Generator) NewExport(retryCount int) *Generator {
+	export := g.newColdReader(retryCount)
+	export.readHeader = batchPriorityHeader
+	return export
+}
+
+func (g *Generator) newColdReader(retryCount int) *Generator {
+	config := g.config
+	config.ColdFraction, config.ReadsPerUpload, config.DeletesPerUpload, config.RetryCount = 1, OnlyReads, 0, retryCount
+	return &Generator{
+		config: config, target: g.target, router: g.router, stopHealthChecks: func() {},
+		workload: &workload{config: config, cold: g.workload.cold}, random: rand.New(rand.NewPCG(config.Seed, 1)),
+	}
 }
 
 func (g *Generator) groupByDisk(objects []*object, findDisk func(string, Reference) string) (groups []*coldGroup) {

@@ -29,6 +29,8 @@ type Generator struct {
 	workload *workload
 	meters   []CPUMeter
 	random   *rand.Rand
+	// readHeader has further header lines for reads.
+	readHeader string
 
 	stopHealthChecks context.CancelFunc
 	healthChecks     sync.WaitGroup
@@ -84,16 +86,27 @@ func (g *Generator) runInParallel(ctx context.Context, count int, execute func(i
 // Preload uploads objectCount objects. It remembers them in the order drawn, so that a seed gives every
 // target the same size at each rank.
 func (g *Generator) Preload(ctx context.Context, objectCount int) error {
+	return g.preloadFrom(ctx, g.workload, objectCount)
+}
+
+// PreloadImages is Preload without clips.
+func (g *Generator) PreloadImages(ctx context.Context, objectCount int) error {
+	return g.preloadFrom(ctx, &workload{config: Config{ClipFraction: 0}}, objectCount)
+}
+
+func (g *Generator) preloadFrom(ctx context.Context, source *workload, objectCount int) error {
 	sizes := make([]int64, objectCount)
 	for index := range sizes {
-		sizes[index] = g.workload.drawUpload(g.random).length
+		sizes[index] = source.drawUpload(g.random).length
 	}
 	objects := make([]*object, len(sizes))
-	err := g.runInParallel(ctx, len(sizes), func(index int) (err error) {
-		if objects[index], err = g.preloadObject(ctx, sizes[index]); err == nil {
-			g.router.loadLocations(objects[index].Reference)
-		}
-		return err
+	err := g.runInParallel(ctx, len(sizes), func(index int) error {
+		return retryRefusals(ctx, func() (err error) {
+			if objects[index], err = g.uploadObject(sizes[index]); err == nil {
+				g.router.loadLocations(objects[index].Reference)
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return err
@@ -104,13 +117,13 @@ func (g *Generator) Preload(ctx context.Context, objectCount int) error {
 	return nil
 }
 
-// preloadObject retries a refusal or a closed connection, because the preload is not measured.
-func (g *Generator) preloadObject(ctx context.Context, size int64) (*object, error) {
-	const maxAttempts, retryDelay = 5, time.Second
+// retryRefusals repeats an unmeasured request after a refusal or a closed connection.
+func retryRefusals(ctx context.Context, sendRequest func() error) error {
+	const maxAttempts, retryDelay = 20, 250 * time.Millisecond
 	for attempt := 1; ; attempt++ {
-		uploaded, err := g.uploadObject(size)
+		err := sendRequest()
 		if !errors.Is(err, StatusError(http.StatusServiceUnavailable)) && !isDisconnect(err) || attempt == maxAttempts {
-			return uploaded, err
+			return err
 		}
 		wakeup.Sleep(ctx, retryDelay)
 	}
@@ -142,7 +155,7 @@ func (g *Generator) WarmCaches(ctx context.Context) error {
 func (g *Generator) readObjects(ctx context.Context, objects []*object) error {
 	return g.runInParallel(ctx, len(objects), func(index int) error {
 		read := operation{class: ImageRead, object: objects[index], length: objects[index].payload.Size}
-		if read.object.payload.isClip() {
+		if read.object.payload.IsClip() {
 			read.class = ClipRead
 		}
 		return g.executeOperation(read).err
@@ -152,6 +165,11 @@ func (g *Generator) readObjects(ctx context.Context, objects []*object) error {
 // SetWindow changes the warmup and the duration of later runs.
 func (g *Generator) SetWindow(warmup, duration time.Duration) {
 	g.config.Warmup, g.config.Duration = warmup, duration
+}
+
+// SetReadsPerUpload changes the mix of later runs.
+func (g *Generator) SetReadsPerUpload(readsPerUpload float64) {
+	g.config.ReadsPerUpload, g.workload.config.ReadsPerUpload = readsPerUpload, readsPerUpload
 }
 
 // SetClients changes the concurrency of later runs, and the timeout of their requests to gateways.
@@ -230,7 +248,7 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 			tasks.Go(func() {
 				defer inFlightCount.Add(-1)
 				lag := time.Since(start)
-				recorder.recordOutcome(op.class, start, lag, g.executeWithRetries(op))
+				recorder.recordOutcome(op.class, start, lag, g.executeWithRetries(op, recorder.end))
 			})
 		}
 	}

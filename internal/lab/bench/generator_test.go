@@ -119,11 +119,19 @@ func TestDeletedObjectMayBeServedOnlyWithinTheLimit(t *testing.T) {
 func TestOnlyADeleteMayBreakADownload(t *testing.T) {
 	cluster := fakegateway.Start(t, 1)
 	generator := startGenerator(t, cluster, setSmallReads)
+	mayBreakByObject := map[*object]bool{}
+	for size, mayBreak := range map[int64]bool{10_000: false, 6 << 20: false, 6<<20 + 1: true} {
+		uploaded, err := generator.uploadObject(size)
+		require.NoError(t, err)
+		mayBreakByObject[uploaded] = mayBreak
+	}
 	cluster.SetInterceptor(fakegateway.AlterResponse(func(r *httptest.ResponseRecorder) { r.Body.Truncate(1) }))
-	read := operation{class: ImageRead, object: generator.workload.images.objects[0], length: 10_000}
-	require.Error(t, generator.executeOperation(read).err)
-	read.object.isDeleteStarted.Store(true)
-	require.Error(t, generator.executeOperation(read).err, "an object of one part is served whole or not at all")
+	for uploaded, mayBreak := range mayBreakByObject {
+		read := operation{class: ClipRead, object: uploaded, length: uploaded.payload.Size}
+		require.Error(t, generator.executeOperation(read).err)
+		uploaded.isDeleteStarted.Store(true)
+		require.Equal(t, mayBreak, generator.executeOperation(read).err == nil, "size %d", read.length)
+	}
 }
 
 func TestDeleteMayBreakTheDownloadOfAnObjectInParts(t *testing.T) {

@@ -5,15 +5,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/mipic/haystore/internal/format/manifest"
 )
 
 // deleteVisibilityLimit is how long after its acknowledged delete an object may still be served.
 const deleteVisibilityLimit = 60 * time.Second
+
+// maxSingleSegmentSize is the largest object that is verified whole before its headers, so that no delete ends its download.
+const maxSingleSegmentSize = 6 << 20
+
+// localRetryDelay follows an attempt that sent nothing. Repeating it at once would load only the generator.
+const localRetryDelay = 250 * time.Millisecond
 
 // outcome is what one operation achieved.
 type outcome struct {
@@ -22,12 +27,19 @@ type outcome struct {
 	// isUnrouted marks a read that did not take the configured route.
 	isUnrouted bool
 	isCold     bool
+	isRetried  bool
 }
 
-func (g *Generator) executeWithRetries(op operation) outcome {
+// executeWithRetries starts no retry after end.
+func (g *Generator) executeWithRetries(op operation, end time.Time) outcome {
 	for retryCount := 0; ; retryCount++ {
-		if result := g.executeOperation(op); result.err == nil || errors.Is(result.err, ErrWrongAnswer) || retryCount >= g.config.RetryCount {
+		result := g.executeOperation(op)
+		if result.err == nil || errors.Is(result.err, ErrWrongAnswer) || retryCount >= g.config.RetryCount || time.Now().After(end) {
+			result.isRetried = retryCount > 0
 			return result
+		}
+		if errors.Is(result.err, errNoServer) || errors.Is(result.err, syscall.EMFILE) {
+			time.Sleep(localRetryDelay)
 		}
 	}
 }
@@ -47,7 +59,7 @@ func (g *Generator) executeOperation(op operation) outcome {
 	if err != nil {
 		return outcome{err: err}
 	}
-	byteCount, err := readObject(server, op)
+	byteCount, err := readObject(server, op, g.readHeader)
 	if err != nil {
 		err = fmt.Errorf("%s of %s%s: %w", op.class, server.URL, op.object.Path, err)
 	}
@@ -76,15 +88,15 @@ func (g *Generator) deleteObject(deleted *object) error {
 }
 
 // readObject sends a read, verifies the answer and returns the number of object bytes received.
-func readObject(server *Server, op operation) (int64, error) {
-	request := Request{Method: http.MethodGet, Path: op.object.Path}
+func readObject(server *Server, op operation, header string) (int64, error) {
+	request := Request{Method: http.MethodGet, Path: op.object.Path, Header: header}
 	body := verifier{payload: op.object.payload, offset: op.offset, end: op.offset + op.length}
 	expectedStatus := http.StatusOK
 	switch op.class {
 	case Head:
 		request.Method, body.end = http.MethodHead, 0
 	case RangeRead:
-		request.Header = fmt.Sprintf("Range: bytes=%d-%d\r\n", body.offset, body.end-1)
+		request.Header += fmt.Sprintf("Range: bytes=%d-%d\r\n", body.offset, body.end-1)
 		expectedStatus = http.StatusPartialContent
 	}
 	deleteTime := op.object.deleteTime.Load()
@@ -105,7 +117,7 @@ func readObject(server *Server, op operation) (int64, error) {
 		err = fmt.Errorf("%w: served %v after its delete", ErrWrongAnswer, time.Since(*deleteTime).Round(time.Second))
 	case status == expectedStatus && err == nil && body.offset != body.end:
 		err = fmt.Errorf("%w: complete body ends at offset %d, expected %d", ErrWrongAnswer, body.offset, body.end)
-	case status == expectedStatus && isDisconnect(err) && op.object.isDeleteStarted.Load() && op.object.payload.Size > manifest.PartSize:
+	case status == expectedStatus && isDisconnect(err) && op.object.isDeleteStarted.Load() && op.object.payload.Size > maxSingleSegmentSize:
 		err = nil // the delete has overtaken the download
 	case status == expectedStatus, status == 0:
 	case status == http.StatusNotFound && op.object.isDeleteStarted.Load():

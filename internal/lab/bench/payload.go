@@ -45,13 +45,14 @@ type Payload struct {
 
 func newPayload(size int64) Payload {
 	payload := Payload{Size: size, ContentType: "image/jpeg", key: rand.Uint64()}
-	if payload.isClip() {
+	if payload.IsClip() {
 		payload.ContentType = "video/mp4"
 	}
 	return payload
 }
 
-func (p Payload) isClip() bool { return p.Size > maxImageSize }
+// IsClip reports whether the payload is larger than any image.
+func (p Payload) IsClip() bool { return p.Size > maxImageSize }
 
 // getBlock returns the two parts of a block, ignoring the object's size. It writes the tag to scratch.
 func (p Payload) getBlock(index int64, scratch *[tagSize]byte) [2][]byte {

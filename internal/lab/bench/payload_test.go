@@ -50,7 +50,7 @@ func TestPayloadsAreIncompressibleAndShareNoBlock(t *testing.T) {
 }
 
 func BenchmarkVerifyImage(b *testing.B) {
-	payload := newPayload(meanImageSize)
+	payload := newPayload(MeanImageSize)
 	content := getContent(b, payload)
 	b.SetBytes(payload.Size)
 	for b.Loop() {

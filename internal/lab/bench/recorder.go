@@ -57,9 +57,15 @@ func (r *recorder) recordOutcome(class Class, dueTime time.Time, lag time.Durati
 	if outcome.err == nil {
 		statistics.Latency.recordLatency(now.Sub(dueTime))
 		statistics.ByteCount += outcome.byteCount
+		if outcome.isRetried {
+			result.RetriedCount++
+		}
 		if outcome.isCold {
 			result.ColdReadCount++
 			result.ColdReadBytes += outcome.byteCount
+			if class == ImageRead {
+				result.ColdImageLatency.recordLatency(now.Sub(dueTime))
+			}
 		}
 		return
 	}

@@ -30,10 +30,14 @@ type Result struct {
 	DispatchLag Histogram `json:"dispatch_lag"`
 	// UnroutedCount counts reads that did not take the configured route, for lack of a usable location.
 	UnroutedCount int64 `json:"unrouted_count"`
+	// RetriedCount counts the right answers that needed a retry.
+	RetriedCount int64 `json:"retried_count,omitempty"`
 	// ColdReadCount and ColdReadBytes count the right answers to reads of cold objects.
-	ColdReadCount int64    `json:"cold_read_count"`
-	ColdReadBytes int64    `json:"cold_read_bytes"`
-	CPU           CPUUsage `json:"cpu"`
+	ColdReadCount int64 `json:"cold_read_count"`
+	ColdReadBytes int64 `json:"cold_read_bytes"`
+	// ColdImageLatency holds those of images, which ImageRead counts too.
+	ColdImageLatency Histogram `json:"cold_image_latency"`
+	CPU              CPUUsage  `json:"cpu"`
 
 	ErrorCounts      map[string]int64 `json:"error_counts"`
 	Errors           []string         `json:"errors,omitempty"` // examples
@@ -69,7 +73,7 @@ func newResult(config Config, start time.Time) *Result {
 		Version: resultVersion, Config: config, StartTime: start,
 		Classes:     map[Class]*ClassResult{},
 		Seconds:     make([]Second, int(math.Ceil(config.Duration.Seconds()))),
-		DispatchLag: newHistogram(),
+		DispatchLag: newHistogram(), ColdImageLatency: newHistogram(),
 		CPU:         CPUUsage{ProcessSeconds: map[string]float64{}},
 		ErrorCounts: map[string]int64{},
 	}
@@ -134,7 +138,9 @@ func (r *Result) addResult(other *Result) {
 		r.Seconds[index].addCounts(second)
 	}
 	r.DispatchLag.counts.Merge(other.DispatchLag.counts)
+	r.ColdImageLatency.counts.Merge(other.ColdImageLatency.counts)
 	r.UnroutedCount += other.UnroutedCount
+	r.RetriedCount += other.RetriedCount
 	r.ColdReadCount += other.ColdReadCount
 	r.ColdReadBytes += other.ColdReadBytes
 	r.CPU.addUsage(other.CPU)
@@ -164,7 +170,7 @@ func LoadResult(path string) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	var result Result
+	result := Result{ColdImageLatency: newHistogram()} // the files of earlier releases lack it
 	if err := json.Unmarshal(encoded, &result); err != nil {
 		return nil, fmt.Errorf("parse result %s: %w", path, err)
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -19,6 +20,12 @@ type router struct {
 	sites    []*site
 	gateways []*Server // of all sites
 	servers  sync.Map  // URL to *Server, including servers that only a Target knows
+	dialer   Dialer
+}
+
+// Dialer is implemented by a Target that opens its own connections.
+type Dialer interface {
+	Dial(address string) (net.Conn, error)
 }
 
 type site struct {
@@ -32,12 +39,16 @@ func (s *site) hasGateway() bool {
 
 func newRouter(config Config, target Target) (*router, error) {
 	r := &router{config: config}
+	r.dialer, _ = target.(Dialer)
 	for _, urls := range target.GetSites() {
 		var gateways []*Server
 		for _, url := range urls {
 			server, err := r.GetServer(url)
 			if err != nil {
 				return nil, err
+			}
+			if clients, usesClients := target.(*GoClientTarget); usesClients {
+				server.goClient = clients.findClient(url)
 			}
 			if !server.isAvoided.Load() {
 				gateways = append(gateways, server)
@@ -72,6 +83,7 @@ func (r *router) GetServer(url string) (*Server, error) {
 		if err != nil {
 			return nil, err
 		}
+		created.dialer = r.dialer
 		created.isAvoided.Store(slices.Contains(r.config.ExcludedURLs, url))
 		server, _ = r.servers.LoadOrStore(url, created)
 	}

@@ -42,6 +42,7 @@ type Summary struct {
 	WorstSecondRatio float64                `json:"worst_second_ratio"`
 	Classes          map[Class]ClassSummary `json:"classes"`
 	DispatchLagP99   Milliseconds           `json:"dispatch_lag_p99_ms"`
+	ColdImageP99     Milliseconds           `json:"cold_image_p99_ms,omitempty"`
 
 	ServerCores                     float64 `json:"server_cores"`
 	ServerMicrosecondsPerRequest    float64 `json:"server_us_per_request"`
@@ -76,6 +77,7 @@ func (r *Result) ComputeSummary() Summary {
 		WorstSecondRatio:   1,
 		Classes:            map[Class]ClassSummary{},
 		DispatchLagP99:     Milliseconds(r.DispatchLag.getQuantile(0.99, 0)),
+		ColdImageP99:       Milliseconds(r.ColdImageLatency.getQuantile(0.99, 0)),
 
 		ServerCores:                     serverSeconds / duration,
 		ServerMicrosecondsPerRequest:    divideOrZero(1e6*serverSeconds, float64(total.GoodCount)),

@@ -3,11 +3,13 @@ package bench
 import (
 	"fmt"
 	"net/http"
+	"sync"
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/registerkey"
 )
 
 // Target is what differs between object stores that serve plain GET and HEAD. It must be safe for concurrent use.
@@ -43,19 +45,28 @@ type Reference struct {
 // HaystoreTarget is the Target of a haystore cluster.
 type HaystoreTarget struct {
 	// EditUpload, if set, may change each upload's request.
-	EditUpload    func(*Request)
-	sites         [][]string
-	authorization string
+	EditUpload func(*Request)
+	// OmitsIdempotencyKeys sends uploads without the key that the Go client adds by default.
+	OmitsIdempotencyKeys bool
+	// gatewaySites maps a *Server to its cluster.Site, once it has acknowledged an upload.
+	gatewaySites sync.Map
+	sites        [][]string
+	header       string
 }
 
 // NewHaystoreTarget returns the target for the gateways of the given sites.
 func NewHaystoreTarget(sites []clusterfile.Site, token string) *HaystoreTarget {
-	target := &HaystoreTarget{authorization: formatAuthorization(token)}
+	target := &HaystoreTarget{header: formatAuthorization(token)}
 	for _, site := range sites {
 		target.sites = append(target.sites, site.GetNodeURLs())
 	}
 	return target
 }
+
+const batchPriorityHeader = "Priority: u=7\r\n"
+
+// SetBatchPriority makes the later uploads and deletes batch traffic. No request may be in flight.
+func (t *HaystoreTarget) SetBatchPriority() { t.header += batchPriorityHeader }
 
 func formatAuthorization(token string) string { return "Authorization: Bearer " + token + "\r\n" }
 
@@ -72,7 +83,10 @@ func (t *HaystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 		ID   string `json:"id"`
 		Size int64  `json:"size"`
 	}
-	request := Request{Method: http.MethodPost, Path: "/v1/objects", Header: t.authorization, Payload: &payload}
+	request := Request{Method: http.MethodPost, Path: "/v1/objects", Header: t.header, Payload: &payload}
+	if !t.OmitsIdempotencyKeys {
+		request.Header += "Idempotency-Key: " + t.generateIdempotencyKey(gateway) + "\r\n"
+	}
 	if t.EditUpload != nil {
 		t.EditUpload(&request)
 	}
@@ -84,7 +98,14 @@ func (t *HaystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 		return Reference{}, fmt.Errorf("%w: %s acknowledged %d bytes with ID %q and size %d",
 			ErrWrongAnswer, gateway.URL, payload.Size, reply.ID, reply.Size)
 	}
+	t.gatewaySites.Store(gateway, id.Needle.Volume.GetIncarnation().GetSite())
 	return Reference{Path: "/v1/objects/" + reply.ID, Key: id.Needle}, nil
+}
+
+// generateIdempotencyKey returns a key whose register is in the site of gateway, as the Go client does.
+func (t *HaystoreTarget) generateIdempotencyKey(gateway *Server) string {
+	site, _ := t.gatewaySites.LoadOrStore(gateway, cluster.SiteA)
+	return registerkey.GenerateIdempotencyKey(site.(cluster.Site))
 }
 
 func (t *HaystoreTarget) Delete(servers Servers, object Reference) error {
@@ -92,10 +113,10 @@ func (t *HaystoreTarget) Delete(servers Servers, object Reference) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Call(Request{Method: http.MethodDelete, Path: object.Path, Header: t.authorization}, nil)
+	return gateway.Call(Request{Method: http.MethodDelete, Path: object.Path, Header: t.header}, nil)
 }
 
 func (t *HaystoreTarget) Locate(_ Servers, gateway *Server, path string) (response locations.Response, err error) {
-	err = gateway.Call(Request{Method: http.MethodGet, Path: path + "/locations", Header: t.authorization}, &response)
+	err = gateway.Call(Request{Method: http.MethodGet, Path: path + "/locations", Header: t.header}, &response)
 	return response, err
 }

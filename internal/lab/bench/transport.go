@@ -19,7 +19,9 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/sys/socket"
 )
 
 const (
@@ -49,8 +51,13 @@ type Server struct {
 	host, address string
 	isTLS         bool
 	timeout       time.Duration
+	// hasSlowLink keeps the kernel from receiving megabytes ahead of a slow reader, which no slow link would deliver.
+	hasSlowLink bool
 	// isAvoided is set while the server is excluded or fails health checks.
 	isAvoided atomic.Bool
+	// goClient, if set, sends the requests instead, to gateways of its choice.
+	goClient *client.Client
+	dialer   Dialer
 
 	mutex sync.Mutex
 	idle  []idleConnection // most recently used last
@@ -115,6 +122,9 @@ func (b *limitedBuffer) Write(data []byte) (int, error) {
 }
 
 func (s *Server) send(request Request, handleHeader headerHandler) error {
+	if s.goClient != nil {
+		return s.sendThroughClient(request, handleHeader)
+	}
 	now := time.Now()
 	connection, err := s.takeConnection(now)
 	if err != nil {
@@ -223,7 +233,13 @@ func (s *Server) takeConnection(now time.Time) (net.Conn, error) {
 		return connection, nil
 	}
 	s.mutex.Unlock()
+	if s.dialer != nil {
+		return s.dialer.Dial(s.address)
+	}
 	dialer := &net.Dialer{Timeout: s.timeout}
+	if s.hasSlowLink {
+		dialer.Control = socket.FixReceiveWindow
+	}
 	if s.isTLS {
 		return (&tls.Dialer{NetDialer: dialer}).Dial("tcp", s.address)
 	}
@@ -237,4 +253,12 @@ func (s *Server) closeConnections() {
 		connection.Close()
 	}
 	s.idle = nil
+}
+
+// EmulateSlowLinks gives later connections to gateways a receive window of 128 KiB.
+func (g *Generator) EmulateSlowLinks() {
+	for _, gateway := range g.router.gateways {
+		gateway.hasSlowLink = true
+		gateway.closeConnections()
+	}
 }

@@ -6,9 +6,13 @@ import (
 	"slices"
 )
 
+// The mean sizes in bytes.
 const (
-	meanImageSize = 150_000
-	meanClipSize  = 4_000_000
+	MeanImageSize = 150_000
+	MeanClipSize  = 4_000_000
+)
+
+const (
 	// Sizes are clamped, so that the size alone tells an image from a clip. That moves each mean by under 1%.
 	maxImageSize = 1 << 20
 	maxClipSize  = 64 << 20
@@ -53,6 +57,8 @@ type workload struct {
 	config        Config
 	images, clips catalog
 	cold          coldSet
+	// aging, unless nil, replaces Keys, HotCount and ColdFraction.
+	aging *agingModel
 }
 
 func (w *workload) listObjects() []*object {
@@ -60,7 +66,7 @@ func (w *workload) listObjects() []*object {
 }
 
 func (w *workload) addObject(added *object) {
-	if added.payload.isClip() {
+	if added.payload.IsClip() {
 		w.clips.addObject(added)
 	} else {
 		w.images.addObject(added)
@@ -99,9 +105,9 @@ func (w *workload) drawUpload(random *rand.Rand) operation {
 	switch {
 	case size > 0:
 	case random.Float64() < w.config.ClipFraction:
-		size = min(max(drawLogNormal(random, meanClipSize, clipSigma), maxImageSize+1), maxClipSize)
+		size = min(max(drawLogNormal(random, MeanClipSize, clipSigma), maxImageSize+1), maxClipSize)
 	default:
-		size = min(max(drawLogNormal(random, meanImageSize, imageSigma), 1), maxImageSize)
+		size = min(max(drawLogNormal(random, MeanImageSize, imageSigma), 1), maxImageSize)
 	}
 	if size > maxImageSize {
 		return operation{class: ClipUpload, length: size}
@@ -115,6 +121,9 @@ func drawLogNormal(random *rand.Rand, mean, sigma float64) int64 {
 
 // drawDelete spares the viral object. Picking a deleted object repeats the delete, which must succeed too.
 func (w *workload) drawDelete(random *rand.Rand) operation {
+	if w.aging != nil {
+		return operation{class: Delete, object: w.pickAgedForDelete(random)}
+	}
 	deleted := w.pickObject(random, KeysUniform)
 	if w.config.Keys == KeysViral && deleted == w.pickObject(random, KeysViral) {
 		return w.drawRead(random)
@@ -126,7 +135,7 @@ func (w *workload) drawRead(random *rand.Rand) operation {
 	picked, coldSite := w.pickForRead(random)
 	size := picked.payload.Size
 	read := operation{class: ImageRead, object: picked, length: size, coldSite: coldSite}
-	switch isClip := picked.payload.isClip(); {
+	switch isClip := picked.payload.IsClip(); {
 	case picked.isDeleteStarted.Load():
 		read.class = DeletedRead
 	case w.config.Mode == ModeHead:
@@ -141,10 +150,13 @@ func (w *workload) drawRead(random *rand.Rand) operation {
 }
 
 func (w *workload) pickForRead(random *rand.Rand) (picked *object, coldSite *site) {
-	if w.config.ColdFraction > 0 && random.Float64() < w.config.ColdFraction {
-		if group := w.cold.pickGroup(random, random.Float64() < w.config.ClipFraction); group != nil {
-			return group.takeNextObject(), group.site
-		}
+	if w.aging != nil {
+		picked, coldSite = w.pickByAge(random)
+	} else if w.config.ColdFraction > 0 && random.Float64() < w.config.ColdFraction {
+		picked, coldSite = w.cold.pickObject(random, random.Float64() < w.config.ClipFraction)
+	}
+	if picked != nil {
+		return picked, coldSite
 	}
 	return w.pickObject(random, w.config.Keys), nil
 }

@@ -28,8 +28,8 @@ func TestMixHasTheDocumentedShape(t *testing.T) {
 	require.InEpsilon(t, 0.05, counts[ClipUpload]/uploadCount, 0.05)
 	require.InEpsilon(t, 0.05, clipReadCount/(counts[ImageRead]+clipReadCount), 0.02)
 	require.InEpsilon(t, 0.5, counts[RangeRead]/clipReadCount, 0.02)
-	require.InEpsilon(t, meanImageSize, byteCounts[ImageUpload]/counts[ImageUpload], 0.01)
-	require.InEpsilon(t, meanClipSize, byteCounts[ClipUpload]/counts[ClipUpload], 0.03)
+	require.InEpsilon(t, MeanImageSize, byteCounts[ImageUpload]/counts[ImageUpload], 0.01)
+	require.InEpsilon(t, MeanClipSize, byteCounts[ClipUpload]/counts[ClipUpload], 0.03)
 
 	images := mix.images.objects
 	median := readCounts[images[len(images)/2]]

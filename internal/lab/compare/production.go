@@ -26,13 +26,14 @@ const (
 
 type productionOptions struct {
 	*options
-	systemNames, profileNames  []string
-	rates                      []float64
-	limitFactor                float64
-	isSearch                   bool
-	warmup, duration           time.Duration
-	nodesPerSite, disksPerNode int
-	peerArguments              []string
+	systemNames, profileNames     []string
+	rates                         []float64
+	limitFactor                   float64
+	isSearch, isPeakOnly          bool
+	agingReadsPerUpload, diskFill float64
+	warmup, duration              time.Duration
+	nodesPerSite, disksPerNode    int
+	peerArguments                 []string
 }
 
 func newProductionCommand(common *options) *cobra.Command {
@@ -53,7 +54,10 @@ func newProductionCommand(common *options) *cobra.Command {
 	flags.BoolVar(&o.isSearch, "search", false, "from --rate, find the highest rate that meets the profile's targets for --duration")
 	flags.Float64Var(&o.limitFactor, "limit-factor", 1, "multiplies the latency limits, for a system that meets them at no rate")
 	flags.DurationVar(&o.warmup, "warmup", 15*time.Second, "unmeasured load before each run")
-	flags.DurationVar(&o.duration, "duration", time.Minute, "measured time of each run")
+	flags.DurationVar(&o.duration, "duration", time.Minute, "measured time of each run; the length of an aged profile's day, which scales its data")
+	flags.BoolVar(&o.isPeakOnly, "peak-only", false, "end an aged profile's day with its peak, which counts as a missed target")
+	flags.Float64Var(&o.diskFill, "disk-fill", 1, "share of a full disk's old stripes in an aged profile; less loads faster, and counts as a missed target")
+	flags.Float64Var(&o.agingReadsPerUpload, "aging-reads", 0, "reads per upload while an aged profile is loaded, for a system that places data by its reads")
 	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 7, "haystore nodes per site; SeaweedFS gets as many volume servers in all")
 	flags.IntVar(&o.disksPerNode, "disks", 0, "hard disks per node (default: the profile's)")
 	flags.StringArrayVar(&o.peerArguments, "seaweedfs-arg", nil, "extra `argument` for \"weed volume\"")
@@ -70,8 +74,15 @@ func listProfileNames() (names []string) {
 func (o *productionOptions) validate() error {
 	errs := []error{
 		validation.CheckMinimum("--repeats", o.repeatCount, 1), validation.CheckRange("--nodes-per-site", o.nodesPerSite, 7, 32),
-		validation.CheckRange("--disks", o.disksPerNode, 0, 16),
+		validation.CheckRange("--disks", o.disksPerNode, 0, 16), validation.CheckRange("--aging-reads", o.agingReadsPerUpload, 0, 1000),
+		validation.CheckRange("--disk-fill", o.diskFill, 0.1, 1),
 		validation.CheckMinimum("--limit-factor", o.limitFactor, 1), validation.CheckMinimum("--duration", o.duration, time.Second),
+	}
+	if o.isSearch && o.isPeakOnly {
+		errs = append(errs, errors.New("--search needs whole days, and cannot be combined with --peak-only"))
+	}
+	if slices.ContainsFunc(listProfiles(), func(p profile) bool { return p.isAged() && slices.Contains(o.profileNames, p.name) }) {
+		errs = append(errs, validation.CheckMinimum("--duration of an aged profile", o.duration, minDayDuration))
 	}
 	for _, rate := range o.rates {
 		errs = append(errs, validation.CheckMinimum("--rate", rate, 0.1))
@@ -123,6 +134,7 @@ func (o *productionOptions) planSeries() (plan [][]profile) {
 		if len(rates) == 0 {
 			rates = []float64{p.rate}
 		}
+		p.disksPerNode = cmp.Or(o.disksPerNode, p.disksPerNode)
 		for _, p.rate = range rates {
 			if len(rates) > 1 {
 				p.name = fmt.Sprint(name, " at ", p.rate)
@@ -138,8 +150,11 @@ func (o *productionOptions) planSeries() (plan [][]profile) {
 
 // runSeries measures one system on new disks, unless the profiles do not apply to it.
 func (o *productionOptions) runSeries(ctx context.Context, series []profile, system string, seed uint64, results *table) error {
-	if system == peerName && series[len(series)-1].fault == darkSite {
-		return nil // its one 10+4 stripe does not survive the loss of half the servers
+	if system == peerName { // its one 10+4 stripe does not survive the loss of half the servers
+		series = slices.DeleteFunc(slices.Clone(series), profile.hasDarkSite)
+	}
+	if len(series) == 0 {
+		return nil
 	}
 	d, err := o.newDeployment()
 	if err != nil {
@@ -169,7 +184,13 @@ func (o *productionOptions) runSeries(ctx context.Context, series []profile, sys
 // runProfile measures the profile's rate, or searches from it.
 func (t *testbed) runProfile(ctx context.Context) ([]figure, error) {
 	o := t.options
-	if !o.isSearch {
+	switch {
+	case t.profile.isAged() && o.isSearch:
+		return t.searchDays(ctx)
+	case t.profile.isAged():
+		measured, err := t.measureDay(ctx, t.profile.rate)
+		return measured.figures, err
+	case !o.isSearch:
 		measured, err := t.measureRate(ctx, t.profile.rate, o.warmup, o.duration)
 		return measured.figures, err
 	}

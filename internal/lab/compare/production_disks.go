@@ -74,6 +74,20 @@ func (a *diskArray) stop() {
 
 func (a *diskArray) listHardDisks() []string { return slices.Concat(a.hardNames...) }
 
+func (a *diskArray) listAllDisks() []string { return append(a.listHardDisks(), a.flashNames...) }
+
+// getUsedFlashShare returns the mean share of the flash disks' file systems that is not available.
+func (a *diskArray) getUsedFlashShare() (share float64, err error) {
+	for _, path := range a.listMountPoints(a.flashNames...) {
+		var status unix.Statfs_t
+		if err := unix.Statfs(path, &status); err != nil {
+			return 0, os.NewSyscallError("statfs "+path, err)
+		}
+		share += (1 - float64(status.Bavail)/float64(status.Blocks)) / float64(len(a.flashNames))
+	}
+	return share, nil
+}
+
 func (a *diskArray) listMountPoints(names ...string) (paths []string) {
 	for _, name := range names {
 		paths = append(paths, a.GetMountPoint(name))
@@ -82,7 +96,7 @@ func (a *diskArray) listMountPoints(names ...string) (paths []string) {
 }
 
 func (a *diskArray) setAllStates(state diskemulator.State) error {
-	return a.SetState(state, append(a.listHardDisks(), a.flashNames...)...)
+	return a.SetState(state, a.listAllDisks()...)
 }
 
 func (a *diskArray) sumUsage(names []string) (diskemulator.Usage, error) {
@@ -110,10 +124,10 @@ func (a *diskArray) listDataFiles(names ...string) (paths []string) {
 	return paths
 }
 
-// evictFiles keeps paths out of the page cache until ctx ends.
-func evictFiles(ctx context.Context, paths []string) {
+// evictFiles keeps the files of listPaths out of the page cache until ctx ends.
+func evictFiles(ctx context.Context, listPaths func() []string) {
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, evictionInterval) {
-		for _, path := range paths {
+		for _, path := range listPaths() {
 			if file, err := os.Open(path); err == nil {
 				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // the report checks the disk reads per cold read
 				file.Close()

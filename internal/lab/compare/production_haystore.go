@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -32,11 +33,11 @@ func supportsFlash(ctx context.Context, binary string) bool {
 	return bytes.Contains(usage, []byte("--flash-disks"))
 }
 
-func startHaystoreOnDisks(ctx context.Context, t *testbed, binary string, extraArguments []string) (_ storageSystem, err error) {
+func startHaystoreOnDisks(ctx context.Context, t *testbed, binary string, extraArguments []string) (_ *haystoreSystem, err error) {
 	s, o := &haystoreSystem{testbed: t, binary: binary}, t.options
 	// Each node starts with its first hard disk as its default disk, and gets the others with a restart.
 	for node, names := range t.disks.hardNames {
-		directory := filepath.Join(t.deployment.getClusterDirectory(), fmt.Sprintf("%s-node-%d", cluster.Site(node/o.nodesPerSite), node%o.nodesPerSite))
+		directory := filepath.Join(t.deployment.getClusterDirectory(), fmt.Sprintf("%s-node-%d", cluster.Site(node/t.getNodesPerSite()), node%t.getNodesPerSite()))
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return nil, err
 		}
@@ -51,15 +52,25 @@ func startHaystoreOnDisks(ctx context.Context, t *testbed, binary string, extraA
 	if t.profile.fault == darkSite {
 		arguments = append(arguments, "--set=directory.detector.repair_grace=1s")
 	}
-	if s.cluster, err = o.startDevCluster(ctx, t.deployment, binary, o.nodesPerSite, append(arguments, extraArguments...)); err != nil {
+	if t.profile.fault == deadRackFlash {
+		arguments = append(arguments, fmt.Sprint("--racks=", rackCount))
+	}
+	if s.cluster, err = o.startDevCluster(ctx, t.deployment, binary, t.getNodesPerSite(), append(arguments, extraArguments...)); err != nil {
 		return nil, err
 	}
-	return s, s.restartNodes(ctx, func(node int, settings map[string]any) {
+	return s, s.restartProcesses(ctx, s.listNodes(), func(node int, settings map[string]any) {
 		settings["disks"] = t.disks.listMountPoints(t.disks.hardNames[node]...)
-		if t.profile.hasFlash {
-			settings["flash_disks"] = t.disks.listMountPoints(t.disks.flashNames[node])
-		}
 	})
+}
+
+func (s *haystoreSystem) addFlashDisk(node int, settings map[string]any) {
+	if s.profile.hasFlash {
+		settings["flash_disks"] = s.disks.listMountPoints(s.disks.flashNames[node])
+	}
+}
+
+func (s *haystoreSystem) getConfigPath(processName string) string {
+	return filepath.Join(s.deployment.getClusterDirectory(), "config", processName+".toml")
 }
 
 func (s *haystoreSystem) listNodes() []clusterfile.Process {
@@ -83,16 +94,16 @@ func (s *haystoreSystem) runDevCommand(ctx context.Context, arguments ...string)
 	return s.runCommand(ctx, append([]string{"dev", "--dir", s.deployment.getClusterDirectory()}, arguments...)...)
 }
 
-// restartNodes applies change to each node's configuration file, and restarts all nodes.
-func (s *haystoreSystem) restartNodes(ctx context.Context, change func(node int, settings map[string]any)) (err error) {
+// restartProcesses applies change to the configuration file of each of processes, and restarts them together.
+func (s *haystoreSystem) restartProcesses(ctx context.Context, processes []clusterfile.Process, change func(index int, settings map[string]any)) (err error) {
 	var restarts errgroup.Group
-	for index, node := range s.listNodes() {
+	for index, process := range processes {
 		restarts.Go(func() error {
-			path := filepath.Join(s.deployment.getClusterDirectory(), "config", node.Name+".toml")
-			if err := editTOML(path, func(settings map[string]any) { change(index, settings) }); err != nil {
+			path := s.getConfigPath(process.Name)
+			if err := copyTOML(path, path, func(settings map[string]any) { change(index, settings) }); err != nil {
 				return err
 			}
-			return s.runDevCommand(ctx, "restart", node.Name)
+			return s.runDevCommand(ctx, "restart", process.Name)
 		})
 	}
 	if err := restarts.Wait(); err != nil {
@@ -102,8 +113,16 @@ func (s *haystoreSystem) restartNodes(ctx context.Context, change func(node int,
 	return err
 }
 
-func editTOML(path string, change func(map[string]any)) error {
-	document, err := os.ReadFile(path)
+// getTOMLTable returns the named table of settings, which it adds if necessary.
+func getTOMLTable(settings map[string]any, name string) map[string]any {
+	if settings[name] == nil {
+		settings[name] = map[string]any{}
+	}
+	return settings[name].(map[string]any)
+}
+
+func copyTOML(sourcePath, destinationPath string, change func(map[string]any)) error {
+	document, err := os.ReadFile(sourcePath)
 	if err != nil {
 		return err
 	}
@@ -115,10 +134,10 @@ func editTOML(path string, change func(map[string]any)) error {
 	if document, err = toml.Marshal(settings); err != nil {
 		return err
 	}
-	return os.WriteFile(path, document, 0o600)
+	return os.WriteFile(destinationPath, document, 0o600)
 }
 
-func (s *haystoreSystem) loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error {
+func (s *haystoreSystem) storeColdStripes(ctx context.Context, generator *bench.Generator, objectCount int) error {
 	if err := generator.Preload(ctx, objectCount); err != nil {
 		return err
 	}
@@ -145,20 +164,34 @@ func (s *haystoreSystem) loadColdData(ctx context.Context, generator *bench.Gene
 		}
 	}
 	generator.MarkCold(func(url string, object bench.Reference) string { return disks[nodeVolume{url, object.Key.Volume}] })
-	// The restart also empties the record caches.
-	return s.restartNodes(ctx, func(_ int, settings map[string]any) {
-		if !s.profile.isSteadyState {
-			return
+	return nil
+}
+
+func (s *haystoreSystem) loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error {
+	if err := s.storeColdStripes(ctx, generator, objectCount); err != nil {
+		return err
+	}
+	maxScrubRate := 0.0
+	if supportsFlash(ctx, s.binary) { // an older build has no such setting, and scrubs more slowly anyway
+		maxScrubRate = scrubBytesPerSecond
+	}
+	// The restart also empties the record caches. With flash from the start, the cold data would have stayed there.
+	return s.restartProcesses(ctx, s.listNodes(), func(node int, settings map[string]any) {
+		s.addFlashDisk(node, settings)
+		if s.profile.isSteadyState {
+			addScrubSettings(settings, scaledScrubPeriod, maxScrubRate)
 		}
-		jobs := map[string]any{"scrub_period": scaledScrubPeriod.String()}
-		if supportsFlash(ctx, s.binary) { // an older build has no such setting, and scrubs more slowly anyway
-			jobs["max_scrub_rate"] = fmt.Sprintf("%.0fB", scrubBytesPerSecond)
-		}
-		if existing, exists := settings["jobs"].(map[string]any); exists {
-			maps.Copy(jobs, existing)
-		}
-		settings["jobs"] = jobs
 	})
+}
+
+// addScrubSettings keeps the values that --haystore-arg has set. It omits a maxBytesPerSecond of zero.
+func addScrubSettings(settings map[string]any, period time.Duration, maxBytesPerSecond float64) {
+	jobs := map[string]any{"scrub_period": period.String()}
+	if maxBytesPerSecond > 0 {
+		jobs["max_scrub_rate"] = fmt.Sprintf("%.0fB", maxBytesPerSecond)
+	}
+	maps.Copy(jobs, getTOMLTable(settings, "jobs"))
+	settings["jobs"] = jobs
 }
 
 func (s *haystoreSystem) limitWriters(_ context.Context, generator *bench.Generator, nodeCount int) error {

@@ -1,13 +1,14 @@
 package compare
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/lab/bench"
 )
 
-// The fixed settings of the production benchmark. docs/benchmarking.md explains them.
+// The fixed settings of the production benchmark. docs/develop/benchmarking.md explains them.
 const (
 	// scaledVolumeSize lets volumes fill and leave for stripes within a run. unfilledVolumeSize is never reached.
 	scaledVolumeSize   = 128 * units.MiB
@@ -29,6 +30,7 @@ const (
 	hotObjectCount       = 1000
 	meanBurstLength      = 4
 	peakColdFraction     = 0.25
+	coldCDNFactor        = 4
 )
 
 // fault is what a profile breaks.
@@ -40,10 +42,23 @@ const (
 	slowDisk
 	// darkSite cuts off site b and kills a node of site a.
 	darkSite
+	// isolatedSite only cuts off site b.
+	isolatedSite
+	// coldCDN multiplies the cold reads by coldCDNFactor. They retry at once, and are left out of the latencies.
+	coldCDN
+	// export adds as many cold reads as batch traffic.
+	export
 	fullFlash
 	stalledFlash
 	deadFlash
+	// deadRackFlash kills the flash disks of one of site a's rackCount racks, which has at least two nodes.
+	deadRackFlash
 )
+
+// rackCount lets a stripe avoid one rack, with each fragment in a rack of its own.
+const rackCount = 7
+
+var ageCurves = map[string]bench.AgeCurve{"steep": bench.GetSteepReadRate, "f4": bench.GetF4ReadRate}
 
 // profile is a workload on a kind of server, with its targets. A target of zero is not checked. No request may fail.
 type profile struct {
@@ -59,6 +74,8 @@ type profile struct {
 	// coldDataFactor multiplies the cold data.
 	coldDataFactor int
 	fault          fault
+	// ageCurveName is a key of ageCurves for an aged fleet, which ignores coldFraction and coldDataFactor.
+	ageCurveName string
 
 	maxImageRead, maxClipRead time.Duration
 	// maxUploadExcess is added to the link's round trip.
@@ -81,11 +98,25 @@ func listProfiles() []profile {
 	degraded := derive(peak, "", func(p *profile) { p.rate, p.maxImageRead = 75, 45*ms })
 	reads := derive(peak, "", func(p *profile) { p.isReadOnly, p.isSteadyState = true, false })
 	coldReads := derive(reads, "", func(p *profile) { p.rate, p.hasNoClips, p.maxReadsPerColdRead = 60, true, 1.05 })
+	steep := derive(peak, "aged-steep", func(p *profile) { p.ageCurveName, p.rate, p.maxImageRead, p.maxClipRead = "steep", 100, 25*ms, 400*ms })
+	f4 := derive(steep, "aged-f4", func(p *profile) { p.ageCurveName, p.rate, p.maxImageRead = "f4", 40, 40*ms })
+	addAgedFault := func(base profile, suffix string, fault fault) profile {
+		return derive(base, base.name+suffix, func(p *profile) {
+			p.fault, p.maxImageRead, p.maxClipRead, p.maxUploadExcess = fault, 50*ms, 0, 0
+			if fault == isolatedSite {
+				p.rate, p.isReadOnly = 43, true
+			}
+		})
+	}
 	return []profile{
-		derive(peak, "flash-25ms", func(p *profile) { p.maxImageRead, p.maxFlashAmplification = 25*ms, 1.1 }),
+		derive(peak, "flash-25ms", func(p *profile) {
+			p.maxImageRead, p.maxFlashAmplification = 25*ms, maxDriveWritesPerDay*2*flashDays/shardCount
+		}),
 		derive(peak, "flash-40ms", func(p *profile) { p.rate, p.maxImageRead, p.maxClipRead = 110, 40*ms, 400*ms }),
 		derive(degraded, "paused-node", func(p *profile) { p.fault = pausedNode }),
 		derive(degraded, "slow-disk", func(p *profile) { p.fault = slowDisk }),
+		derive(degraded, "cold-cdn", func(p *profile) { p.fault, p.maxImageRead, p.coldDataFactor = coldCDN, 50*ms, 2 }),
+		derive(degraded, "export", func(p *profile) { p.fault, p.maxImageRead, p.coldDataFactor = export, 50*ms, 2 }),
 		derive(reads, "dark-site", func(p *profile) {
 			p.rate, p.fault, p.coldDataFactor, p.maxImageRead, p.minRepairRate = 39, darkSite, 8, 50*ms, 50e6
 		}),
@@ -98,11 +129,23 @@ func listProfiles() []profile {
 		derive(peak, "flash-full", func(p *profile) { p.fault = fullFlash }),
 		derive(peak, "flash-stalled", func(p *profile) { p.fault = stalledFlash }),
 		derive(peak, "flash-dead", func(p *profile) { p.fault = deadFlash }),
+		steep, f4,
+		addAgedFault(steep, "-dark-site", isolatedSite), addAgedFault(f4, "-dark-site", isolatedSite),
+		addAgedFault(steep, "-dead-flash", deadFlash), addAgedFault(f4, "-dead-flash", deadFlash),
+		addAgedFault(steep, "-dead-rack", deadRackFlash), addAgedFault(f4, "-dead-rack", deadRackFlash),
 	}
 }
 
+func (p profile) isAged() bool                { return p.ageCurveName != "" }
+func (p profile) getAgeCurve() bench.AgeCurve { return ageCurves[p.ageCurveName] }
+func (p profile) hasDarkSite() bool           { return p.fault == darkSite || p.fault == isolatedSite }
+
 // canPrecede reports whether next can run on the testbed that p leaves.
 func (p profile) canPrecede(next profile) bool {
+	if p.isAged() || next.isAged() {
+		isCompatible := p.fault == noFault && next.fault != deadRackFlash || p.fault == isolatedSite && next.fault == isolatedSite
+		return p.isAged() && next.isAged() && isCompatible
+	}
 	getSetup := func(p profile) profile {
 		return profile{
 			hasFlash: p.hasFlash, disksPerNode: p.disksPerNode, coldFraction: p.coldFraction, coldDataFactor: p.coldDataFactor,
@@ -123,6 +166,9 @@ func (p profile) buildWorkload(seed uint64) bench.Config {
 	config := bench.DefaultConfig()
 	config.Seed, config.Route, config.IsCompressible = seed, bench.RouteAny, true
 	config.ColdFraction, config.HotCount, config.MeanBurstLength = p.coldFraction, hotObjectCount, meanBurstLength
+	if p.isAged() {
+		config.Concurrency, config.Timeout = min(config.Concurrency, loadClientsPerCore*runtime.NumCPU()), time.Minute
+	}
 	if p.isReadOnly {
 		config.ReadsPerUpload, config.DeletesPerUpload = bench.OnlyReads, 0
 	}

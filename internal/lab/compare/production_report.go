@@ -73,30 +73,35 @@ func sumWrites(usage diskemulator.Usage) diskemulator.Work {
 
 func (t *testbed) buildReport(run loadRun) (r report) {
 	r.addMinimum(rateName, run.result.Rate/float64(t.getLoadedDiskCount()), 0)
-	t.reportLatencies(&r, run.result.ComputeSummary())
+	t.reportLatencies(&r, "", run.result.ComputeSummary())
 	t.reportDiskWork(&r, run)
 	return r
 }
 
-func (t *testbed) reportLatencies(r *report, summary bench.Summary) {
+// reportLatencies begins the name of each figure with prefix.
+func (t *testbed) reportLatencies(r *report, prefix string, summary bench.Summary) {
 	p, o := t.profile, t.options
 	addLatency := func(name string, class bench.Class, limit time.Duration) {
 		if statistics, exists := summary.Classes[class]; exists {
-			r.addMaximum(name+" p99 ms", float64(statistics.P99), o.limitFactor*getMilliseconds(limit))
+			r.addMaximum(prefix+name+" p99 ms", float64(statistics.P99), o.limitFactor*getMilliseconds(limit))
 		}
 	}
 	addLatency("image read", bench.ImageRead, p.maxImageRead)
 	addLatency("clip read", bench.ClipRead, p.maxClipRead)
-	addLatency("image upload", bench.ImageUpload, o.linkRoundTrip+p.maxUploadExcess)
-	r.addMaximum("dispatch lag p99 ms", float64(summary.DispatchLagP99), 0)
+	var maxUpload time.Duration
+	if p.maxUploadExcess > 0 {
+		maxUpload = o.linkRoundTrip + p.maxUploadExcess
+	}
+	addLatency("image upload", bench.ImageUpload, maxUpload)
+	r.addMaximum(prefix+"dispatch lag p99 ms", float64(summary.DispatchLagP99), 0)
 	failureCount, allowedCount := summary.MissCount, int64(0)
 	if t.systemName == peerName {
 		// It refuses deletes while it encodes their volume, and fails a few reads as the replicas go.
 		failureCount, allowedCount = failureCount-summary.Classes[bench.Delete].MissCount, summary.Classes[bench.ImageRead].Count/1000
 	}
-	r.addMaximum("failed requests", float64(failureCount), 0)
+	r.addMaximum(prefix+"failed requests", float64(failureCount), 0)
 	if failureCount > allowedCount {
-		r.missedTargets = append(r.missedTargets, fmt.Sprint(failureCount, " requests failed"))
+		r.missedTargets = append(r.missedTargets, fmt.Sprint(failureCount, " ", prefix, "requests failed"))
 	}
 }
 

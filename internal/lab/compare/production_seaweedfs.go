@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -44,7 +45,7 @@ type tieredSeaweedFS struct {
 	scrubbedBytes  atomic.Int64
 }
 
-func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ storageSystem, err error) {
+func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ *tieredSeaweedFS, err error) {
 	s := &tieredSeaweedFS{testbed: t, uploadDiskType: hardDiskType}
 	var volumeArguments [][]string
 	for node, names := range t.disks.hardNames {
@@ -64,17 +65,17 @@ func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ storageSystem, err
 		return nil, err
 	}
 	if t.profile.coldFraction > 0 {
-		s.selectCollection(coldCollection, hardDiskType)
+		s.target.selectCollection(coldCollection, hardDiskType)
 		return s, t.deployment.waitUntilReady(ctx, func() error { return s.target.growVolumes(ctx, coldVolumesPerDisk*t.getDiskCount()) })
 	}
-	s.selectCollection(recentCollection, s.uploadDiskType)
+	s.target.selectCollection(recentCollection, s.uploadDiskType)
 	return s, t.deployment.waitUntilReady(ctx, func() error { return s.limitWriters(ctx, nil, t.getNodeCount()) })
 }
 
 // selectCollection directs later uploads. None may be in progress.
-func (s *tieredSeaweedFS) selectCollection(collection, diskType string) {
-	s.target.layoutQuery = "&collection=" + collection + "&disk=" + diskType
-	s.target.assignments = make(chan assignment, cap(s.target.assignments))
+func (t *seaweedTarget) selectCollection(collection, diskType string) {
+	t.layoutQuery = "&collection=" + collection + "&disk=" + diskType
+	t.assignments = make(chan assignment, cap(t.assignments))
 }
 
 func (s *tieredSeaweedFS) getTarget() bench.Target { return s.target }
@@ -98,7 +99,7 @@ func (s *tieredSeaweedFS) loadColdData(ctx context.Context, generator *bench.Gen
 		return err
 	}
 	generator.MarkCold(func(string, bench.Reference) string { return "any" })
-	s.selectCollection(recentCollection, s.uploadDiskType)
+	s.target.selectCollection(recentCollection, s.uploadDiskType)
 	return nil
 }
 
@@ -154,26 +155,35 @@ func (s *tieredSeaweedFS) runMaintenance(ctx context.Context) error {
 		return nil
 	}
 	var tasks errgroup.Group
-	repeat := func(step func(context.Context) error) {
-		tasks.Go(func() (err error) {
-			for ; err == nil && ctx.Err() == nil; wakeup.Sleep(ctx, time.Second) {
-				err = step(s.deployment.running) // an interrupted ec.encode would keep the cluster's lock
-			}
-			return err
-		})
-	}
-	repeat(s.finishMaintenance)
-	repeat(func(ctx context.Context) error { return s.createVolumes(ctx, s.getNodeCount()) })
-	for _, disk := range s.disks.listHardDisks() {
-		tasks.Go(func() error { s.scrubDisk(ctx, disk); return nil })
-	}
+	tasks.Go(func() error { return s.repeatStep(ctx, s.finishMaintenance) })
+	tasks.Go(func() error {
+		return s.repeatStep(ctx, func(ctx context.Context) error { return s.createVolumes(ctx, s.getNodeCount()) })
+	})
+	s.scrubDisks(ctx, scrubBytesPerSecond)
 	return tasks.Wait()
+}
+
+// repeatStep calls step with pauses of a second, until it fails or ctx ends.
+func (s *tieredSeaweedFS) repeatStep(ctx context.Context, step func(context.Context) error) (err error) {
+	for ; err == nil && ctx.Err() == nil; wakeup.Sleep(ctx, time.Second) {
+		err = step(s.deployment.running) // an interrupted ec.encode would keep the cluster's lock
+	}
+	return err
+}
+
+// scrubDisks reads bytesPerSecond from each hard disk until ctx ends.
+func (s *tieredSeaweedFS) scrubDisks(ctx context.Context, bytesPerSecond float64) {
+	var scrubs sync.WaitGroup
+	for _, disk := range s.disks.listHardDisks() {
+		scrubs.Go(func() { s.scrubDisk(ctx, disk, bytesPerSecond) })
+	}
+	scrubs.Wait()
 }
 
 // scrubDisk reads a disk's files in bursts of small pieces, as haystore does. SeaweedFS's own scrub commands have no
 // rate limit.
-func (s *tieredSeaweedFS) scrubDisk(ctx context.Context, disk string) {
-	limiter, piece := rate.NewLimiter(scrubBytesPerSecond, 2*scrubBurstSize), buffer.Get(scrubReadSize)
+func (s *tieredSeaweedFS) scrubDisk(ctx context.Context, disk string, bytesPerSecond float64) {
+	limiter, piece := rate.NewLimiter(rate.Limit(bytesPerSecond), 2*scrubBurstSize), buffer.Get(scrubReadSize)
 	defer piece.Release()
 	limiter.AllowN(time.Now(), scrubBurstSize+rand.IntN(scrubBurstSize)) // so that the disks' bursts do not coincide
 	for burstBytes := scrubBurstSize; ctx.Err() == nil; {

@@ -54,14 +54,23 @@ type testbed struct {
 	system     storageSystem
 	generator  *bench.Generator
 	evictor    sync.WaitGroup
+	// isWarm is set after the off-peak hours of a day, which the next peak can follow at once.
+	isWarm bool
 }
 
-func (t *testbed) getNodeCount() int { return 2 * t.options.nodesPerSite }
+func (t *testbed) getNodesPerSite() int {
+	if t.profile.fault == deadRackFlash {
+		return max(t.options.nodesPerSite, rackCount+1)
+	}
+	return t.options.nodesPerSite
+}
+
+func (t *testbed) getNodeCount() int { return 2 * t.getNodesPerSite() }
 func (t *testbed) getDiskCount() int { return t.getNodeCount() * t.profile.disksPerNode }
 
 // getLoadedDiskCount returns the hard disks of the sites that take requests.
 func (t *testbed) getLoadedDiskCount() int {
-	if t.profile.fault == darkSite {
+	if t.profile.hasDarkSite() {
 		return t.getDiskCount() / 2
 	}
 	return t.getDiskCount()
@@ -73,6 +82,8 @@ func (t *testbed) getFlashSize() units.Bytes {
 		return 0
 	case t.systemName == peerName:
 		return peerFlashDiskSize
+	case t.profile.isAged():
+		return units.Bytes(t.getScale().getFlashBytes())/units.Bytes(t.getNodeCount())/units.MiB*units.MiB + diskemulator.JournalSize
 	}
 	return flashDiskSize
 }
@@ -99,8 +110,15 @@ func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 	workload := t.profile.buildWorkload(seed)
 	if t.systemName == peerName {
 		workload.Route = bench.RouteDirect
+	}
+	switch {
+	case t.systemName == peerName && t.profile.isAged():
+		t.system, err = startAgedSeaweedFS(ctx, t)
+	case t.systemName == peerName:
 		t.system, err = startTieredSeaweedFS(ctx, t)
-	} else {
+	case t.profile.isAged():
+		t.system, err = startAgedHaystore(ctx, t, binary, arguments)
+	default:
 		t.system, err = startHaystoreOnDisks(ctx, t, binary, arguments)
 	}
 	if err != nil {
@@ -109,6 +127,9 @@ func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 	workload.PreloadCount = 1
 	if t.generator, err = bench.NewGenerator(ctx, workload, t.system.getTarget(), nil); err != nil {
 		return err
+	}
+	if t.profile.isAged() {
+		return t.loadAgedData(ctx)
 	}
 	if err := t.loadColdData(ctx); err != nil {
 		return fmt.Errorf("load cold data: %w", err)
@@ -127,7 +148,7 @@ func (t *testbed) loadColdData(ctx context.Context) error {
 		return err
 	}
 	coldFiles := t.disks.listDataFiles(t.disks.listHardDisks()...)
-	t.evictor.Go(func() { evictFiles(t.deployment.running, coldFiles) })
+	t.evictor.Go(func() { evictFiles(t.deployment.running, func() []string { return coldFiles }) })
 	return nil
 }
 
@@ -189,8 +210,8 @@ func (t *testbed) finishDeferredWrites(ctx context.Context) (usage diskemulator.
 
 // counters are read at both ends of the measured time.
 type counters struct {
-	hard, flash   diskemulator.Usage
-	scrubbedBytes float64
+	hard, flash                   diskemulator.Usage
+	scrubbedBytes, usedFlashShare float64
 }
 
 func (t *testbed) readCounters() (counters, error) {
@@ -200,7 +221,8 @@ func (t *testbed) readCounters() (counters, error) {
 		return counters{hard: hard, flash: flash}, errors.Join(hardErr, flashErr)
 	}
 	scrubbedBytes, scrubErr := t.system.countScrubbedBytes()
-	return counters{hard, flash, scrubbedBytes}, errors.Join(hardErr, flashErr, scrubErr)
+	usedFlashShare, spaceErr := t.disks.getUsedFlashShare()
+	return counters{hard, flash, scrubbedBytes, usedFlashShare}, errors.Join(hardErr, flashErr, scrubErr, spaceErr)
 }
 
 // measureRate runs the profile at rate requests per second and hard disk.
@@ -222,16 +244,27 @@ func (t *testbed) measureRate(ctx context.Context, rate float64, warmup, duratio
 			measured.missedTargets = append(measured.missedTargets, "read back: "+err.Error())
 		}
 	}
+	t.printReport(&measured)
+	return measured, t.checkAnswers(run.result)
+}
+
+// printReport adds the count of missed targets to the figures, and prints them.
+func (t *testbed) printReport(measured *report) {
 	measured.figures = append(measured.figures, figure{name: "missed targets", value: float64(len(measured.missedTargets))})
-	fmt.Fprintf(t.options.progress, "%s %s for %v: %v\n  missed: %s\n", t.profile.name, t.systemName, duration, measured.figures, strings.Join(measured.missedTargets, "; "))
-	for _, example := range run.result.Errors {
+	fmt.Fprintf(t.options.progress, "%s %s: %v\n  missed: %s\n", t.profile.name, t.systemName, measured.figures, strings.Join(measured.missedTargets, "; "))
+}
+
+// checkAnswers prints examples of failures, and returns an error for a wrong answer of haystore.
+func (t *testbed) checkAnswers(result *bench.Result) error {
+	for _, example := range result.Errors {
 		fmt.Fprintln(t.options.progress, "  example of a failure:", example)
 	}
-	if err = run.result.CheckAnswers(); err != nil && t.systemName == peerName {
+	err := result.CheckAnswers()
+	if err != nil && t.systemName == peerName {
 		fmt.Fprintln(t.options.progress, "  counted as failures:", err)
-		return measured, nil
+		return nil
 	}
-	return measured, err
+	return err
 }
 
 // runLoad times the disks, sends the load and injects the profile's fault.
@@ -262,6 +295,17 @@ func (t *testbed) runLoad(ctx context.Context, rate float64, warmup, duration ti
 		run.end, err = t.readCounters()
 		return err
 	})
+	if t.profile.fault == coldCDN || t.profile.fault == export {
+		cold, coldRate := t.generator.NewExport(overloadRetryCount), coldCDNFactor*t.profile.coldFraction*rate*float64(t.getLoadedDiskCount())
+		if t.profile.fault == coldCDN {
+			cold, rate = t.generator.SplitColdReads(overloadRetryCount), rate*(1-t.profile.coldFraction)
+		}
+		tasks.Go(func() error {
+			summary, err := measureLoad(ctx, cold, coldRate, warmup, duration)
+			fmt.Fprintf(t.options.progress, "  cold reads: %.0f of %.0f a second succeeded\n", summary.Goodput, coldRate)
+			return err
+		})
+	}
 	tasks.Go(func() (err error) {
 		defer stopMaintenance()
 		t.generator.SetWindow(warmup, duration)
@@ -279,6 +323,9 @@ func (t *testbed) prepareFault(ctx context.Context) error {
 	switch t.profile.fault {
 	case pausedNode:
 		t.generator.ExcludeGateways([]string{sites[0][faultyNode]})
+	case isolatedSite:
+		t.generator.ExcludeGateways(sites[1])
+		return t.system.(*agedHaystore).runDevCommand(ctx, "link", "cut")
 	case darkSite:
 		t.generator.ExcludeGateways(append([]string{sites[0][faultyNode]}, sites[1]...))
 		return errors.Join(t.system.(*haystoreSystem).runDevCommand(ctx, "link", "cut"), syscall.Kill(t.system.getNodePID(faultyNode), syscall.SIGKILL))
@@ -300,6 +347,12 @@ func (t *testbed) injectFault() error {
 		return t.disks.SetState(diskemulator.Stalled, t.disks.flashNames[faultyNode])
 	case fault == deadFlash:
 		return t.disks.SetState(diskemulator.Dead, t.disks.flashNames[faultyNode])
+	case fault == deadRackFlash:
+		var names []string
+		for node := 0; node < t.getNodesPerSite(); node += rackCount {
+			names = append(names, t.disks.flashNames[node])
+		}
+		return t.disks.SetState(diskemulator.Dead, names...)
 	}
 	return nil
 }

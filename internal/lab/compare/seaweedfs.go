@@ -29,7 +29,7 @@ const (
 	grpcPortOffset     = 100
 )
 
-// defaultPeerEnvironment trades memory for fewer collections; see journal/benchmark-method.md.
+// defaultPeerEnvironment trades memory for fewer collections; see journal/decisions/tools/benchmark-method.md.
 var defaultPeerEnvironment = []string{"GOGC=off", "GOMEMLIMIT=512MiB", "GOMAXPROCS=2"}
 
 func (o *options) startSeaweedFS(ctx context.Context, d *deployment) (bench.Target, error) {

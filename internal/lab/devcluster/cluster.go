@@ -43,6 +43,8 @@ type Options struct {
 	VolumeSize   units.Bytes
 	// Assignments have the form KEY=VALUE, and apply to each process that has the setting.
 	Assignments []string
+	// ConfirmsTime makes Start set the elapsed time to this machine's clock. It needs OnFailure.
+	ConfirmsTime bool
 	// GetEnvironment, if set, returns further variables for a process.
 	GetEnvironment func(name string) []string
 	// OnFailure, if set, is told of each process that ends without having been stopped through the Cluster.
@@ -127,6 +129,9 @@ func (c *Cluster) launchCluster(ctx context.Context) error {
 	if err := c.waitUntilWritable(ctx, names); err != nil {
 		return err
 	}
+	if c.options.ConfirmsTime {
+		c.confirmTime(ctx)
+	}
 	if err := c.serveControl(); err != nil {
 		return err
 	}
@@ -144,6 +149,10 @@ func (c *Cluster) AddNodes(ctx context.Context, count int) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.startAddedProcesses(ctx, added)
+}
+
+func (c *Cluster) startAddedProcesses(ctx context.Context, added []processLayout) ([]string, error) {
 	if err := c.Control.reloadLinkTargets(ctx); err != nil {
 		return nil, err
 	}

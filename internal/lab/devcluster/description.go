@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
 )
@@ -15,13 +16,22 @@ func (c *Cluster) GetDescription() *clusterfile.Cluster {
 // buildDescription expects the mutex to be held.
 func (c *Cluster) buildDescription() *clusterfile.Cluster {
 	description := &clusterfile.Cluster{
+		S3AccessKey: auth.DeriveAccessKey(c.token), S3SecretKey: c.token,
 		Token: c.token, AdminToken: c.adminToken, Link: clusterfile.Link{PID: c.children[LinkName].command.Process.Pid},
-		Sites: []clusterfile.Site{{Name: cluster.SiteA.String()}, {Name: cluster.SiteB.String()}},
 	}
+	for _, site := range Sites {
+		description.Sites = append(description.Sites, c.describeSite(site, c.layout.Generations[site]))
+	}
+	return description
+}
+
+// describeSite expects the mutex to be held.
+func (c *Cluster) describeSite(id cluster.Site, generation cluster.SiteGeneration) clusterfile.Site {
+	site := clusterfile.Site{Name: id.String()}
 	for _, process := range c.layout.Processes {
-		name, site := process.getName(), &description.Sites[process.Site]
-		if c.children[name] == nil {
-			continue // AddNodes is about to start it
+		name := process.getName()
+		if process.Site != id || process.Generation != generation || c.children[name] == nil { // AddNodes may be about to start it
+			continue
 		}
 		list := &site.Nodes
 		if process.Role == cluster.DirectoryRole {
@@ -31,7 +41,7 @@ func (c *Cluster) buildDescription() *clusterfile.Cluster {
 			Name: name, URL: c.layout.getURL(process.HTTPPort), PID: c.children[name].command.Process.Pid, DataDirectory: c.getPath(name),
 		})
 	}
-	return description
+	return site
 }
 
 // publishDescription expects the mutex to be held.

@@ -50,6 +50,8 @@ type layout struct {
 	DisksPerNode int             `json:"disks_per_node,omitempty"`
 	HasFlash     bool            `json:"flash,omitempty"`
 	Processes    []processLayout `json:"processes"`
+	// Generations has the current one of each site.
+	Generations [2]cluster.SiteGeneration `json:"generations,omitzero"`
 }
 
 // processLayout describes a node or a directory member.
@@ -59,9 +61,16 @@ type processLayout struct {
 	Index    int          `json:"index"`
 	HTTPPort int          `json:"http_port"`
 	RPCPort  int          `json:"rpc_port"`
+	// Generation is nonzero in a standby.
+	Generation cluster.SiteGeneration `json:"generation,omitempty"`
 }
 
-func (p processLayout) getName() string { return fmt.Sprintf("%s-%s-%d", p.Site, p.Role, p.Index) }
+func (p processLayout) getName() string {
+	if p.Generation > 0 {
+		return fmt.Sprintf("%s%d-%s-%d", p.Site, p.Generation, p.Role, p.Index)
+	}
+	return fmt.Sprintf("%s-%s-%d", p.Site, p.Role, p.Index)
+}
 
 // CountPorts returns the number of consecutive ports that a cluster uses.
 func CountPorts(nodesPerSite int) int { return newLayout(nodesPerSite).PortCount }
@@ -84,16 +93,21 @@ func (l *layout) addProcesses(role cluster.Role, count int) {
 		firstIndex := len(l.listProcesses(site, role))
 		for added := range count {
 			port := l.PortCount + int(site)*count + added
-			l.Processes = append(l.Processes, processLayout{site, role, firstIndex + added, port, port + 2*count})
+			l.Processes = append(l.Processes, processLayout{site, role, firstIndex + added, port, port + 2*count, l.Generations[site]})
 		}
 	}
 	l.PortCount += 4 * count
 }
 
+// listProcesses returns those of the current generation.
 func (l *layout) listProcesses(site cluster.Site, role cluster.Role) []processLayout {
+	return l.listGeneration(site, l.Generations[site], role)
+}
+
+func (l *layout) listGeneration(site cluster.Site, generation cluster.SiteGeneration, role cluster.Role) []processLayout {
 	var matches []processLayout
 	for _, process := range l.Processes {
-		if process.Site == site && process.Role == role {
+		if process.Site == site && process.Generation == generation && process.Role == role {
 			matches = append(matches, process)
 		}
 	}

@@ -40,9 +40,9 @@ func splitAssignments(assignments []string) (map[cluster.Role][]string, error) {
 	return byRole, nil
 }
 
-func (c *Cluster) listMemberAddresses(site cluster.Site) []string {
+func (c *Cluster) listMemberAddresses(site cluster.Site, generation cluster.SiteGeneration) []string {
 	var addresses []string
-	for _, member := range c.layout.listProcesses(site, cluster.DirectoryRole) {
+	for _, member := range c.layout.listGeneration(site, generation, cluster.DirectoryRole) {
 		addresses = append(addresses, c.layout.getAddress(member.RPCPort))
 	}
 	return addresses
@@ -54,10 +54,10 @@ func (c *Cluster) buildProcessConfig(process processLayout) node.ProcessConfig {
 		DataDirectory:        c.getPath(process.getName()),
 		HTTPListen:           c.layout.getAddress(process.HTTPPort),
 		RPCListen:            c.layout.getAddress(process.RPCPort),
-		DirectoryMembers:     c.listMemberAddresses(process.Site),
-		PeerDirectoryMembers: c.listMemberAddresses(process.Site.GetPeer()),
+		DirectoryMembers:     c.listMemberAddresses(process.Site, process.Generation),
+		PeerDirectoryMembers: c.listMemberAddresses(process.Site.GetPeer(), c.layout.Generations[process.Site.GetPeer()]),
 		LinkProxy:            c.layout.getLinkAddress(process.Index/nodesPerLinkShard, c.layout.LinkProxyPorts[process.Site]),
-		Security:             provision.GetSecurityConfig(c.getPath(secretsDirectoryName), process.Site, process.Role),
+		Security:             provision.GetGenerationSecurityConfig(c.getPath(secretsDirectoryName), process.Site, process.Generation, process.Role),
 	}
 }
 
@@ -67,8 +67,8 @@ func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
 	if c.layout.RackCount > 0 {
 		settings.Rack = fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
 	}
-	settings.MemoryLimit = c.getNodeMemory()
 	settings.Disks, settings.FlashDisks = c.listDisks(process)
+	settings.MemoryLimit = max(c.getNodeMemory(), settings.GetMinMemoryLimit())
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[cluster.NodeRole]})
 	return settings, err
 }
@@ -78,13 +78,13 @@ func (c *Cluster) getNodeMemory() units.Bytes {
 	const memberMemory = 24 * units.MiB
 	nodeCount := len(c.layout.Processes) - 2*MembersPerSite
 	share := (machine.GetMemoryLimit() - 2*MembersPerSite*memberMemory) / units.Bytes(nodeCount)
-	return max(share/units.MiB*units.MiB, node.MinMemoryLimit)
+	return share / units.MiB * units.MiB
 }
 
 func (c *Cluster) buildDirectoryConfig(process processLayout) (node.DirectoryConfig, error) {
 	settings := node.DefaultDirectoryConfig()
 	settings.ProcessConfig, settings.Directory.VolumeSize = c.buildProcessConfig(process), c.options.VolumeSize
-	for _, member := range c.layout.listProcesses(process.Site, cluster.DirectoryRole) {
+	for _, member := range c.layout.listGeneration(process.Site, process.Generation, cluster.DirectoryRole) {
 		settings.Directory.MemberNames = append(settings.Directory.MemberNames, member.getName())
 	}
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[cluster.DirectoryRole]})

@@ -101,12 +101,20 @@ func (c *Cluster) bootstrapCluster() error {
 			return err
 		}
 	}
-	members := [2][]string{c.listMemberAddresses(cluster.SiteA), c.listMemberAddresses(cluster.SiteB)}
+	members := [2][]string{c.listMemberAddresses(cluster.SiteA, 0), c.listMemberAddresses(cluster.SiteB, 0)}
 	if _, err := provision.CreateCluster(c.getPath(secretsDirectoryName), members); err != nil {
 		return err
 	}
+	if err := c.bootstrapMembers(c.layout.Processes); err != nil {
+		return err
+	}
+	c.layout.IsBootstrapped = true
+	return c.writeSettings(c.layout.Processes) // security.url_secret_file is set only once that file exists
+}
+
+func (c *Cluster) bootstrapMembers(processes []processLayout) error {
 	var bootstraps errgroup.Group
-	for _, process := range c.layout.Processes {
+	for _, process := range processes {
 		if process.Role != cluster.DirectoryRole {
 			continue
 		}
@@ -121,8 +129,7 @@ func (c *Cluster) bootstrapCluster() error {
 	if err := bootstraps.Wait(); err != nil {
 		return fmt.Errorf("bootstrap directory: %w", err)
 	}
-	c.layout.IsBootstrapped = true
-	return c.writeSettings(c.layout.Processes) // security.url_secret_file is set only once that file exists
+	return nil
 }
 
 func (c *Cluster) writeSettings(processes []processLayout) error {

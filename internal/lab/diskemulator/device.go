@@ -26,12 +26,13 @@ const (
 
 const slowFactor = 10
 
-// device is a block device that takes its bytes from an image and its timing from a drive.
+// device is a block device that takes its bytes from an image and its timing from a drive or a flashChannel.
 type device struct {
 	disk  Disk
 	image image
 	meter meter
 	drive *drive
+	flash flashChannel
 
 	mutex       sync.Mutex
 	stateChange sync.Cond
@@ -61,7 +62,7 @@ func (d *device) setState(state State) error {
 	return nil
 }
 
-// admitRequest waits while the device is stalled. isTimed tells whether the request goes to the drive.
+// admitRequest waits while the device is stalled. isTimed tells whether the request is delayed.
 func (d *device) admitRequest() (isTimed bool, errno syscall.Errno) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -71,7 +72,7 @@ func (d *device) admitRequest() (isTimed bool, errno syscall.Errno) {
 	if d.state == Dead {
 		return false, syscall.EIO
 	}
-	return d.state != Untimed && !d.disk.IsFlash, 0
+	return d.state != Untimed, 0
 }
 
 func (d *device) readAt(destination []byte, offset int64) syscall.Errno {
@@ -79,11 +80,11 @@ func (d *device) readAt(destination []byte, offset int64) syscall.Errno {
 	if errno != 0 {
 		return errno
 	}
-	if length := int64(len(destination)); isTimed {
+	if length := int64(len(destination)); isTimed && !d.disk.IsFlash {
 		completion := d.drive.enqueueCommand(readCommand, offset, length)
 		defer func() { <-completion }()
 	} else {
-		d.meter.recordTransfer(command{kind: readCommand, offset: offset, end: offset + length}, 0)
+		defer d.drive.sleepUntil(d.transferWithoutSeek(command{kind: readCommand, offset: offset, end: offset + length}, isTimed))
 	}
 	d.image.readAt(destination, offset)
 	return 0
@@ -94,18 +95,28 @@ func (d *device) writeAt(source []byte, offset int64) syscall.Errno {
 	if errno != 0 {
 		return errno
 	}
-	if length := int64(len(source)); isTimed {
+	if length := int64(len(source)); isTimed && !d.disk.IsFlash {
 		defer d.drive.sleepUntil(d.drive.cacheWrite(offset, length))
 	} else {
-		d.meter.recordTransfer(command{kind: writeCommand, offset: offset, end: offset + length}, 0)
+		defer d.drive.sleepUntil(d.transferWithoutSeek(command{kind: writeCommand, offset: offset, end: offset + length}, isTimed))
 	}
 	d.image.writeAt(source, offset)
 	return 0
 }
 
+// transferWithoutSeek counts a transfer of a flash disk or an untimed disk, and returns the time of its completion.
+func (d *device) transferWithoutSeek(transfer command, isTimed bool) (completionTime time.Time) {
+	var duration time.Duration
+	if isTimed {
+		completionTime, duration = d.flash.scheduleTransfer(transfer)
+	}
+	d.meter.recordTransfer(transfer, duration)
+	return completionTime
+}
+
 func (d *device) flushCache() syscall.Errno {
 	isTimed, errno := d.admitRequest()
-	if isTimed {
+	if isTimed && !d.disk.IsFlash {
 		<-d.drive.enqueueCommand(flushCommand, 0, 0)
 	}
 	return errno

@@ -120,6 +120,7 @@ func TestMeterClassifiesTransfers(t *testing.T) {
 		m.recordTransfer(command{kind: transfer.kind, offset: transfer.offset, end: transfer.offset + transfer.length}, 1)
 	}
 	require.Equal(t, Usage{
+		ObjectRead: {TransferCount: 2},
 		RandomRead: {2, 660 * kiB, 3}, SequentialRead: {1, 512 * kiB, 1},
 		SmallWrite: {1, 148 * kiB, 1}, LargeWrite: {1, miB, 2}, JournalWrite: {1, 8 * kiB, 1},
 	}, m.getUsage())

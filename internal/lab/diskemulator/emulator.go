@@ -3,7 +3,7 @@
 //
 // A FUSE server holds each disk's bytes in memory and delays each request as a hard disk would. A loop device with
 // direct I/O turns that file into a block device, so any program pays for the real file system's journal and flushes.
-// A flash disk has only the latency of that path. No write is lost, flushed or not. docs/benchmarking.md has the
+// A flash disk has the latency of that path, and a bandwidth limit. No write is lost, flushed or not. docs/develop/benchmarking.md has the
 // model's parameters and its fio figures.
 package diskemulator
 
@@ -27,9 +27,10 @@ import (
 
 const (
 	fileSystemBlockSize = 4096
-	journalSize         = 64 * units.MiB
+	// JournalSize is the part of each disk that holds no files.
+	JournalSize = 64 * units.MiB
 	// MinDiskSize leaves room for the journal.
-	MinDiskSize    = 4 * journalSize
+	MinDiskSize    = 4 * JournalSize
 	unmountTimeout = 10 * time.Second
 )
 
@@ -91,7 +92,7 @@ func Mount(ctx context.Context, directory Directory, disks []Disk) (_ *Emulator,
 
 func (e *Emulator) mountFileSystem(ctx context.Context, device *device, loopPath string) error {
 	_, err := runProgram(ctx, "mkfs.ext4", "-q", "-m0", "-b", strconv.Itoa(fileSystemBlockSize),
-		"-J", fmt.Sprint("size=", int64(journalSize/units.MiB)), "-E", "assume_storage_prezeroed=1,nodiscard", loopPath)
+		"-J", fmt.Sprint("size=", int64(JournalSize/units.MiB)), "-E", "assume_storage_prezeroed=1,nodiscard", loopPath)
 	if err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (e *Emulator) mountFileSystem(ctx context.Context, device *device, loopPath
 	if err != nil {
 		return fmt.Errorf("parse the journal's first block: %w", err)
 	}
-	device.meter.setJournal(journalBlock*fileSystemBlockSize, int64(journalSize))
+	device.meter.setJournal(journalBlock*fileSystemBlockSize, int64(JournalSize))
 	mountPoint := e.directory.GetMountPoint(device.disk.Name)
 	if err := os.MkdirAll(mountPoint, 0o755); err != nil {
 		return err

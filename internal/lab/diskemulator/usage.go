@@ -43,7 +43,7 @@ const (
 type Work struct {
 	TransferCount int64 `json:"transfers"`
 	ByteCount     int64 `json:"bytes"`
-	// BusyTime is the positioning and transfer time. It is zero for flash.
+	// BusyTime is the positioning and transfer time.
 	BusyTime time.Duration `json:"busy_ns"`
 }
 
@@ -81,6 +81,7 @@ type meter struct {
 	cause          Cause
 	work           Work
 	recentReadEnds []int64
+	readRuns       readRunTracker
 }
 
 func (m *meter) setJournal(offset, length int64) {
@@ -98,6 +99,9 @@ func (m *meter) getUsage() Usage {
 func (m *meter) recordTransfer(served command, duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if served.kind == readCommand {
+		m.usage.addWork(ObjectRead, Work{TransferCount: m.readRuns.addRead(served)}, 1)
+	}
 	switch {
 	case !served.isSuccessorOf(m.transfer):
 		m.beginTransfer(served)

@@ -18,7 +18,7 @@ const (
 // Promise names what a violation breaks.
 type Promise string
 
-// The promises of docs/guarantees.md.
+// The promises of docs/use/guarantees.md.
 const (
 	Durability      Promise = "P1"
 	ReadCorrectness Promise = "P2"

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// The limits in docs/api.md and docs/guarantees.md that decide when a gateway may reset a download.
+// The limits in docs/reference/api.md and docs/use/guarantees.md that decide when a gateway may reset a download.
 const (
 	stallTimeout        = 20 * time.Second // gateway.stall_timeout
 	partSize            = 16 << 20         // a larger object is stored in several parts
@@ -107,7 +107,7 @@ func (c *checker) isResetPermitted(read Event, target *object) bool {
 		selected.Offset < lastSegmentStart && selected.Offset+read.Reply.BodyBytes <= lastSegmentStart
 }
 
-// computeExpectedRead returns the one correct answer for a live object, by RFC 9110 and docs/api.md. It covers the
+// computeExpectedRead returns the one correct answer for a live object, by RFC 9110 and docs/reference/api.md. It covers the
 // headers that Load sends.
 func computeExpectedRead(read, upload Event) (status int, selected Range) {
 	etag, size := upload.Reply.ETag, upload.Content.Size

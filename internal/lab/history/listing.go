@@ -21,12 +21,11 @@ type ListedObject struct {
 // ParseListing reads the output of "haystore admin list".
 func ParseListing(input io.Reader) (listed []ListedObject, err error) {
 	reader := csv.NewReader(input)
-	reader.FieldsPerRecord = 3
 	rows, err := reader.ReadAll()
 	if err != nil {
 		return nil, fmt.Errorf("parse listing: %w", err)
 	}
-	if len(rows) == 0 {
+	if len(rows) == 0 || len(rows[0]) < 3 {
 		return nil, errors.New("listing has no header row")
 	}
 	for _, row := range rows[1:] {

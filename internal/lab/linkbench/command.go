@@ -1,5 +1,5 @@
 // Package linkbench measures uploads across a packet-level link, for the binary of any release. It needs root.
-// docs/benchmarking.md describes the cases and the columns.
+// docs/develop/benchmarking.md describes the cases and the columns.
 package linkbench
 
 import (

@@ -38,46 +38,52 @@ type run struct {
 	competitor competitor
 }
 
-// measureCase keeps the cluster's data in memory, so that only the link limits it.
-func measureCase(ctx context.Context, o options, c benchmarkCase, executable string, seed uint64) (_ *result, err error) {
+// runOnNewCluster keeps the cluster's data in memory, so that only the link limits it. It returns the result of scanLogs.
+func runOnNewCluster(ctx context.Context, conditions packetlink.Conditions, deployment packetcluster.Options, logDirectory string, measure func(*run) error) (linkDownCount int, err error) {
 	directory, err := os.MkdirTemp("", "linkbench-")
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer os.Remove(directory)
 	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=755,size=1T"); err != nil {
-		return nil, fmt.Errorf("mount tmpfs on %s, which needs root: %w", directory, err)
+		return 0, fmt.Errorf("mount tmpfs on %s, which needs root: %w", directory, err)
 	}
 	defer func() { err = errors.Join(err, unix.Unmount(directory, unix.MNT_DETACH)) }()
 
 	var r run
-	conditions := packetlink.Conditions{RoundTrip: o.roundTrip, LossPercent: c.lossPercent, Bandwidth: c.bandwidth, QueueBytes: o.queueBytes}
 	if r.link, err = packetlink.Open(conditions); err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer r.link.Close()
-	measured := &result{benchmarkCase: c, binaryName: filepath.Base(executable)}
-	defer func() { err = errors.Join(err, measured.scanLogs(directory, o.logDirectory)) }()
-	r.cluster, err = packetcluster.Deploy(ctx, r.link, packetcluster.Options{
-		Executable: executable, Directory: directory, NodesPerSite: o.nodesPerSite, Assignments: o.assignments,
-	})
-	if err != nil {
-		return nil, err
+	deployment.Directory = directory
+	if r.cluster, err = packetcluster.Deploy(ctx, r.link, deployment); err == nil {
+		err = measure(&r)
+		r.cluster.Stop()
 	}
-	defer r.cluster.Stop()
-	if c.hasRebuild {
-		if err := r.startRebuild(ctx, conditions, o.duration); err != nil {
-			return nil, err
+	linkDownCount, scanErr := scanLogs(directory, logDirectory)
+	return linkDownCount, errors.Join(err, scanErr)
+}
+
+func measureCase(ctx context.Context, o options, c benchmarkCase, executable string, seed uint64) (measured *result, err error) {
+	conditions := packetlink.Conditions{RoundTrip: o.roundTrip, LossPercent: c.lossPercent, Bandwidth: c.bandwidth, QueueBytes: o.queueBytes}
+	deployment := packetcluster.Options{Executable: executable, NodesPerSite: o.nodesPerSite, Assignments: o.assignments}
+	measured = &result{benchmarkCase: c, binaryName: filepath.Base(executable)}
+	measured.linkDownCount, err = runOnNewCluster(ctx, conditions, deployment, o.logDirectory, func(r *run) error {
+		if c.hasRebuild {
+			if err := r.startRebuild(ctx, conditions, o.duration); err != nil {
+				return err
+			}
 		}
-	}
-	if err := r.applyLoad(ctx, measured, o.duration, seed); err != nil {
-		return nil, err
-	}
-	if metrics, err := r.cluster.SendRequest(ctx, cluster.SiteA, http.MethodGet, r.cluster.Nodes[cluster.SiteA][0].URL+"/metrics", nil); err == nil {
-		_ = os.WriteFile(filepath.Join(directory, "metrics.log"), metrics, 0o600) // only a diagnostic
-	}
-	r.link.SetConditions(packetlink.Conditions{})
-	return measured, verifyUploads(ctx, r.cluster, measured.uploads)
+		if err := r.applyLoad(ctx, measured, o.duration, seed); err != nil {
+			return err
+		}
+		if metrics, err := r.cluster.SendRequest(ctx, cluster.SiteA, http.MethodGet, r.cluster.Nodes[cluster.SiteA][0].URL+"/metrics", nil); err == nil {
+			_ = os.WriteFile(r.cluster.GetPath("metrics.log"), metrics, 0o600) // only a diagnostic
+		}
+		r.link.SetConditions(packetlink.Conditions{})
+		return verifyUploads(ctx, r.cluster, measured.uploads)
+	})
+	return measured, err
 }
 
 func (r *run) applyLoad(ctx context.Context, measured *result, duration time.Duration, seed uint64) error {
@@ -125,7 +131,7 @@ func (r *run) takeSnapshot(ctx context.Context, hasRebuild bool) snapshot {
 }
 
 // scanLogs counts the false alarms in the logs, and copies them to outputDirectory unless that is empty.
-func (r *result) scanLogs(directory, outputDirectory string) error {
+func scanLogs(directory, outputDirectory string) (linkDownCount int, _ error) {
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.log")) // the pattern is valid
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
@@ -133,9 +139,9 @@ func (r *result) scanLogs(directory, outputDirectory string) error {
 			err = errors.Join(os.MkdirAll(outputDirectory, 0o755), os.WriteFile(filepath.Join(outputDirectory, filepath.Base(path)), content, 0o600))
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
-		r.linkDownCount += bytes.Count(content, []byte("link is down"))
+		linkDownCount += bytes.Count(content, []byte("link is down"))
 	}
-	return nil
+	return linkDownCount, nil
 }

@@ -1,6 +1,6 @@
 // Package scale measures the directory at the size of a large fleet. It preloads real members with a
 // generated state, and drives them over real sockets from simulated nodes. Its processes share only their arguments
-// and the wall clock, so each may run on another machine. See docs/scaling.md.
+// and the wall clock, so each may run on another machine. See docs/reference/scaling.md.
 package scale
 
 import (

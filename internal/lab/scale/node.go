@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
@@ -73,7 +74,7 @@ func callDirectory[Request, Response any](ctx context.Context, n *simulatedNode,
 }
 
 func (n *simulatedNode) sendHeartbeats(ctx context.Context) {
-	request := protocol.HeartbeatRequest{Node: n.node}
+	request := protocol.HeartbeatRequest{Node: n.node, UnixMilli: time.Now().UnixMilli()}
 	for _, disk := range n.node.Disks {
 		request.Disks = append(request.Disks, protocol.DiskReport{
 			Disk: disk, Path: "/srv/haystore/disk", CapacityBytes: diskBytes, FreeBytes: diskBytes / 2, SyncLatency: 10 * time.Millisecond,
@@ -163,7 +164,9 @@ func (n *simulatedNode) followRoutes(ctx context.Context) {
 }
 
 func (n *simulatedNode) deleteObject(ctx context.Context, intendedAt time.Time) {
-	n.recorder.recordCall(deleteCall, intendedAt, n.deletes.DeleteNeedles(ctx, n.model.drawNeedle()))
+	id := objectid.ID{Needle: n.model.drawNeedle(), Size: rand.Int64N(1 << 20), Checksum: rand.Uint32(), MediaCode: 1}
+	request := metadata.DeleteRequest{TokenName: "application", IDs: objectid.AppendUnsigned(nil, id)}
+	n.recorder.recordCall(deleteCall, intendedAt, n.deletes.DeleteRequestedNeedles(ctx, request, id.Needle))
 }
 
 // cycleVolume opens a volume and seals it empty, after which the directory retires its shards.

@@ -1,9 +1,8 @@
-// Package limiter bounds the use of one resource, such as memory, the CPU or the link.
+// Package limiter bounds the use of a resource whose capacity is unknown, such as the link, by its queueing delay.
 //
 // A request that does not fit waits until its deadline, so a burst or the backlog of a pause just drains. A missed
-// deadline starts an overload, in which the excess is refused on arrival. That is cheaper than a wait, and leaves no
-// backlog. A budget bounds those refusals, since clients may repeat them without end. Beyond it requests wait again,
-// and the newest goes first. See journal/limiter.md and journal/overload.md.
+// deadline in a long queue starts an overload, in which the excess is refused on arrival and the newest waiter goes first.
+// See journal/decisions/gateway/limiter.md.
 package limiter
 
 import (
@@ -23,12 +22,8 @@ const (
 	Window = 100 * time.Millisecond
 	// maxStep is the largest factor by which one window lowers or raises the limit.
 	maxStep = 2
-	// Each grant permits earlyRefusalsPerGrant refusals on arrival, up to maxEarlyRefusals. Three times the capacity
-	// with five retries each needs about half of that.
-	earlyRefusalsPerGrant = 64
-	maxEarlyRefusals      = 16384
-	// Unbounded is the Capacity of a resource that only its delay limits.
-	Unbounded = 1 << 50
+	// maxLimit is the limit of a resource without a delay.
+	maxLimit = 1 << 50
 )
 
 // ErrOverloaded is wrapped by the error of a refused request.
@@ -38,12 +33,9 @@ var ErrOverloaded = errors.New("overloaded")
 type Options struct {
 	// Name identifies the resource in errors and metrics.
 	Name string
-	// Capacity bounds the units in use. A request for more is granted only alone.
-	Capacity int64
-	// TargetDelay is the mean of RecordDelay above which the limit falls, but not below MinLimit. A limiter of
-	// memory needs neither.
+	// TargetDelay is the mean of RecordDelay above which the limit falls, but not below GetMinLimit, which is positive.
 	TargetDelay time.Duration
-	MinLimit    int64
+	GetMinLimit func() int64
 	// MeasureDelay, if set, feeds RecordDelay once per Window while requests wait, so that the limit recovers without arrivals.
 	MeasureDelay func() time.Duration
 }
@@ -55,15 +47,15 @@ type Limiter struct {
 
 	mutex  sync.Mutex
 	status Status
-	// unrefusable holds the waiters without a deadline, and queue the others. Both are in order of arrival.
-	unrefusable, queue list.List
-	// waitingAmount is the sum over both lists.
+	// queue holds the waiters in order of arrival, and waitingAmount is their sum.
+	queue         list.List
 	waitingAmount int64
 	window        window
 	// overloadEnd is the latest refusal's time plus its maxWait.
-	overloadEnd        time.Time
-	earlyRefusalBudget int
-	isSampling         bool
+	overloadEnd time.Time
+	// newestFirstEnd is at least overloadEnd.
+	newestFirstEnd time.Time
+	isSampling     bool
 }
 
 // Status is a snapshot of a limiter.
@@ -71,10 +63,9 @@ type Status struct {
 	// A request is granted only while Used is below Limit.
 	Used, Limit  int64
 	WaitingCount int
-	// LongestWait is the age of the oldest waiter without a deadline.
-	LongestWait time.Duration
-	// RefusalCount and LateWindowCount only grow. A window is late if its mean delay exceeded the target.
-	RefusalCount, LateWindowCount uint64
+	// LongestWait is the age of the oldest waiter that cannot be refused. Only memory has those.
+	LongestWait  time.Duration
+	RefusalCount uint64
 }
 
 type waiter struct {
@@ -92,11 +83,11 @@ type window struct {
 	sampleCount int
 }
 
-// New returns a limiter whose limit is its capacity.
+// New returns a limiter that grants everything until it sees a delay.
 func New(options Options) *Limiter {
 	return &Limiter{
 		options: options, errRefused: fmt.Errorf("resource %s is %w", options.Name, ErrOverloaded),
-		status: Status{Limit: options.Capacity}, window: window{start: time.Now()},
+		status: Status{Limit: maxLimit}, window: window{start: time.Now()},
 	}
 }
 
@@ -104,30 +95,10 @@ func New(options Options) *Limiter {
 func (l *Limiter) TryAcquire(amount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.unrefusable.Len()+l.queue.Len() == 0 && l.tryTakeLocked(int64(amount))
+	return l.queue.Len() == 0 && l.tryTakeLocked(int64(amount))
 }
 
-// HasSpare reports whether half of the capacity stays free after amount more units. Holders that may be slow keep
-// within half of the capacity, so that the other half stays available to other requests.
-func (l *Limiter) HasSpare(amount int) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.hasSpareLocked(amount)
-}
-
-func (l *Limiter) hasSpareLocked(amount int) bool {
-	return l.status.Used+int64(amount) <= l.options.Capacity/2
-}
-
-// TryAcquireSpare takes amount units if HasSpare is true.
-func (l *Limiter) TryAcquireSpare(amount int) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.hasSpareLocked(amount) && l.tryTakeLocked(int64(amount))
-}
-
-// Acquire waits for amount units for at most maxWait. Zero is for work that has already been admitted: it is
-// never refused, and goes before all other requests.
+// Acquire waits for amount units as WaitInQueue does.
 func (l *Limiter) Acquire(ctx context.Context, amount int, maxWait time.Duration) error {
 	if l.TryAcquire(amount) {
 		return nil
@@ -143,36 +114,36 @@ func (l *Limiter) tryRefuseEarly(maxWait time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if l.waitingAmount < l.status.Limit || l.earlyRefusalBudget == 0 || now.After(l.overloadEnd) {
+	if l.waitingAmount < l.status.Limit || now.After(l.overloadEnd) {
 		return false
 	}
-	l.earlyRefusalBudget--
 	l.recordRefusalLocked(now, maxWait)
 	return true
 }
 
-// RecordClientTimeout counts a granted request as refused, because its client stopped waiting before maxWait.
-func (l *Limiter) RecordClientTimeout(maxWait time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.recordRefusalLocked(time.Now(), maxWait)
-}
-
 func (l *Limiter) recordRefusalLocked(now time.Time, maxWait time.Duration) {
 	l.status.RefusalCount++
-	l.overloadEnd = now.Add(maxWait)
+	l.overloadEnd, l.newestFirstEnd = now.Add(maxWait), now.Add(maxWait)
 }
 
-func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Duration) (err error) {
+// ReportClientTimeout notes that a client left during waitTime in the queue, whose order would serve each client as it leaves.
+func (l *Limiter) ReportClientTimeout(waitTime time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.newestFirstEnd = time.Now().Add(waitTime)
+}
+
+func (l *Limiter) isOverloaded() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queue.Len() > MaxShortQueueLength || time.Now().Before(l.overloadEnd)
+}
+
+func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Duration) error {
 	w := &waiter{amount: int64(amount), arrivedAt: time.Now(), maxWait: maxWait, granted: make(chan struct{})}
 	defer requesttrace.RecordStage(ctx, w.arrivedAt, func() string { return "wait for " + l.options.Name })
-	queue := &l.unrefusable
-	var expired <-chan time.Time
-	if maxWait != 0 {
-		queue, expired = &l.queue, time.After(maxWait)
-	}
 	l.mutex.Lock()
-	element := queue.PushBack(w)
+	element := l.queue.PushBack(w)
 	l.waitingAmount += w.amount
 	l.grantWaitersLocked()
 	if l.options.MeasureDelay != nil && !l.isSampling {
@@ -180,20 +151,16 @@ func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Dur
 		time.AfterFunc(Window, l.sampleDelay)
 	}
 	l.mutex.Unlock()
-	select {
-	case <-w.granted:
+	err := WaitInQueue(ctx, w.granted, maxWait, l.isOverloaded, l.errRefused)
+	if err == nil {
 		return nil
-	case <-expired:
-		err = l.errRefused
-	case <-ctx.Done():
-		err = context.Cause(ctx)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if w.isGranted {
 		return nil
 	}
-	queue.Remove(element)
+	l.queue.Remove(element)
 	l.waitingAmount -= w.amount
 	if errors.Is(err, ErrOverloaded) {
 		l.recordRefusalLocked(time.Now(), maxWait)
@@ -211,8 +178,7 @@ func (l *Limiter) Release(amount int) {
 }
 
 func (l *Limiter) tryTakeLocked(amount int64) bool {
-	used := l.status.Used
-	if used > 0 && (used >= l.status.Limit || used+amount > l.options.Capacity) {
+	if l.status.Used >= l.status.Limit {
 		return false
 	}
 	l.status.Used += amount
@@ -220,23 +186,18 @@ func (l *Limiter) tryTakeLocked(amount int64) bool {
 }
 
 func (l *Limiter) grantWaitersLocked() {
-	for l.unrefusable.Len()+l.queue.Len() > 0 {
-		queue, next := &l.unrefusable, l.unrefusable.Front()
-		if next == nil {
-			queue, next = &l.queue, l.queue.Front()
-			// A burst or the backlog of a pause drains in order. A queue that is refusing would otherwise delay every
-			// request until its deadline.
-			if oldest := next.Value.(*waiter); time.Since(oldest.arrivedAt) > oldest.maxWait/2 && time.Now().Before(l.overloadEnd) {
-				next = queue.Back()
-			}
+	for l.queue.Len() > 0 {
+		next := l.queue.Front()
+		// A queue that is refusing would otherwise delay every request until its deadline.
+		if oldest := next.Value.(*waiter); time.Since(oldest.arrivedAt) > oldest.maxWait/2 && time.Now().Before(l.newestFirstEnd) {
+			next = l.queue.Back()
 		}
 		w := next.Value.(*waiter)
 		if !l.tryTakeLocked(w.amount) {
 			return
 		}
-		queue.Remove(next)
+		l.queue.Remove(next)
 		l.waitingAmount -= w.amount
-		l.earlyRefusalBudget = min(l.earlyRefusalBudget+earlyRefusalsPerGrant, maxEarlyRefusals)
 		w.isGranted = true
 		close(w.granted)
 	}
@@ -256,13 +217,12 @@ func (l *Limiter) RecordDelay(delay time.Duration) {
 	ratio := float64(l.options.TargetDelay) * float64(l.window.sampleCount) / float64(max(l.window.delaySum, 1))
 	var limit float64
 	if ratio < 1 {
-		l.status.LateWindowCount++
 		limit = float64(l.status.Used) * max(ratio, 1.0/maxStep)
 	} else {
 		// Holders that cause no delay, such as slow clients, may have kept the use above the limit.
 		limit = float64(max(l.status.Limit, l.status.Used)) * min(ratio, math.Pow(maxStep, float64(elapsed/Window)))
 	}
-	l.status.Limit = max(int64(min(limit, float64(l.options.Capacity))), l.options.MinLimit)
+	l.status.Limit = max(int64(min(limit, maxLimit)), l.options.GetMinLimit())
 	l.window = window{start: time.Now()}
 	l.grantWaitersLocked()
 }
@@ -271,7 +231,7 @@ func (l *Limiter) sampleDelay() {
 	l.RecordDelay(l.options.MeasureDelay())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isSampling = l.unrefusable.Len()+l.queue.Len() > 0; l.isSampling {
+	if l.isSampling = l.queue.Len() > 0; l.isSampling {
 		time.AfterFunc(Window, l.sampleDelay)
 	}
 }
@@ -281,9 +241,6 @@ func (l *Limiter) GetStatus() Status {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status := l.status
-	status.WaitingCount = l.unrefusable.Len() + l.queue.Len()
-	if oldest := l.unrefusable.Front(); oldest != nil {
-		status.LongestWait = time.Since(oldest.Value.(*waiter).arrivedAt)
-	}
+	status.WaitingCount = l.queue.Len()
 	return status
 }

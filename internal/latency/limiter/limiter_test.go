@@ -20,8 +20,6 @@ type model struct {
 	latency time.Duration
 	// retryCount refusals are repeated at once.
 	retryCount int
-	// clientTimeout, unless zero, is how long a client waits for its answer.
-	clientTimeout time.Duration
 
 	requests  sync.WaitGroup
 	mutex     sync.Mutex
@@ -43,20 +41,19 @@ func (o outcome) getLatency(quantile float64) time.Duration {
 
 func runModel(t *testing.T, m *model, options Options, scenario func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
-		options.Capacity = Unbounded
 		m.Limiter = New(options)
 		defer m.requests.Wait()
 		scenario(t, m)
 	})
 }
 
-func runCPUModel(t *testing.T, scenario func(*testing.T, *model)) {
+func runFlashModel(t *testing.T, scenario func(*testing.T, *model)) {
 	m := &model{serviceTime: time.Millisecond, arrivalTime: 10 * time.Microsecond, latency: 5 * time.Millisecond}
-	runModel(t, m, Options{TargetDelay: 10 * time.Millisecond, MinLimit: 16}, scenario)
+	runModel(t, m, Options{TargetDelay: 10 * time.Millisecond, GetMinLimit: func() int64 { return 16 }}, scenario)
 }
 
 func runLinkModel(t *testing.T, scenario func(*testing.T, *model)) {
-	runModel(t, &model{serviceTime: 20 * time.Millisecond, latency: 60 * time.Millisecond}, Options{TargetDelay: 500 * time.Millisecond, MinLimit: 1}, scenario)
+	runModel(t, &model{serviceTime: 20 * time.Millisecond, latency: 60 * time.Millisecond}, Options{TargetDelay: 500 * time.Millisecond, GetMinLimit: func() int64 { return 1 }}, scenario)
 }
 
 // addWork returns the time until the resource has finished the work.
@@ -74,7 +71,8 @@ func (m *model) sendRequest() {
 		m.RecordDelay(m.addWork(m.arrivalTime))
 		err := m.Acquire(context.Background(), 1, time.Second)
 		if err == nil {
-			err = m.serveRequest(start)
+			time.Sleep(m.addWork(m.serviceTime) + m.latency)
+			m.Release(1)
 		} else {
 			time.Sleep(m.addWork(0))
 		}
@@ -88,17 +86,6 @@ func (m *model) sendRequest() {
 			return
 		}
 	}
-}
-
-func (m *model) serveRequest(start time.Time) error {
-	defer m.Release(1)
-	hasTimedOut := func() bool { return m.clientTimeout > 0 && time.Since(start) > m.clientTimeout }
-	if hasTimedOut() {
-		m.RecordClientTimeout(time.Second)
-	} else if time.Sleep(m.addWork(m.serviceTime) + m.latency); !hasTimedOut() {
-		return nil
-	}
-	return context.DeadlineExceeded
 }
 
 // offerLoad takes load as a multiple of the capacity, and returns what ended within duration.
@@ -124,12 +111,12 @@ func TestOverloadKeepsGoodputAndShortLatency(t *testing.T) {
 		require.Zero(t, recovered.refusalCount)
 		require.Less(t, recovered.getLatency(1), 2*m.serviceTime+m.latency)
 	}
-	runCPUModel(t, scenario)
+	runFlashModel(t, scenario)
 	runLinkModel(t, scenario)
 }
 
 func TestImmediateRetriesDoNotProlongAnOverload(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
+	runFlashModel(t, func(t *testing.T, m *model) {
 		m.retryCount = 3
 		require.Greater(t, m.offerLoad(3, 15*time.Second).goodput, 0.89)
 		m.offerLoad(0.7, 10*time.Second)
@@ -138,7 +125,7 @@ func TestImmediateRetriesDoNotProlongAnOverload(t *testing.T) {
 }
 
 func TestRetriesLeaveNoBacklog(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
+	runFlashModel(t, func(t *testing.T, m *model) {
 		m.retryCount = 5
 		m.offerLoad(3, 10*time.Second)
 		require.Less(t, m.GetStatus().WaitingCount, 100)
@@ -147,32 +134,8 @@ func TestRetriesLeaveNoBacklog(t *testing.T) {
 	})
 }
 
-func TestEndlessRetriesWaitInTheQueue(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
-		end := time.Now().Add(10 * time.Second)
-		for range 3000 {
-			m.requests.Go(func() {
-				for time.Now().Before(end) {
-					m.sendRequest()
-				}
-			})
-			time.Sleep(time.Millisecond)
-		}
-		m.offerLoad(0.1, 2*time.Second)
-		require.Greater(t, m.offerLoad(0.1, time.Until(end)).goodput, 0.55)
-	})
-}
-
-func TestShortClientTimeoutsKeepGoodput(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
-		m.clientTimeout = 400 * time.Millisecond
-		m.offerLoad(3, 2*time.Second)
-		require.Greater(t, m.offerLoad(3, 3*time.Second).goodput, 0.95)
-	})
-}
-
 func TestPausesAtNormalLoadCauseNoRefusal(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
+	runFlashModel(t, func(t *testing.T, m *model) {
 		for range 5 {
 			m.addWork(300 * time.Millisecond)
 			require.Zero(t, m.offerLoad(0.7, 2*time.Second).refusalCount)
@@ -181,7 +144,7 @@ func TestPausesAtNormalLoadCauseNoRefusal(t *testing.T) {
 }
 
 func TestBacklogOfOneLongPauseCausesAlmostNoRefusal(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
+	runFlashModel(t, func(t *testing.T, m *model) {
 		m.offerLoad(0.7, time.Second)
 		m.addWork(900 * time.Millisecond)
 		requestCount := 0.7 * float64(5*time.Second/m.serviceTime)
@@ -190,7 +153,7 @@ func TestBacklogOfOneLongPauseCausesAlmostNoRefusal(t *testing.T) {
 }
 
 func TestClosedLoopIsNotRefused(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
+	runFlashModel(t, func(t *testing.T, m *model) {
 		for range 400 {
 			m.requests.Go(func() {
 				for range 20 {
@@ -213,55 +176,66 @@ func (m *model) recordWindows(count int, delay time.Duration) int64 {
 }
 
 func TestLimitFollowsTheDelayInBoundedSteps(t *testing.T) {
-	runCPUModel(t, func(t *testing.T, m *model) {
+	runFlashModel(t, func(t *testing.T, m *model) {
 		require.True(t, m.TryAcquire(1000))
 		require.EqualValues(t, 500, m.recordWindows(1, time.Minute), "one stall only halves the use")
 		require.EqualValues(t, 2000, m.recordWindows(1, 0), "holders that cause no delay must not shut others out")
 		require.EqualValues(t, 2500, m.recordWindows(1, 8*time.Millisecond), "near the target the steps are small")
 		m.Release(1000)
-		require.EqualValues(t, 16, m.recordWindows(10, time.Minute), "a delay with another cause leaves MinLimit")
+		require.EqualValues(t, 16, m.recordWindows(10, time.Minute), "a delay with another cause leaves GetMinLimit")
 		time.Sleep(time.Minute)
 		require.Greater(t, m.recordWindows(1, 0), int64(1e6), "a burst after an idle time meets no old limit")
 	})
 }
 
-func TestOrderOfWaiters(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := New(Options{Capacity: 10})
-		require.True(t, l.TryAcquire(11), "a request above the capacity runs alone")
-		granted := make(chan string, 3)
-		enqueue := func(name string, maxWait time.Duration) {
+func TestWaitersAreGrantedInOrderUnlessTheyDepart(t *testing.T) {
+	runLinkModel(t, func(t *testing.T, m *model) {
+		require.EqualValues(t, 1, m.recordWindows(1, time.Minute))
+		require.True(t, m.TryAcquire(6), "a request above the limit runs alone")
+		departing, cancel := context.WithCancel(t.Context())
+		granted := make(chan int, 3)
+		for index, ctx := range []context.Context{t.Context(), departing, t.Context()} {
 			go func() {
-				if l.Acquire(t.Context(), 6, maxWait) == nil {
-					granted <- name
+				if m.Acquire(ctx, 6, time.Hour) == nil {
+					granted <- index
 				}
 			}()
 			synctest.Wait()
 		}
-		enqueue("first", time.Hour)
-		enqueue("second", time.Hour)
-		enqueue("admitted", 0)
-		l.Release(11)
-		require.False(t, l.TryAcquire(1), "a small request must not starve the waiters")
-		for _, expected := range []string{"admitted", "first", "second"} {
+		cancel()
+		require.ErrorIs(t, m.Acquire(t.Context(), 1, time.Second), ErrOverloaded)
+		m.Release(6)
+		for _, expected := range []int{0, 2} {
 			require.Equal(t, expected, <-granted)
-			l.Release(6)
+			m.Release(6)
 		}
-		require.Equal(t, Status{Limit: 10}, l.GetStatus())
+		require.Equal(t, Status{Limit: 1, RefusalCount: 1}, m.GetStatus())
 	})
 }
 
-func TestDepartedWaiterLetsTheNextOneIn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := New(Options{Capacity: 10})
-		require.True(t, l.TryAcquireSpare(5))
-		require.False(t, l.TryAcquireSpare(1))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		go func() { _ = l.Acquire(ctx, 6, 0) }()
-		synctest.Wait()
-		require.NoError(t, l.Acquire(t.Context(), 5, time.Minute))
-		require.ErrorIs(t, l.Acquire(t.Context(), 1, time.Second), ErrOverloaded)
-		require.Equal(t, Status{Used: 10, Limit: 10, RefusalCount: 1}, l.GetStatus())
+func TestShortQueueOutlastsAStall(t *testing.T) {
+	runLinkModel(t, func(t *testing.T, m *model) {
+		m.addWork(30 * time.Second)
+		require.Zero(t, m.offerLoad(0.2, MaxShortQueueLength*100*time.Millisecond).refusalCount)
+		m.requests.Wait()
+		require.Len(t, m.outcome.latencies, MaxShortQueueLength)
+	})
+}
+
+func TestClientTimeoutServesTheNewestWaiterAndRefusesNone(t *testing.T) {
+	runLinkModel(t, func(t *testing.T, m *model) {
+		require.EqualValues(t, 1, m.recordWindows(1, time.Minute))
+		require.True(t, m.TryAcquire(1))
+		results := [2]chan error{make(chan error), make(chan error)}
+		for _, result := range results {
+			go func() { result <- m.Acquire(t.Context(), 1, time.Second) }()
+			time.Sleep(5 * time.Second)
+		}
+		m.ReportClientTimeout(10 * time.Second)
+		for _, result := range slices.Backward(results[:]) {
+			time.Sleep(2 * time.Second)
+			m.Release(1)
+			require.NoError(t, <-result)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,9 @@ const (
 
 // Trace is a context that never ends, and that the contexts derived from it find. The zero value is ready to use.
 type Trace struct {
+	// IsBatch is set for a request that yields to ordinary traffic.
+	IsBatch atomic.Bool
+
 	mutex  sync.Mutex
 	stages []string
 }
@@ -38,6 +42,12 @@ func (t *Trace) Value(key any) any {
 		return t
 	}
 	return nil
+}
+
+// IsBatch reports whether ctx belongs to a request of batch traffic.
+func IsBatch(ctx context.Context) bool {
+	t, isTraced := ctx.Value(traceKey{}).(*Trace)
+	return isTraced && t.IsBatch.Load()
 }
 
 // RecordStage notes a stage that began at start, if it was slow and ctx has a trace. Only then does it call describe.

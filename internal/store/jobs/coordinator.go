@@ -35,8 +35,16 @@ func sumProgress(outputs []*output) (doneBytes, totalBytes int64) {
 	return min(doneBytes, totalBytes), totalBytes
 }
 
-// runJob serves protocol.RunJob.
-func (r *Runner) runJob(ctx context.Context, job protocol.Job) (protocol.JobResult, error) {
+func (r *Runner) serveJob(ctx context.Context, job protocol.Job) (protocol.JobResult, error) {
+	return r.runJob(ctx, job, r.getResources(job.Priority))
+}
+
+// serveResyncJob has its own resources, so that it delays no demotion, which frees flash for uploads.
+func (r *Runner) serveResyncJob(ctx context.Context, job protocol.Job) (protocol.JobResult, error) {
+	return r.runJob(ctx, job, r.resyncs)
+}
+
+func (r *Runner) runJob(ctx context.Context, job protocol.Job, resources jobResources) (protocol.JobResult, error) {
 	if err := validateJob(job, r.endpoint.Site); err != nil {
 		return protocol.JobResult{}, err
 	}
@@ -47,18 +55,13 @@ func (r *Runner) runJob(ctx context.Context, job protocol.Job) (protocol.JobResu
 		return protocol.JobResult{}, err
 	}
 	defer r.removeJob(job.ID)
-	// A repair does not queue behind rewrites, which may take hours under load.
-	slots := r.jobSlots
-	if job.Priority <= metadata.PriorityRepair {
-		slots = r.repairSlots
-	}
-	if err := slots.Acquire(ctx, 1); err != nil {
+	if err := resources.slots.Acquire(ctx, 1); err != nil {
 		return protocol.JobResult{}, err
 	}
-	defer slots.Release(1)
+	defer resources.slots.Release(1)
 
 	start := time.Now()
-	result, err := r.executeJob(ctx, job, running)
+	result, err := r.executeJob(ctx, job, running, resources)
 	r.metrics.countJob(job.Kind, err)
 	logger := r.logger.With("job", job.ID, "kind", kindLabels[job.Kind], "volume", job.Volume, "duration", time.Since(start))
 	if err != nil {
@@ -67,6 +70,14 @@ func (r *Runner) runJob(ctx context.Context, job protocol.Job) (protocol.JobResu
 	}
 	logger.Info("job finished", "missing_count", result.Shards[0].Info.MissingCount)
 	return result, nil
+}
+
+// getResources keeps a repair from queueing behind rewrites, which may take hours under load.
+func (r *Runner) getResources(priority metadata.JobPriority) jobResources {
+	if priority <= metadata.PriorityRepair {
+		return r.repairs
+	}
+	return r.rewrites
 }
 
 func (r *Runner) addJob(id cluster.JobID, running *runningJob) error {
@@ -87,22 +98,29 @@ func (r *Runner) removeJob(id cluster.JobID) {
 	r.metrics.runningJobs.Dec()
 }
 
-func (r *Runner) executeJob(ctx context.Context, job protocol.Job, running *runningJob) (protocol.JobResult, error) {
+func (r *Runner) executeJob(ctx context.Context, job protocol.Job, running *runningJob, resources jobResources) (protocol.JobResult, error) {
 	var holders []cluster.Endpoint
 	for _, existing := range job.Sources {
 		holders = append(holders, existing.Endpoint)
 	}
-	sources := r.sources.OpenSet(source.Options{
-		Volume: job.Volume, Salt: job.Salt, Priority: job.Priority, Holders: holders, ReportBadNeedle: r.sources.ReportBadNeedle,
-	})
+	options := source.Options{Volume: job.Volume, Salt: job.Salt, Priority: job.Priority, Holders: holders, ReportBadNeedle: r.sources.ReportBadNeedle}
+	if resources.linkThrottle != nil {
+		options.AwaitLinkBytes, options.DecodesRemotely = resources.linkThrottle.awaitBytes, true
+	}
+	sources := r.sources.OpenSet(options)
 	planned, err := makePlan(ctx, job, sources, &running.scannedBytes)
 	if err != nil {
 		return protocol.JobResult{}, fmt.Errorf("plan: %w", err)
 	}
+	grant, depth, err := acquireJobMemory(ctx, resources.memory, planned, sources)
+	if err != nil {
+		return protocol.JobResult{}, err
+	}
+	defer grant.Release()
 	outputs := make([]*output, len(job.Targets))
 	for position, target := range job.Targets {
 		info := planned.getInfo(target)
-		outputs[position] = &output{info: info, areaBytes: getAreaBytes(planned.getIndexes(info)), pieces: make(chan piece, outputDepth)}
+		outputs[position] = &output{info: info, areaBytes: getAreaBytes(planned.getIndexes(info)), pieces: make(chan piece, depth)}
 	}
 	r.mutex.Lock()
 	running.outputs = outputs
@@ -119,7 +137,7 @@ func (r *Runner) executeJob(ctx context.Context, job protocol.Job, running *runn
 func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *source.Set, outputs []*output) ([]metadata.ShardReport, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go r.cancelWhenStalled(ctx, cancel, outputs)
+	go r.cancelWhenStalled(ctx, cancel, sources, outputs)
 
 	job := planned.job
 	shards := make([]metadata.ShardReport, len(outputs))
@@ -131,7 +149,7 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 	for position, target := range job.Targets {
 		request := BuildRequest{
 			Job: job.ID, Priority: job.Priority, Coordinator: r.endpoint,
-			Process: target.Process, Disk: target.Disk, Info: outputs[position].info,
+			Process: target.Process, Disk: target.Disk, Info: outputs[position].info, Purged: planned.purged,
 		}
 		for _, kept := range planned.getIndexes(request.Info) {
 			request.Indexes = append(request.Indexes, kept.AppendTo(nil))
@@ -145,14 +163,16 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 	return shards, group.Wait()
 }
 
-// cancelWhenStalled watches the sum of the targets' progress. One stalled target soon stops all the others.
-func (r *Runner) cancelWhenStalled(ctx context.Context, cancel context.CancelCauseFunc, outputs []*output) {
+// cancelWhenStalled watches the sum of the targets' progress, and the reads across the link, which a small budget may
+// keep from completing a window for minutes. One stalled target soon stops both.
+func (r *Runner) cancelWhenStalled(ctx context.Context, cancel context.CancelCauseFunc, sources *source.Set, outputs []*output) {
 	timeout := r.stallTimeout
 	lastBytes, changedAt := int64(0), time.Now()
 	for ctx.Err() == nil {
 		wakeup.Sleep(ctx, r.getReportInterval())
-		if doneBytes, totalBytes := sumProgress(outputs); doneBytes != lastBytes {
-			lastBytes, changedAt = doneBytes, time.Now()
+		doneBytes, totalBytes := sumProgress(outputs)
+		if byteCount := doneBytes + sources.CountLinkBytes(); byteCount != lastBytes {
+			lastBytes, changedAt = byteCount, time.Now()
 		} else if time.Since(changedAt) > timeout {
 			cancel(fmt.Errorf("no progress for %v at %d of %d bytes", timeout, doneBytes, totalBytes))
 		}

@@ -49,6 +49,13 @@ func (r *Runner) readHeaders(ctx context.Context, request protocol.ReadHeadersRe
 			return response, err
 		}
 		response.Headers, pending = append(response.Headers, headers...), pending[max(len(headers), 1):]
+		for index := 0; request.IncludesAttributes && index < len(headers); index++ {
+			attributes, err := sources.ReadAttributes(ctx, headers[index])
+			if err != nil && errcode.GetCode(err) != errcode.Corrupt {
+				return response, err
+			}
+			response.Attributes = append(response.Attributes, attributes)
+		}
 	}
 	return response, nil
 }

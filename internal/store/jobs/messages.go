@@ -26,6 +26,8 @@ type BuildRequest struct {
 	Info        cluster.ShardInfo    `cbor:"Info"`
 	// Indexes holds the shard's encoded index, or for parity those of the four data fragments.
 	Indexes [][]byte `cbor:"Indexes"`
+	// Purged has the needles of the stripe that are blank records.
+	Purged metadata.NeedleSet `cbor:"Purged,omitzero"`
 }
 
 type pullRequest struct {

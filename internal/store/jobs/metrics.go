@@ -18,6 +18,7 @@ type metrics struct {
 	jobs         *prometheus.CounterVec
 	runningJobs  prometheus.Gauge
 	writtenBytes prometheus.Counter
+	purgeBytes   prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -27,6 +28,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "haystore_jobs_total", Help: "Jobs that this store coordinated.",
 		}, []string{"kind", "outcome"}),
 		runningJobs: factory.NewGauge(prometheus.GaugeOpts{Name: "haystore_jobs_running", Help: "Jobs that this store is coordinating or has queued."}),
+		purgeBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "haystore_purge_bytes_total", Help: "Bytes that purges in place transferred in the data files that they changed.",
+		}),
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "haystore_job_written_bytes_total", Help: "Bytes that jobs wrote to this store.",
 		}),

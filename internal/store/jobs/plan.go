@@ -29,11 +29,14 @@ type plan struct {
 	// missingCount goes into every target's superblock, and suspectedTail into the job's result.
 	missingCount  uint32
 	suspectedTail metadata.NeedleSet
+	// purged has the needles of an existing stripe that the targets get as blank records.
+	purged metadata.NeedleSet
 }
 
 func (p *plan) getInfo(target metadata.JobTarget) cluster.ShardInfo {
 	info := cluster.ShardInfo{
 		Volume: p.job.Volume, Shard: target.Shard, Salt: p.job.Salt, Generation: p.generation, MissingCount: p.missingCount, ExpiresUnix: p.job.ExpiresUnix,
+		StoredWriter: p.job.StoredWriter,
 	}
 	if p.job.Kind != metadata.BuildReplicas {
 		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, target.Fragment, p.stripe
@@ -141,7 +144,7 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set, scannedByte
 	return lengths, nil
 }
 
-// planRebuild ignores tombstones: parity covers a deleted needle until the whole stripe is rewritten.
+// planRebuild ignores tombstones: parity covers a deleted needle until it is purged.
 func planRebuild(ctx context.Context, job protocol.Job, sources *source.Set) (*plan, error) {
 	position := slices.IndexFunc(job.Sources, func(candidate protocol.JobSource) bool {
 		return candidate.Report.Info.Form != cluster.Replica && candidate.Report.Info.Stripe.ID == job.Stripe
@@ -161,5 +164,8 @@ func planRebuild(ctx context.Context, job protocol.Job, sources *source.Set) (*p
 			}
 		}
 	}
+	purged := sources.ListPurgedNeedles(ctx, planned.stripe)
+	planned.purged = metadata.NewNeedleSet(purged)
+	sources.UseBlankRecords(purged)
 	return planned, nil
 }

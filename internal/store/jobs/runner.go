@@ -1,4 +1,4 @@
-// Package jobs builds shards for the directory's repair, compaction and conversion jobs.
+// Package jobs builds shards for the directory's repair, compaction and conversion jobs, and purges shards in place.
 //
 // Every job is the same pipeline. The coordinator plans the targets' indexes, reads each planned needle from
 // whichever shard has it intact (package source), lays the records out in windows and encodes parity. Each target
@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -29,10 +29,12 @@ import (
 // Options are the settings and dependencies of a Runner. services.Config describes the settings.
 type Options struct {
 	MaxJobs      int
+	Memory       *memory.Budget
 	StallTimeout time.Duration
 	Store        *store.Store
 	Sources      *source.Opener
 	Client       *rpc.Client
+	Directory    *rpc.DirectoryClient
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
 }
@@ -47,7 +49,7 @@ type Runner struct {
 	logger       *slog.Logger
 	metrics      *metrics
 
-	jobSlots, repairSlots *semaphore.Weighted
+	rewrites, repairs, resyncs jobResources
 
 	mutex sync.Mutex
 	jobs  map[cluster.JobID]*runningJob
@@ -55,21 +57,26 @@ type Runner struct {
 
 // NewRunner returns a runner that does nothing until it is called.
 func NewRunner(options Options) *Runner {
+	resyncs := newJobResources("resync", options)
+	resyncs.linkThrottle = newLinkThrottle(options.Directory)
 	return &Runner{
 		stallTimeout: options.StallTimeout, store: options.Store, sources: options.Sources, endpoint: options.Store.GetNode().Endpoint,
 		client: options.Client, logger: options.Logger, metrics: newMetrics(options.Registerer),
-		jobSlots: semaphore.NewWeighted(int64(options.MaxJobs)), repairSlots: semaphore.NewWeighted(int64(options.MaxJobs)),
+		rewrites: newJobResources("rewrite", options), repairs: newJobResources("repair", options), resyncs: resyncs,
 		jobs: map[cluster.JobID]*runningJob{},
 	}
 }
 
 // RegisterHandlers makes server serve the directory's calls, and those between a job's coordinator and targets.
 func (r *Runner) RegisterHandlers(server *rpc.Server) {
-	rpc.Handle(server, protocol.RunJob, r.runJob)
+	rpc.Handle(server, protocol.RunJob, r.serveJob)
+	rpc.Handle(server, protocol.RunResyncJob, r.serveResyncJob)
+	rpc.Handle(server, protocol.PurgeShard, r.purgeShard)
 	rpc.Handle(server, BuildShard, r.serveBuild)
 	rpc.Handle(server, reportBuild, r.serveBuildReport)
 	rpc.HandlePayload(server, pullOutput, r.servePull)
 	rpc.Handle(server, protocol.ReadHeaders, r.readHeaders)
+	rpc.Handle(server, protocol.ListUsedRegisters, r.listUsedRegisters)
 	rpc.Handle(server, protocol.FindNeedle, r.findNeedle)
 }
 

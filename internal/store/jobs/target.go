@@ -46,6 +46,7 @@ func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (metadata
 	}
 	defer func() { _ = build.Abort() }() // if this fails, the next mount removes the file
 	build.SetIndexes(indexes...)
+	build.SetPurged(request.Purged.ToBitmap())
 	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
 		return metadata.ShardReport{}, err
 	}

@@ -52,8 +52,8 @@ type Client struct {
 	logger      *slog.Logger
 	simulation  Simulation
 	renewals    *prometheus.CounterVec
-	// wakeup is for the renewals, and reportWakeup for reportTombstones.
-	wakeup, reportWakeup wakeup.Signal
+	// wakeup is for the renewals, reportWakeup for machine.unreported, and inTransitWakeup for machine.inTransit.
+	wakeup, reportWakeup, inTransitWakeup wakeup.Signal
 
 	mutex   sync.Mutex
 	machine *machine
@@ -65,7 +65,8 @@ type Client struct {
 
 // NewClient returns a client, which gets no lease before Run.
 func NewClient(options Options) *Client {
-	c := &Client{site: options.Site, logger: options.Logger, wakeup: wakeup.NewSignal(), reportWakeup: wakeup.NewSignal(), granted: make(chan struct{})}
+	c := &Client{site: options.Site, logger: options.Logger, granted: make(chan struct{})}
+	c.wakeup, c.reportWakeup, c.inTransitWakeup = wakeup.NewSignal(), wakeup.NewSignal(), wakeup.NewSignal()
 	c.clock, c.simulation = options.Clock, options.Simulation
 	c.directories[options.Site], c.directories[options.Site.GetPeer()] = options.Directory, options.PeerDirectory
 	random := rand.New(rand.NewPCG(cluster.NewRandomID[uint64](), cluster.NewRandomID[uint64]()))
@@ -146,9 +147,10 @@ func (c *Client) awaitFirstLease(ctx context.Context, volume *Volume) {
 
 // Run renews the leases until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	var reporter sync.WaitGroup
-	defer reporter.Wait()
-	reporter.Go(func() { c.reportTombstones(ctx) })
+	var reporters sync.WaitGroup
+	defer reporters.Wait()
+	reporters.Go(func() { c.drainQueue(ctx, c.machine.unreported, c.reportWakeup, c.reportTombstones) })
+	reporters.Go(func() { c.drainQueue(ctx, c.machine.inTransit, c.inTransitWakeup, c.verifyInTransit) })
 	watcher := watcher{client: c, renewed: wakeup.NewSignal()}
 	defer watcher.stopWatching()
 	for ctx.Err() == nil {
@@ -200,6 +202,9 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 	}
 	if len(c.machine.unreported) > 0 {
 		c.reportWakeup.Notify()
+	}
+	if len(c.machine.inTransit) > 0 {
+		c.inTransitWakeup.Notify()
 	}
 	c.mutex.Unlock()
 

@@ -42,7 +42,10 @@ type machine struct {
 	// trackers has one element for each disk.
 	trackers []*tracker
 	// unreported has the tombstones that a directory was found to lack.
-	unreported map[cluster.VolumeID]*roaring.Bitmap
+	unreported tombstoneQueue
+	// inTransit has those that this site's directory lacks, of volumes that had leases only from the other site's. That
+	// one probably has yet to send them with their history, which a report would mark as lost.
+	inTransit tombstoneQueue
 	// unverified lists the volumes whose cursors come from a file, until all their tombstones have been fetched once.
 	unverified []*Volume
 	// mark is the latest cursor from this site's directory. Heartbeats carry it, so that a rollback shows at once.
@@ -104,7 +107,8 @@ func newMachine(localSite cluster.Site, memberCounts [2]int, random *rand.Rand) 
 		pageSize:          maxPageSize,
 		costlyVolumeCount: minCostlyVolumeCount,
 		volumes:           map[cluster.VolumeID]*Volume{},
-		unreported:        map[cluster.VolumeID]*roaring.Bitmap{},
+		unreported:        tombstoneQueue{},
+		inTransit:         tombstoneQueue{},
 	}
 }
 

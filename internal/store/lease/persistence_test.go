@@ -168,10 +168,10 @@ func TestRestoredDirectoryLearnsWhatOnlyTheDisksHave(t *testing.T) {
 			p.restartProcess()
 			p.runFor(time.Minute, func() { p.saveChanges(&p.disks[p.random.IntN(len(p.disks))]) })
 		}
-		reported := p.machine.listUnreported()
+		reported := p.machine.unreported.listPage()
 		require.Subset(t, slices.Concat(backup, reported), expected, "seed %d", seed)
 		reportedCount += len(reported)
-		p.machine.completeReport(reported)
+		p.machine.unreported.removePage(reported)
 		require.Empty(t, p.machine.unreported)
 	}
 	require.Greater(t, reportedCount, 150)

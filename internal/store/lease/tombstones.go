@@ -20,9 +20,15 @@ type tombstonePage [pageBits / wordBits]atomic.Uint64
 // at most about one bit per needle, and nothing for a page without tombstones.
 type tombstoneSet struct {
 	pages atomic.Pointer[[]atomic.Pointer[tombstonePage]]
+	// marks has the sparse sequences from cluster.MaxNeedleCount on, for which pages would be large. It is copied on write.
+	marks atomic.Pointer[roaring.Bitmap]
 }
 
 func (s *tombstoneSet) contains(sequence cluster.Sequence) bool {
+	if sequence >= cluster.MaxNeedleCount {
+		marks := s.marks.Load()
+		return marks != nil && marks.Contains(uint32(sequence))
+	}
 	pages := s.pages.Load()
 	if pages == nil || int(sequence/pageBits) >= len(*pages) {
 		return false
@@ -32,6 +38,12 @@ func (s *tombstoneSet) contains(sequence cluster.Sequence) bool {
 }
 
 func (s *tombstoneSet) addBitmap(bitmap *roaring.Bitmap) {
+	if !bitmap.IsEmpty() && bitmap.Maximum() >= cluster.MaxNeedleCount {
+		marks := roaring.Or(s.copyMarks(), bitmap)
+		marks.RemoveRange(0, cluster.MaxNeedleCount)
+		defer s.marks.Store(marks) // a mark follows the tombstones that it refers to
+		bitmap = roaring.AndNot(bitmap, marks)
+	}
 	if bitmap.IsEmpty() {
 		return
 	}
@@ -52,7 +64,7 @@ func (s *tombstoneSet) addBitmap(bitmap *roaring.Bitmap) {
 
 // getBitmap returns at least the tombstones that were added before the call.
 func (s *tombstoneSet) getBitmap() *roaring.Bitmap {
-	bitmap, pages := roaring.New(), s.pages.Load()
+	bitmap, pages := s.copyMarks(), s.pages.Load()
 	if pages == nil {
 		return bitmap
 	}
@@ -71,6 +83,13 @@ func (s *tombstoneSet) getBitmap() *roaring.Bitmap {
 		bitmap.AddMany(sequences)
 	}
 	return bitmap
+}
+
+func (s *tombstoneSet) copyMarks() *roaring.Bitmap {
+	if marks := s.marks.Load(); marks != nil {
+		return marks.Clone()
+	}
+	return roaring.New()
 }
 
 func (s *tombstoneSet) growPages(pageCount int) []atomic.Pointer[tombstonePage] {

@@ -60,7 +60,7 @@ func (t *tracker) loadEntry(saved tombstonefile.Entry, now clock.Instant) {
 	tracked := t.trackVolume(saved.Volume, now)
 	tracked.state = saved.State
 	if isKnown { // its cursors exist already, so no comparison with a directory would cover this disk's tombstones
-		m.queueUnreported(tracked.Volume, roaring.AndNot(saved.Tombstones, tracked.tombstones.getBitmap()))
+		m.unreported.addTombstones(saved.Volume, roaring.AndNot(saved.Tombstones, tracked.tombstones.getBitmap()))
 	} else if saved.State == tombstonefile.Complete {
 		tracked.cursors[m.failover.localSite] = t.cursor
 		m.unverified = append(m.unverified, tracked.Volume)
@@ -109,7 +109,7 @@ func (t *tracker) takeChanges() (frame tombstonefile.Frame, isDue bool) {
 		t.uncomparedEmptied = slices.Clone(t.emptied)
 	}
 	for id, tracked := range t.volumes {
-		state, isUnreported := tracked.state, m.unreported[id] != nil
+		state, isUnreported := tracked.state, m.unreported[id] != nil || m.inTransit[id] != nil
 		switch {
 		case tracked.shardCount == 0 && !isUnreported && tracked.isLeased(tracked.removedAt.Add(protocol.LeaseDuration)):
 			// The lease began after the removal, so the volume has the tombstones that caused it.

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"math"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -22,8 +23,12 @@ const emptiedPageSize = 64
 // advanceCursor records that the volume has reached a cursor by receiving some tombstones. These are all that the
 // directory has if the previous cursor is of another incarnation.
 func (m *machine) advanceCursor(volume *Volume, site cluster.Site, reached metadata.Cursor, received *roaring.Bitmap) {
-	if volume.cursors[site].Incarnation != reached.Incarnation {
-		m.queueUnreported(volume, roaring.AndNot(volume.tombstones.getBitmap(), received))
+	if previous := volume.cursors[site].Incarnation; previous != reached.Incarnation {
+		queue := m.unreported
+		if site == m.failover.localSite && previous == 0 && volume.cursors[site.GetPeer()].Incarnation != 0 {
+			queue = m.inTransit
+		}
+		queue.addTombstones(volume.id, roaring.AndNot(volume.tombstones.getBitmap(), received))
 	}
 	volume.cursors[site] = reached
 }
@@ -38,16 +43,19 @@ func (t *tracker) compareEmptied() {
 	}
 }
 
-func (m *machine) queueUnreported(volume *Volume, tombstones *roaring.Bitmap) {
-	if queued := m.unreported[volume.id]; queued != nil {
+// tombstoneQueue has the tombstones that wait for a call.
+type tombstoneQueue map[cluster.VolumeID]*roaring.Bitmap
+
+func (q tombstoneQueue) addTombstones(id cluster.VolumeID, tombstones *roaring.Bitmap) {
+	if queued := q[id]; queued != nil {
 		queued.Or(tombstones)
 	} else if !tombstones.IsEmpty() {
-		m.unreported[volume.id] = tombstones
+		q[id] = tombstones
 	}
 }
 
-func (m *machine) listUnreported() (needles []cluster.NeedleKey) {
-	for id, tombstones := range m.unreported {
+func (q tombstoneQueue) listPage() (needles []cluster.NeedleKey) {
+	for id, tombstones := range q {
 		for sequence := range roaring.Values(tombstones) {
 			if needles = append(needles, cluster.NeedleKey{Volume: id, Sequence: cluster.Sequence(sequence)}); len(needles) == maxPageSize {
 				return needles
@@ -57,37 +65,67 @@ func (m *machine) listUnreported() (needles []cluster.NeedleKey) {
 	return needles
 }
 
-// completeReport takes a result of listUnreported that both directories have committed.
-func (m *machine) completeReport(needles []cluster.NeedleKey) {
+// removePage takes a result of listPage.
+func (q tombstoneQueue) removePage(needles []cluster.NeedleKey) {
 	for _, key := range needles {
-		tombstones := m.unreported[key.Volume]
+		tombstones := q[key.Volume]
 		if tombstones.Remove(uint32(key.Sequence)); tombstones.IsEmpty() {
-			delete(m.unreported, key.Volume)
+			delete(q, key.Volume)
 		}
 	}
 }
 
-// reportTombstones sends the unreported tombstones to the site's directory until ctx ends.
-func (c *Client) reportTombstones(ctx context.Context) {
+// drainQueue repeats sendPage for each page of queue until it succeeds, and returns when ctx ends.
+func (c *Client) drainQueue(ctx context.Context, queue tombstoneQueue, queued wakeup.Signal, sendPage func(context.Context, []cluster.NeedleKey) error) {
 	for ctx.Err() == nil {
 		c.mutex.Lock()
-		needles := c.machine.listUnreported()
+		needles := queue.listPage()
 		c.mutex.Unlock()
 		if len(needles) == 0 {
-			c.reportWakeup.WaitIndefinitely(ctx)
+			queued.WaitIndefinitely(ctx)
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, maxCallTimeout)
-		_, err := rpc.CallDirectory(callCtx, c.directories[c.site], protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles})
+		err := sendPage(callCtx, needles)
 		cancel()
 		if err != nil {
 			c.logger.Debug("cannot report tombstones that a directory lacks", "error", err)
 			wakeup.Sleep(ctx, maxBackoff)
 			continue
 		}
-		c.logger.Info("reported tombstones that a directory lacked", "needle_count", len(needles))
 		c.mutex.Lock()
-		c.machine.completeReport(needles)
+		queue.removePage(needles)
 		c.mutex.Unlock()
 	}
+}
+
+// reportTombstones returns nil once both directories have committed needles.
+func (c *Client) reportTombstones(ctx context.Context, needles []cluster.NeedleKey) error {
+	_, err := rpc.CallDirectory(ctx, c.directories[c.site], protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles, IsFromStore: true})
+	if err == nil {
+		c.logger.Info("reported tombstones that a directory lacked", "needle_count", len(needles))
+	}
+	return err
+}
+
+// verifyInTransit queues a report of those needles whose tombstones the other site's directory lacks too.
+func (c *Client) verifyInTransit(ctx context.Context, needles []cluster.NeedleKey) error {
+	request := protocol.EarlierDeletesRequest{Needles: needles, BeforeUnix: math.MaxInt64}
+	deleted, err := rpc.CallDirectory(ctx, c.directories[c.site.GetPeer()], protocol.FindEarlierDeletes, request)
+	if err != nil {
+		return err
+	}
+	isInTransit := map[cluster.NeedleKey]bool{}
+	for _, key := range deleted.Needles {
+		isInTransit[key] = true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, key := range needles {
+		if !isInTransit[key] {
+			c.machine.unreported.addTombstones(key.Volume, roaring.BitmapOf(uint32(key.Sequence)))
+		}
+	}
+	c.reportWakeup.Notify()
+	return nil
 }

@@ -41,7 +41,7 @@ func TestStoreThatLeasedFromTheOtherSiteReportsToItsRebuiltDirectory(t *testing.
 	p.runAndSave()
 	p.setSiteSilent(cluster.SiteA, false)
 	p.runAndSave()
-	require.Equal(t, []cluster.NeedleKey{takenDown}, p.machine.listUnreported())
+	require.Equal(t, []cluster.NeedleKey{takenDown}, p.machine.unreported.listPage())
 }
 
 func TestTombstonesOfAnEmptiedVolumeReachARestoredDirectory(t *testing.T) {
@@ -60,8 +60,8 @@ func TestTombstonesOfAnEmptiedVolumeReachARestoredDirectory(t *testing.T) {
 			p.setLogs()
 			p.rebuildSite(&p.sites[cluster.SiteA])
 			p.runAndSave()
-			require.Equal(t, expected, p.machine.listUnreported())
-			p.machine.completeReport(expected)
+			require.Equal(t, expected, p.machine.unreported.listPage())
+			p.machine.unreported.removePage(expected)
 			p.runAndSave()
 			require.Len(t, disk.tracker.emptied, 1)
 			require.NotContains(t, p.machine.volumes, first.Volume)

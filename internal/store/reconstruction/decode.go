@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/config/units"
@@ -14,8 +16,10 @@ import (
 	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -26,12 +30,10 @@ const (
 	// that the memory budget also bounds the number of reads.
 	decodeBufferCount = cluster.StripeFragments
 	minDecodeBytes    = 32 << 10
-	// maxDecodeBytes exceeds the length of the largest record.
-	maxDecodeBytes = needle.MaxContentLength + needle.ChunkSize
 	// windowInputBytes holds the ranges from which one window is decoded.
 	windowInputBytes = (decodeBufferCount - 1) * maxWindowBytes
 	// MinMemory admits a read of the largest record.
-	MinMemory = units.Bytes(maxDecodeBytes + windowInputBytes)
+	MinMemory = units.Bytes(memory.MaxRecordBytes + windowInputBytes)
 	// maxReportedNeedles bounds the reports that one corrupt range causes.
 	maxReportedNeedles = 8
 )
@@ -45,6 +47,8 @@ type degradedRead struct {
 	// The range to decode is extent of the data fragment lost.
 	lost   int
 	extent index.Extent
+	// peerPurged, once loaded, has the needles that the other parity fragment has purged.
+	peerPurged *roaring.Bitmap
 }
 
 // serveDecode serves protocol.DecodeNeedle.
@@ -117,7 +121,7 @@ func (d *degradedRead) locateRange() (err error) {
 	}
 	d.lost = d.parity.GetInfo().Stripe.FindFragment(read.Needle.Sequence)
 	record, _ := d.indexes[d.lost].Locate(read.Needle.Sequence)
-	if record.Length == 0 {
+	if record.Length == 0 || d.parity.ListPurgedNeedles().Contains(uint32(read.Needle.Sequence)) {
 		return errcode.ErrNotHeld // only a tombstone is evidence of a delete
 	}
 	if read.Offset < 0 || read.Length < 0 || int64(read.Offset) > record.Length-int64(read.Length) {
@@ -128,20 +132,24 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
-	windows := listWindows(needle.Span{Offset: d.request.Read.Offset, Length: d.request.Read.Length}, d.Memory)
+	windows := listWindows(needle.Span{Offset: d.request.Read.Offset, Length: d.request.Read.Length}, units.Bytes(d.memory.GetStatus().Limit))
 	memoryBytes := decodeBufferCount * max(int(d.extent.Length), minDecodeBytes)
 	if len(windows) > 1 {
 		memoryBytes = int(d.extent.Length) + windowInputBytes
 	}
-	if err := d.memory.AcquireForRead(ctx, memoryBytes, d.request.Read.MaxWait); err != nil {
+	grant, err := d.memory.AcquireForRead(ctx, memoryBytes, d.request.Read.MaxWait)
+	if err != nil {
 		return buffer.Ref{}, err
 	}
-	defer d.memory.Release(memoryBytes)
+	defer grant.Release()
 	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
 	defer cancel()
 	output := buffer.Get(int(d.extent.Length))
-	err := d.decodeWindows(ctx, windows, output.Bytes)
+	err = d.decodeWindows(ctx, windows, output.Bytes)
 	if err == nil {
+		if read := d.request.Read; read.Offset == 0 && read.Length >= needle.HeaderSize {
+			needle.ClearInvalidHeader(output.Bytes, read.Needle, d.parity.GetInfo().Salt)
+		}
 		return d.chargeReply(ctx, d.request.Read.Needle.Volume, output)
 	}
 	output.Release()
@@ -189,7 +197,34 @@ func (d *degradedRead) decodeExtent(ctx context.Context, output []byte) (lateFra
 			}
 		}
 	}
+	if errors.Is(err, needle.ErrCorrupt) && d.loadPeerPurged(ctx, gathered.arrived) {
+		err = d.decodeVerified(gathered, output)
+	}
 	return gathered.pending, err
+}
+
+// loadPeerPurged returns false unless the other parity fragment has arrived. The two differ only during a purge.
+func (d *degradedRead) loadPeerPurged(ctx context.Context, arrived []int) bool {
+	info := d.parity.GetInfo()
+	for _, fragment := range arrived {
+		if fragment >= cluster.DataFragments && fragment != int(info.Fragment) {
+			d.peerPurged = d.Sources.OpenSet(source.Options{
+				Volume: info.Volume, Salt: info.Salt, Holders: d.request.Holders[fragment:][:1],
+				IsUsable: func(other cluster.ShardInfo) bool { return int(other.Fragment) == fragment },
+			}).ListPurgedNeedles(ctx, info.Stripe)
+		}
+	}
+	return d.peerPurged != nil
+}
+
+func (d *degradedRead) newDecoder() erasure.PurgedStripe {
+	info, purged := d.parity.GetInfo(), d.parity.ListPurgedNeedles()
+	decoder := erasure.PurgedStripe{Volume: info.Volume, Salt: info.Salt, Indexes: d.indexes}
+	for parity := range decoder.Purged {
+		decoder.Purged[parity] = cmp.Or(d.peerPurged, purged)
+	}
+	decoder.Purged[info.Fragment-cluster.DataFragments] = purged
+	return decoder
 }
 
 // listFragments lists the fragments that can be read: this one, then data before the other parity.
@@ -235,7 +270,7 @@ func (d *degradedRead) readRange(ctx context.Context, fragment int, maxWait time
 // decodeVerified decodes from each choice of four of the gathered ranges until the result verifies.
 func (d *degradedRead) decodeVerified(gathered *fragmentFetch, output []byte) (err error) {
 	for attempt, combination := range erasure.ListCombinations(gathered.arrived) {
-		if err = cmp.Or(erasure.Decode(gathered.selectRanges(combination), d.lost, output), d.verifyRange(output)); err != nil {
+		if err = cmp.Or(d.newDecoder().Decode(gathered.selectRanges(combination), d.extent.Offset, d.lost, output), d.verifyRange(output)); err != nil {
 			continue
 		}
 		for _, fragment := range gathered.arrived {

@@ -10,7 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/latency/hedge"
-	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -33,6 +33,7 @@ type fragmentRequest struct {
 // Options are the settings and dependencies of a Decoder. services.Config describes the settings.
 type Options struct {
 	Memory     units.Bytes
+	Budget     *memory.Budget
 	HedgeDelay time.Duration
 	Store      *store.Store
 	Sources    *source.Opener
@@ -44,7 +45,7 @@ type Options struct {
 type Decoder struct {
 	Options
 	metrics *metrics
-	memory  *limiter.Limiter
+	memory  *memory.Pool
 	hedges  hedge.Policy
 }
 
@@ -52,7 +53,7 @@ type Decoder struct {
 func NewDecoder(options Options) *Decoder {
 	return &Decoder{
 		Options: options, metrics: newMetrics(options.Registerer),
-		memory: limiter.New(limiter.Options{Name: "decode_memory", Capacity: int64(options.Memory)}),
+		memory: options.Budget.AddPool(memory.Options{Name: "decode_memory", Limit: int64(options.Memory), Reserve: int64(MinMemory)}),
 		hedges: hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.HedgeDelay, Percent: hedgePercent, Burst: hedgeBurst},
 	}
 }

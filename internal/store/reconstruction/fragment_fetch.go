@@ -66,52 +66,52 @@ func newFragmentFetch(candidates []spare, maxWait time.Duration, hedges *hedge.P
 
 // requestSpare requests the best spare. While more than count fragments are available, its holder refuses unless it
 // predicts a lower latency than the worst spare, so the fetch reads from the shortest queues without an extra seek.
-func (g *fragmentFetch) requestSpare(count int) {
-	slices.SortStableFunc(g.spares, func(a, b spare) int { return cmp.Compare(a.latency, b.latency) })
-	next, worst := g.spares[0], g.spares[len(g.spares)-1]
-	result := arrival{fragment: next.fragment, maxWait: g.maxWait}
-	if next.latency == 0 && next != worst && len(g.arrived)+len(g.pending)+len(g.spares) > count {
-		result.maxWait = min(g.maxWait, max(worst.latency, protocol.IdleDiskLatency))
+func (f *fragmentFetch) requestSpare(count int) {
+	slices.SortStableFunc(f.spares, func(a, b spare) int { return cmp.Compare(a.latency, b.latency) })
+	next, worst := f.spares[0], f.spares[len(f.spares)-1]
+	result := arrival{fragment: next.fragment, maxWait: f.maxWait}
+	if next.latency == 0 && next != worst && len(f.arrived)+len(f.pending)+len(f.spares) > count {
+		result.maxWait = min(f.maxWait, max(worst.latency, protocol.IdleDiskLatency))
 	}
-	g.spares, g.pending = g.spares[1:], append(g.pending, next.fragment)
+	f.spares, f.pending = f.spares[1:], append(f.pending, next.fragment)
 	go func() {
 		result.err = panics.Catch("decode", func() (err error) {
-			result.data, err = g.read(result.fragment, result.maxWait)
+			result.data, err = f.read(result.fragment, result.maxWait)
 			return err
 		})
-		g.arrivals <- result
+		f.arrivals <- result
 	}()
 }
 
 // awaitRanges returns once count ranges have arrived. It requests no more than that, plus one for each that fails,
 // plus one if the last is slow and the budget allows.
-func (g *fragmentFetch) awaitRanges(ctx context.Context, count int) error {
+func (f *fragmentFetch) awaitRanges(ctx context.Context, count int) error {
 	var hedgeTimer <-chan time.Time
-	for len(g.arrived) < count {
-		if len(g.arrived)+len(g.pending)+len(g.spares) < count {
-			return fmt.Errorf("fewer than %d fragments are readable: %w", count, errors.Join(append(g.errs, errFragmentsLost)...))
+	for len(f.arrived) < count {
+		if len(f.arrived)+len(f.pending)+len(f.spares) < count {
+			return fmt.Errorf("fewer than %d fragments are readable: %w", count, errors.Join(append(f.errs, errFragmentsLost)...))
 		}
-		for len(g.arrived)+len(g.pending) < count {
-			g.requestSpare(count)
+		for len(f.arrived)+len(f.pending) < count {
+			f.requestSpare(count)
 		}
-		if hedgeTimer == nil && len(g.arrived) == count-1 {
-			hedgeTimer = time.After(g.hedges.GetDelay() - time.Since(g.start))
+		if hedgeTimer == nil && len(f.arrived) == count-1 {
+			hedgeTimer = time.After(f.hedges.GetDelay() - time.Since(f.start))
 		}
 		select {
-		case result := <-g.arrivals:
-			g.recordArrival(result)
+		case result := <-f.arrivals:
+			f.recordArrival(result)
 		case <-hedgeTimer:
-			if len(g.spares) == 0 {
+			if len(f.spares) == 0 {
 				continue
 			}
-			if time.Since(g.start) >= unbudgetedHedgeDelay || g.hedges.TakeTokens(1) {
-				g.isHedged = true
-				g.requestSpare(count)
+			if time.Since(f.start) >= unbudgetedHedgeDelay || f.hedges.TakeTokens(1) {
+				f.isHedged = true
+				f.requestSpare(count)
 			} else {
-				hedgeTimer = time.After(unbudgetedHedgeDelay - time.Since(g.start))
+				hedgeTimer = time.After(unbudgetedHedgeDelay - time.Since(f.start))
 			}
 		case <-ctx.Done():
-			return fmt.Errorf("fragments %v did not arrive: %w", g.pending, context.Cause(ctx))
+			return fmt.Errorf("fragments %v did not arrive: %w", f.pending, context.Cause(ctx))
 		}
 	}
 	return nil
@@ -119,22 +119,22 @@ func (g *fragmentFetch) awaitRanges(ctx context.Context, count int) error {
 
 var errFragmentsLost = errors.New("no spare fragment is left")
 
-func (g *fragmentFetch) recordArrival(result arrival) {
-	g.pending = slices.DeleteFunc(g.pending, func(fragment int) bool { return fragment == result.fragment })
-	if errors.Is(result.err, errcode.ErrBusy) && result.maxWait < g.maxWait {
-		g.spares = append(g.spares, spare{result.fragment, max(errcode.GetExpectedLatency(result.err), result.maxWait)})
+func (f *fragmentFetch) recordArrival(result arrival) {
+	f.pending = slices.DeleteFunc(f.pending, func(fragment int) bool { return fragment == result.fragment })
+	if errors.Is(result.err, errcode.ErrBusy) && result.maxWait < f.maxWait {
+		f.spares = append(f.spares, spare{result.fragment, max(errcode.GetExpectedLatency(result.err), result.maxWait)})
 		return
 	}
 	if result.err != nil {
-		g.errs = append(g.errs, result.err)
+		f.errs = append(f.errs, result.err)
 		return
 	}
-	g.arrived, g.pieces[result.fragment] = append(g.arrived, result.fragment), result.data
+	f.arrived, f.pieces[result.fragment] = append(f.arrived, result.fragment), result.data
 }
 
-func (g *fragmentFetch) selectRanges(combination [cluster.DataFragments]int) (ranges erasure.Ranges) {
+func (f *fragmentFetch) selectRanges(combination [cluster.DataFragments]int) (ranges erasure.Ranges) {
 	for _, fragment := range combination {
-		ranges[fragment] = g.pieces[fragment].Bytes
+		ranges[fragment] = f.pieces[fragment].Bytes
 	}
 	return ranges
 }

@@ -63,7 +63,7 @@ func (s *Scrubber) RepairShard(ctx context.Context, shard *store.Shard, found Da
 			s.markDamaged(shard, err)
 			break
 		}
-		wakeup.Sleep(ctx, delay)
+		wakeup.Sleep(ctx, min(delay, timeout-time.Since(start)))
 	}
 	if attempt.repairedCount > 0 {
 		info := shard.GetInfo()
@@ -81,27 +81,27 @@ func (s *Scrubber) markDamaged(shard *store.Shard, cause error) {
 
 // tryBothSites asks the other site's directory only if this site's shards did not suffice. An error without
 // errcode.Corrupt may pass.
-func (p *repair) tryBothSites(ctx context.Context) error {
-	info := p.shard.GetInfo()
+func (r *repair) tryBothSites(ctx context.Context) error {
+	info := r.shard.GetInfo()
 	options := source.Options{
-		Volume: info.Volume, Salt: info.Salt, Priority: metadata.PriorityRepair, Holders: []cluster.Endpoint{p.Store.GetNode().Endpoint},
+		Volume: info.Volume, Salt: info.Salt, Priority: metadata.PriorityRepair, Holders: []cluster.Endpoint{r.Store.GetNode().Endpoint},
 		IsUsable: func(other cluster.ShardInfo) bool { return other.Shard != info.Shard },
 	}
 	var lookupErr, patchErr error
-	for _, directory := range p.Directories {
-		holders, err := p.findHolders(ctx, directory)
+	for _, directory := range r.Directories {
+		holders, err := r.findHolders(ctx, directory)
 		options.Holders, lookupErr = append(options.Holders, holders...), cmp.Or(lookupErr, err)
-		if patchErr = p.patchParts(ctx, p.Sources.OpenSet(options)); patchErr == nil || errors.Is(patchErr, volume.ErrClosed) {
+		if patchErr = r.patchParts(ctx, r.Sources.OpenSet(options)); patchErr == nil || errors.Is(patchErr, volume.ErrClosed) {
 			return patchErr
 		}
 	}
 	return cmp.Or(lookupErr, patchErr)
 }
 
-func (p *repair) findHolders(ctx context.Context, directory *rpc.DirectoryClient) (holders []cluster.Endpoint, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, p.Sources.Timeout/5)
+func (r *repair) findHolders(ctx context.Context, directory *rpc.DirectoryClient) (holders []cluster.Endpoint, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, r.Sources.Timeout/5)
 	defer cancel()
-	response, err := rpc.CallDirectory(ctx, directory, protocol.LookupNeedle, cluster.NeedleKey{Volume: p.shard.GetInfo().Volume})
+	response, err := rpc.CallDirectory(ctx, directory, protocol.LookupNeedle, cluster.NeedleKey{Volume: r.shard.GetInfo().Volume})
 	for _, record := range response.Nodes {
 		holders = append(holders, record.Node.Endpoint)
 	}
@@ -109,7 +109,7 @@ func (p *repair) findHolders(ctx context.Context, directory *rpc.DirectoryClient
 }
 
 // patchParts tries the remaining parts. It goes on after one that is lost, and stops at any other error.
-func (p *repair) patchParts(ctx context.Context, sources *source.Set) (err error) {
+func (r *repair) patchParts(ctx context.Context, sources *source.Set) (err error) {
 	tryPatch := func(label string, patch func() error) (isPatched bool) {
 		if err != nil && errcode.GetCode(err) != errcode.Corrupt {
 			return false
@@ -118,51 +118,59 @@ func (p *repair) patchParts(ctx context.Context, sources *source.Set) (err error
 			err = patchErr
 			return false
 		}
-		p.repairedCount++
-		p.metrics.repairs.WithLabelValues(label).Inc()
+		r.repairedCount++
+		r.metrics.repairs.WithLabelValues(label).Inc()
 		return true
 	}
-	p.remaining.Needles = slices.DeleteFunc(p.remaining.Needles, func(sequence cluster.Sequence) bool {
-		return tryPatch("needle", func() error { return p.patchNeedle(ctx, sources, sequence) }) || !p.shard.NeedsNeedle(sequence)
+	r.remaining.Needles = slices.DeleteFunc(r.remaining.Needles, func(sequence cluster.Sequence) bool {
+		return tryPatch("needle", func() error { return r.patchNeedle(ctx, sources, sequence) }) || !r.shard.NeedsNeedle(sequence)
 	})
-	p.remaining.ParityRanges = slices.DeleteFunc(p.remaining.ParityRanges, func(blocks index.Extent) bool {
-		return tryPatch("parity", func() error { return p.patchParity(ctx, sources, blocks) })
+	r.remaining.ParityRanges = slices.DeleteFunc(r.remaining.ParityRanges, func(blocks index.Extent) bool {
+		return tryPatch("parity", func() error { return r.patchParity(ctx, sources, blocks) })
 	})
-	if p.remaining.countParts() == 0 {
+	if r.remaining.countParts() == 0 {
 		return nil
 	}
 	return err
 }
 
-func (p *repair) patchNeedle(ctx context.Context, sources *source.Set, sequence cluster.Sequence) error {
+func (r *repair) patchNeedle(ctx context.Context, sources *source.Set, sequence cluster.Sequence) error {
+	r.shard.PatchMutex.Lock()
+	defer r.shard.PatchMutex.Unlock()
+	if r.shard.ListPurgedNeedles().Contains(uint32(sequence)) {
+		return r.writePatch(ctx, func() error { return r.shard.PatchNeedle(sequence, nil) })
+	}
 	record, err := sources.ReadRecord(ctx, sequence)
 	if err != nil {
 		return err
 	}
 	defer record.Release()
-	return p.writePatch(ctx, func() error { return p.shard.PatchNeedle(sequence, record.Bytes) })
+	return r.writePatch(ctx, func() error { return r.shard.PatchNeedle(sequence, record.Bytes) })
 }
 
 // patchParity encodes the blocks again from verified needles.
-func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks index.Extent) error {
-	indexes, err := p.shard.LoadStripeIndexes()
+func (r *repair) patchParity(ctx context.Context, sources *source.Set, blocks index.Extent) error {
+	indexes, err := r.shard.LoadStripeIndexes()
 	if errors.Is(err, volume.ErrClosed) {
 		return err
 	}
 	if err != nil {
-		return p.shard.ClassifyReadError(err)
+		return r.shard.ClassifyReadError(err)
 	}
+	r.shard.PatchMutex.Lock()
+	defer r.shard.PatchMutex.Unlock()
+	sources.UseBlankRecords(r.shard.ListPurgedNeedles())
 	return source.ProduceWindows(ctx, sources, indexes, blocks, func(offset int64, produced source.Window) error {
-		return p.writePatch(ctx, func() error { return p.shard.PatchRange(offset, produced[p.shard.GetInfo().Fragment].Bytes) })
+		return r.writePatch(ctx, func() error { return r.shard.PatchRange(offset, produced[r.shard.GetInfo().Fragment].Bytes) })
 	})
 }
 
 // writePatch never lets a failed write or sync be retried: the bytes could then read back without being durable.
-func (p *repair) writePatch(ctx context.Context, patch func() error) error {
-	return p.shard.Disk.Scheduler.Run(ctx, metadata.PriorityRepair, iosched.SyncAccess, func() error {
+func (r *repair) writePatch(ctx context.Context, patch func() error) error {
+	return r.shard.Disk.Scheduler.Run(ctx, metadata.PriorityRepair, iosched.SyncAccess, func() error {
 		err := patch()
-		if p.shard.Disk.RecordError(err); err != nil && !errors.Is(err, volume.ErrClosed) {
-			p.markDamaged(p.shard, fmt.Errorf("patch: %w", err))
+		if r.shard.Disk.RecordError(err); err != nil && !errors.Is(err, volume.ErrClosed) {
+			r.markDamaged(r.shard, fmt.Errorf("patch: %w", err))
 			return errcode.Errorf(errcode.Corrupt, "patch: %v", err)
 		}
 		return err

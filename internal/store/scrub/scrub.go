@@ -25,6 +25,9 @@ import (
 // maxScrubSleep bounds how long scrubbing ignores a change in what a disk holds.
 const maxScrubSleep = 10 * time.Minute
 
+// peakDelayDivisor limits a scrub's wait for the end of a peak to that fraction of the period.
+const peakDelayDivisor = 10
+
 // minScrubSaveInterval avoids a save after each small shard. Its two syncs delay a hard disk's reads by 60 ms.
 const minScrubSaveInterval = 5 * time.Minute
 
@@ -59,6 +62,9 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 			sleep = min(sleep, max(time.UnixMilli(times[oldest.GetInfo().Shard]).Add(period).Sub(now), time.Until(limit.nextStart)))
 		}
 		if sleep <= 0 && oldest != nil {
+			if s.awaitEndOfPeak(ctx, time.UnixMilli(times[oldest.GetInfo().Shard]).Add(period+period/peakDelayDivisor)) {
+				continue // the shard may have been replaced
+			}
 			limit.chargeShard(oldest.GetState().SizeBytes, time.Now())
 			verifiedAt := now
 			if _, err := s.scrubShard(ctx, oldest); ctx.Err() != nil {
@@ -74,6 +80,15 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 			saveTimes()
 		}
 	}
+}
+
+// awaitEndOfPeak returns at deadline at the latest, and reports whether it has waited.
+func (s *Scrubber) awaitEndOfPeak(ctx context.Context, deadline time.Time) (hasWaited bool) {
+	for ctx.Err() == nil && s.Store.IsSiteAtPeak() && s.Clock.GetWallTime().Before(deadline) {
+		hasWaited = true
+		wakeup.Sleep(ctx, protocol.HeartbeatInterval)
+	}
+	return hasWaited
 }
 
 func (s *Scrubber) loadScrubTimes(disk *store.Disk, path string) (times scrubTimes) {
@@ -169,6 +184,9 @@ func (s *Scrubber) scrubShard(ctx context.Context, shard *store.Shard) (result p
 	}
 	if shard.IsDamaged() {
 		result.DamagedShards = 1
+	}
+	if ctx.Err() == nil { // a cancelled repair leaves bad needles unmarked
+		shard.MarkVerified()
 	}
 	return result, nil
 }

@@ -60,5 +60,6 @@ func (s *Scrubber) Run(ctx context.Context) {
 	if s.Period > 0 {
 		loops.Go(func() { s.Store.RunOnEachDisk(ctx, s.scrubContinuously) })
 	}
+	loops.Go(func() { s.Store.RunOnEachDisk(ctx, s.verifyReusedDisk) })
 	s.checkReportedNeedles(ctx)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -39,16 +40,20 @@ const (
 
 // testCluster is real stores on simulated disks, which hold one volume, and a fake directory for each site.
 type testCluster struct {
-	clock       clock.Clock
-	t           *testing.T
-	rpc         *rpctest.Cluster
-	config      Config
-	maxIOPS     int
+	clock   clock.Clock
+	t       *testing.T
+	rpc     *rpctest.Cluster
+	config  Config
+	maxIOPS int
+	// budget, if set, is shared by all nodes.
+	budget      *memory.Budget
 	directories [2]cluster.Endpoint
 	// caller acts as site A's directory, and gateway as one of its nodes.
 	caller, gateway *rpc.Client
 	// records is the volume as it was written.
 	records [][]byte
+	// grantedLinkBytes counts what the directories have granted to resync jobs.
+	grantedLinkBytes atomic.Int64
 
 	mutex      sync.Mutex
 	nodes      []*testNode
@@ -73,6 +78,7 @@ func newTestCluster(t *testing.T) *testCluster {
 
 func (c *testCluster) registerDirectory(server *rpc.Server, site cluster.Site) {
 	sentVersions := map[uint64]uint64{}
+	rpc.Handle(server, protocol.AcquireLinkBytes, c.grantLinkBytes)
 	rpc.Handle(server, protocol.ReportShards, func(context.Context, protocol.ReportShardsRequest) (protocol.Empty, error) {
 		return protocol.Empty{}, nil
 	})
@@ -169,7 +175,7 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 	})
 	require.NoError(c.t, err)
 	n.services = New(Options{
-		Clock: c.clock, Config: c.config, Store: n.store, Client: client, Directory: directory, PeerDirectory: peerDirectory,
+		Clock: c.clock, Config: c.config, Memory: c.budget, Store: n.store, Client: client, Directory: directory, PeerDirectory: peerDirectory,
 		Logger: logger, Registerer: n.registry,
 	})
 	stopServer := c.rpc.ServeListener(listener, site, cluster.NodeRole, func(server *rpc.Server) {

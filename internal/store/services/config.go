@@ -21,7 +21,7 @@ type Config struct {
 	ScrubPeriod units.Duration `toml:"scrub_period"`
 	// MaxScrubRate bounds the mean bytes per second of continuous scrubbing on each disk. Zero sets no bound, and is the
 	// default because any bound can lengthen ScrubPeriod. It fixes the load of a disk whose content changes quickly; see
-	// journal/production-benchmark.md.
+	// journal/measurements/production-benchmark.md.
 	MaxScrubRate units.Bytes `toml:"max_scrub_rate"`
 	// RepairTimeout is how long a bad needle's other shards may be unreachable before its shard counts as damaged.
 	RepairTimeout units.Duration `toml:"repair_timeout"`

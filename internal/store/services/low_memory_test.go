@@ -12,6 +12,8 @@ import (
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/latency/memory"
+	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/store/reconstruction"
 	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -55,4 +57,22 @@ func TestStoreWithLowMemoryReadsNoBatchAhead(t *testing.T) {
 	require.Never(t, func() bool { return holder.countSourceBytes(source.SameStore)-initialBytes > len(received)/2 }, time.Second, 20*time.Millisecond)
 	require.NoError(t, area.Fill(received[1:]))
 	require.Equal(t, needle.UpdateChecksum(0, slices.Concat(c.records...)), needle.UpdateChecksum(0, received))
+}
+
+func TestConversionOfTheLargestNeedlesIsChargedAndFitsTheLeastMemory(t *testing.T) {
+	const reservedBytes = (1 + cluster.StripeFragments) * int64(reconstruction.MinMemory)
+	c := newTestCluster(t)
+	c.budget = memory.NewBudget(reservedBytes+jobs.MinMemory, nil)
+	for range cluster.DataFragments {
+		c.addRecord(needle.MaxContentLength)
+	}
+	hung, resume := c.addReplica(siteA).hangDisk(vfs.OpRead)
+	job, result := c.newJob(metadata.BuildStripe, c.addNodes(siteA, cluster.StripeFragments)...), make(chan error, 1)
+	go func() { result <- c.runJob(job) }()
+	<-hung
+	jobBytes := c.budget.GetStatus().Used - reservedBytes
+	resume()
+	require.NoError(t, <-result)
+	require.True(t, jobBytes > cluster.DataFragments*needle.MaxContentLength && jobBytes <= jobs.MinMemory, "the job was charged %d bytes", jobBytes)
+	require.Equal(t, reservedBytes, c.budget.GetStatus().Used)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/store/reconstruction"
@@ -24,6 +25,7 @@ type Options struct {
 	Clock clock.Clock
 	// Config must be valid.
 	Config     Config
+	Memory     *memory.Budget
 	Store      *store.Store
 	Client     *rpc.Client
 	LinkBudget *sitelink.Budget
@@ -56,15 +58,15 @@ func New(options Options) *Services {
 	return &Services{
 		Sources: sources,
 		Jobs: jobs.NewRunner(jobs.Options{
-			MaxJobs: config.MaxJobs, StallTimeout: config.StallTimeout.Get(),
-			Store: local, Sources: sources, Client: options.Client, Logger: options.Logger, Registerer: registerer,
+			MaxJobs: config.MaxJobs, Memory: options.Memory, StallTimeout: config.StallTimeout.Get(),
+			Store: local, Sources: sources, Client: options.Client, Directory: options.Directory, Logger: options.Logger, Registerer: registerer,
 		}),
 		Scrubber: scrub.NewScrubber(scrub.Options{
 			Period: config.ScrubPeriod.Get(), MaxBytesPerSecond: float64(config.MaxScrubRate), RepairTimeout: config.RepairTimeout.Get(),
 			Clock: options.Clock, Store: local, Sources: sources, Directories: directories, Logger: options.Logger, Registerer: registerer,
 		}),
 		Decoder: reconstruction.NewDecoder(reconstruction.Options{
-			Memory: config.DecodeMemory, HedgeDelay: config.DecodeHedgeDelay.Get(),
+			Memory: config.DecodeMemory, Budget: options.Memory, HedgeDelay: config.DecodeHedgeDelay.Get(),
 			Store: local, Sources: sources, Client: options.Client, Registerer: registerer,
 		}),
 	}

@@ -55,7 +55,7 @@ func (s *Set) sendBatches(ctx context.Context, plan *index.Index, extent index.E
 		sent = append(sent, isSent)
 		reads.Go(func() (err error) {
 			defer panics.Recover("job", &err)
-			if err := s.fillSlots(ctx, batch); err != nil {
+			if err := s.fillBatch(ctx, batch); err != nil {
 				return err
 			}
 			if err := waitUntilClosed(ctx, predecessors...); err != nil {

@@ -22,8 +22,8 @@ const (
 )
 
 // ReadShardHeaders ends early after HeaderPageDuration, and before a range that it cannot read.
-func (c shardServer) ReadShardHeaders(ctx context.Context, request HeadersRequest) (_ protocol.Empty, headers buffer.Ref, _ error) {
-	shard, offsets := c.store.FindShardByID(request.Volume, request.Shard), request.Offsets
+func (s shardServer) ReadShardHeaders(ctx context.Context, request HeadersRequest) (_ protocol.Empty, headers buffer.Ref, _ error) {
+	shard, offsets := s.store.FindShardByID(request.Volume, request.Shard), request.Offsets
 	switch {
 	case shard == nil:
 		return protocol.Empty{}, headers, errcode.ErrNotHeld
@@ -39,7 +39,7 @@ func (c shardServer) ReadShardHeaders(ctx context.Context, request HeadersReques
 		for count < len(offsets) && offsets[count]-offsets[0] <= maxSpan {
 			count++
 		}
-		_, span, err := c.ReadShard(ctx, RangeRequest{
+		_, span, err := s.ReadShard(ctx, RangeRequest{
 			Volume: request.Volume, Shard: request.Shard, Priority: request.Priority,
 			Offset: offsets[0], Length: int(offsets[count-1]-offsets[0]) + needle.HeaderSize,
 		})

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -27,6 +28,29 @@ func (s *Set) ReadHeaders(ctx context.Context, sequences []cluster.Sequence) (he
 		}
 	}
 	return nil, s.newMissingError(ctx, "the header of needle "+s.getKey(sequences[0]).String())
+}
+
+// ReadAttributes returns the verified attributes of the needle that has header.
+func (s *Set) ReadAttributes(ctx context.Context, header needle.Header) (needle.Attributes, error) {
+	span, sequence := header.Layout.LocateAttributes(), header.Key.Sequence
+	if span.Length == 0 {
+		return nil, nil
+	}
+	for candidate := range s.iterateReaders(ctx, sequence, sequence) {
+		table, err := candidate.loadTable(ctx)
+		if err != nil || table.locateNeedle(sequence).Length == 0 {
+			continue
+		}
+		data, err := candidate.readRange(ctx, table.locateNeedle(sequence).Offset+int64(span.Offset), span.Length)
+		if err != nil {
+			continue
+		}
+		attributes, err := header.Layout.VerifyAttributes(header.Key, bytes.Clone(data.Bytes))
+		if data.Release(); err == nil {
+			return attributes, nil
+		}
+	}
+	return nil, s.newMissingError(ctx, "the attributes of needle "+header.Key.String())
 }
 
 // readHeaders returns the bytes of the headers of a prefix of sequences. A decoding reader returns at most one.

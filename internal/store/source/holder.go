@@ -41,6 +41,8 @@ type IndexRequest struct {
 type IndexResponse struct {
 	// BadNeedles lists the needles that are known to be corrupt. Their extents may be wrong.
 	BadNeedles []cluster.Sequence `cbor:"BadNeedles"`
+	// Purged has the needles that are blank records. For parity it covers the whole stripe.
+	Purged metadata.NeedleSet `cbor:"Purged,omitzero"`
 }
 
 // RangeRequest names a range of a shard's record area. Bytes past the end of the area read as zeros.
@@ -59,6 +61,9 @@ type RangeRequest struct {
 type RangeResponse struct {
 	// Checksum is the CRC32C of parity, which the caller has no other means to verify.
 	Checksum uint32 `cbor:"Checksum"`
+	// Purged is the shard's state after the read. HasIntent means that the range may be ahead of it.
+	Purged    metadata.PurgeSummary `cbor:"Purged,omitzero"`
+	HasIntent bool                  `cbor:"HasIntent,omitempty"`
 }
 
 // HeadersRequest names records of a shard by their ascending offsets in its record area.
@@ -98,7 +103,7 @@ type holder struct {
 	// a stalled holder costs one timeout.
 	failure atomic.Pointer[error]
 	shards  lazy[[]metadata.ShardReport]
-	// linkBytes have been requested across the link.
+	// linkBytes have been received across the link.
 	linkBytes atomic.Int64
 }
 

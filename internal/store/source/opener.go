@@ -52,6 +52,7 @@ func (o *Opener) RegisterHandlers(server *rpc.Server) {
 	rpc.HandlePayload(server, ReadIndex, shards.ReadIndex)
 	rpc.HandlePayload(server, ReadShard, shards.ReadShard)
 	rpc.HandlePayload(server, ReadShardHeaders, shards.ReadShardHeaders)
+	rpc.HandlePayload(server, decodeRange, o.serveDecode)
 }
 
 // OpenSet completes options with the opener's dependencies.

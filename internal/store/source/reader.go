@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -59,8 +60,14 @@ func (r reader) loadTable(ctx context.Context) (extentTable, error) {
 }
 
 func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
+	if err := r.findFailure(); err != nil { // before the read takes any of the link's budget
+		return buffer.Ref{}, err
+	}
 	if r.isDirect() {
 		return r.inputs[0].readRange(ctx, offset, length, false)
+	}
+	if h := r.inputs[0].holder; h.distance == OtherSite && h.options.DecodesRemotely {
+		return r.decodeAcrossLink(ctx, offset, length)
 	}
 	decoded := buffer.Get(length)
 	for window := range slices.Chunk(decoded.Bytes, r.inputs[0].holder.options.getMaxRequestBytes()) {
@@ -73,11 +80,18 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 	return decoded, nil
 }
 
-func (r reader) decodeWindow(ctx context.Context, offset int64, window []byte) error {
+func (r reader) findFailure() error {
 	for _, input := range r.inputs {
 		if failure := input.holder.failure.Load(); failure != nil {
 			return *failure
 		}
+	}
+	return nil
+}
+
+func (r reader) decodeWindow(ctx context.Context, offset int64, window []byte) error {
+	if err := r.findFailure(); err != nil {
+		return err
 	}
 	var (
 		ranges erasure.Ranges
@@ -92,10 +106,11 @@ func (r reader) decodeWindow(ctx context.Context, offset int64, window []byte) e
 			return err
 		})
 	}
-	err := reads.Wait()
+	decoder, err := r.loadDecoder(ctx)
+	err = cmp.Or(reads.Wait(), err)
 	defer buffer.ReleaseAll(pieces[:])
 	if err != nil {
 		return err
 	}
-	return erasure.Decode(ranges, r.fragment, window)
+	return decoder.Decode(ranges, offset, r.fragment, window)
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 const (
@@ -117,26 +120,41 @@ func (s *Set) fillFromReader(ctx context.Context, from reader, slots []slot) {
 		span     index.Extent
 		members  []spanMember
 		gapBytes int64
+		reads    errgroup.Group
 	)
 	table, err := from.loadTable(ctx)
 	if err != nil {
 		return
+	}
+	// Deleted needles do not cross the link. The spans between them are read at once, since each takes several round trips.
+	gapLimit, concurrency := int64(maxGapBytes), 1
+	if from.inputs[0].holder.distance == OtherSite {
+		gapLimit, concurrency = maxRemoteGapBytes, remoteSpanConcurrency
+	}
+	reads.SetLimit(concurrency)
+	startRead := func(span index.Extent, members []spanMember) {
+		reads.Go(func() (err error) {
+			defer panics.Recover("job", &err)
+			s.fillFromSpan(ctx, from, span, members)
+			return nil
+		})
 	}
 	for position := range slots {
 		extent := table.locateNeedle(slots[position].sequence)
 		if !isUnfilled(slots[position]) || extent.Length != slots[position].length {
 			continue
 		}
-		if gap := extent.Offset - span.End(); len(members) > 0 && gap <= min(maxGapBytes, gapBudget-gapBytes) {
+		if gap := extent.Offset - span.End(); len(members) > 0 && gap <= min(gapLimit, gapBudget-gapBytes) {
 			gapBytes += gap
 		} else {
-			s.fillFromSpan(ctx, from, span, members)
-			span.Offset, members = extent.Offset, members[:0]
+			startRead(span, members)
+			span.Offset, members = extent.Offset, nil
 		}
 		span.Length = extent.End() - span.Offset
 		members = append(members, spanMember{slot: &slots[position], start: int(extent.Offset - span.Offset)})
 	}
-	s.fillFromSpan(ctx, from, span, members)
+	startRead(span, members)
+	_ = reads.Wait() // a failure leaves its slots unfilled
 }
 
 // spanMember is a slot whose record begins at start within a span.

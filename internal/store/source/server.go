@@ -28,31 +28,32 @@ type shardServer struct {
 	readTimeout time.Duration
 }
 
-func (c shardServer) ListShards(ctx context.Context, id cluster.VolumeID) (reports []metadata.ShardReport, _ buffer.Ref, err error) {
-	if len(c.store.ListShards(id)) == 0 {
+func (s shardServer) ListShards(ctx context.Context, id cluster.VolumeID) (reports []metadata.ShardReport, _ buffer.Ref, err error) {
+	if len(s.store.ListShards(id)) == 0 {
 		// A store that is still mounting must not claim that it has none.
 		ctx, cancel := context.WithTimeout(ctx, mountTimeout)
 		defer cancel()
-		for _, disk := range c.store.ListDisks() {
+		for _, disk := range s.store.ListDisks() {
 			if err := disk.AwaitMount(ctx); err != nil {
 				return nil, buffer.Ref{}, err
 			}
 		}
 	}
-	for _, shard := range c.store.ListShards(id) {
+	for _, shard := range s.store.ListShards(id) {
 		reports = append(reports, shard.GetReport())
 	}
 	return reports, buffer.Ref{}, nil
 }
 
-func (c shardServer) ReadIndex(_ context.Context, request IndexRequest) (response IndexResponse, _ buffer.Ref, _ error) {
-	shard := c.store.FindShardByID(request.Volume, request.Shard)
+func (s shardServer) ReadIndex(_ context.Context, request IndexRequest) (response IndexResponse, _ buffer.Ref, _ error) {
+	shard := s.store.FindShardByID(request.Volume, request.Shard)
 	switch {
 	case shard == nil:
 		return response, buffer.Ref{}, errcode.ErrNotHeld
 	case request.Fragment < 0 || request.Fragment >= cluster.DataFragments:
 		return response, buffer.Ref{}, errcode.Errorf(errcode.Invalid, "fragment is %d, expected a data fragment", request.Fragment)
-	case shard.GetInfo().Form != cluster.ParityFragment:
+	}
+	if response.Purged = metadata.NewNeedleSet(shard.ListPurgedNeedles().Clone()); shard.GetInfo().Form != cluster.ParityFragment {
 		// The list comes first: a patch in between only corrects the index and shortens the list.
 		response.BadNeedles = shard.ListBadNeedles()
 		return response, buffer.Ref{Bytes: shard.GetIndex().AppendTo(nil)}, nil
@@ -65,12 +66,12 @@ func (c shardServer) ReadIndex(_ context.Context, request IndexRequest) (respons
 }
 
 // ReadShard makes exactly one transfer on the disk, so its duration tells a stalled store from a busy one.
-func (c shardServer) ReadShard(ctx context.Context, request RangeRequest) (response RangeResponse, data buffer.Ref, err error) {
-	shard := c.store.FindShardByID(request.Volume, request.Shard)
+func (s shardServer) ReadShard(ctx context.Context, request RangeRequest) (response RangeResponse, data buffer.Ref, err error) {
+	shard := s.store.FindShardByID(request.Volume, request.Shard)
 	if shard == nil {
 		return response, data, errcode.ErrNotHeld
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(maxQueueTime, c.readTimeout))
+	ctx, cancel := context.WithTimeout(ctx, max(maxQueueTime, s.readTimeout))
 	defer cancel()
 	length, pacer := min(request.Length, iosched.MaxRequestBytes), shard.Disk.NewPacer(request.Priority, nil)
 	data, err = shard.ReadRangeUncached(ctx, request.Offset, length, pacer)
@@ -78,7 +79,8 @@ func (c shardServer) ReadShard(ctx context.Context, request RangeRequest) (respo
 		data, err = shard.ReadRangePaced(ctx, request.Offset, length, pacer, true)
 	}
 	if shard.GetInfo().Form == cluster.ParityFragment {
-		response.Checksum = needle.UpdateChecksum(0, data.Bytes)
+		state := shard.GetState()
+		response.Checksum, response.Purged, response.HasIntent = needle.UpdateChecksum(0, data.Bytes), state.Purged, state.HasIntent
 	}
 	return response, data, shard.ClassifyReadError(err)
 }

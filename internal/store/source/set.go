@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -39,6 +41,10 @@ type Options struct {
 	Timeout time.Duration
 	// HasLowMemory selects shorter reads, and none ahead of an AreaReader.
 	HasLowMemory bool
+	// DecodesRemotely has the other site decode its own stripes, which needs cluster version 4.
+	DecodesRemotely bool
+	// AwaitLinkBytes, unless nil, paces the reads across the link.
+	AwaitLinkBytes func(ctx context.Context, byteCount int) error
 
 	Client        *rpc.Client
 	LinkBudget    *sitelink.Budget
@@ -56,6 +62,9 @@ type Set struct {
 	holders []*holder
 	// tiers is indexed by Distance.
 	tiers [OtherSite + 1]lazy[tier]
+	// blanks is the argument of UseBlankRecords, or nil.
+	blanks       *roaring.Bitmap
+	blankSummary metadata.PurgeSummary
 }
 
 // tier is what the holders at one distance offer.

@@ -39,10 +39,11 @@ func (s *Set) LoadStripeIndex(ctx context.Context, stripe cluster.Stripe, fragme
 	return nil, 0, s.newMissingError(ctx, fmt.Sprintf("the index of fragment %d of stripe %s", fragment, stripe.ID))
 }
 
-// ReadFragment returns a range of an existing fragment, which is verified only if it is parity.
+// ReadFragment returns a range of an existing fragment, which is verified only if it is parity. Parity must encode
+// exactly the blank records of UseBlankRecords.
 func (s *Set) ReadFragment(ctx context.Context, stripe cluster.Stripe, fragment int, extent index.Extent) (buffer.Ref, error) {
 	for shard := range s.iterateFragments(ctx, stripe) {
-		if int(shard.report.Info.Fragment) == fragment {
+		if int(shard.report.Info.Fragment) == fragment && (fragment < cluster.DataFragments || shard.report.Purged == s.blankSummary) {
 			if data, err := shard.readRange(ctx, extent.Offset, int(extent.Length), false); err == nil {
 				return data, nil
 			}

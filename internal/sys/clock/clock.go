@@ -17,6 +17,8 @@ type Instant int64
 type Clock struct {
 	ReadInstant  func() Instant
 	ReadWallTime func() time.Time
+	// ReadMonotonicTime replaces Go's monotonic clock for a Sample.
+	ReadMonotonicTime func() time.Time
 }
 
 // GetWallTime returns the time for a timestamp, or for the comparison with one.
@@ -33,7 +35,7 @@ func (c Clock) Now() Instant {
 		return c.ReadInstant()
 	}
 	var now unix.Timespec
-	// unix.ClockGettime would wake the runtime's monitor thread; see journal/wake-ups.md.
+	// unix.ClockGettime would wake the runtime's monitor thread; see journal/decisions/system/wake-ups.md.
 	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	return Instant(now.Nano())
 }

@@ -4,26 +4,37 @@ import "time"
 
 // Sample is a time that advances by the monotonic clocks, so a step of the wall clock does not move it.
 type Sample struct {
-	clock        Clock
-	reading      time.Time
-	takenAt      time.Time
-	takenInstant Instant
+	clock   Clock
+	reading time.Time
+	// takenWallTime has no monotonic reading.
+	takenAt, takenWallTime time.Time
+	takenInstant           Instant
 }
 
 // NewSample returns a sample whose present time is reading.
 func (c Clock) NewSample(reading time.Time) *Sample {
-	return &Sample{clock: c, reading: reading, takenAt: time.Now(), takenInstant: c.Now()}
+	return &Sample{clock: c, reading: reading, takenAt: c.getMonotonicTime(), takenWallTime: c.GetWallTime().Round(0), takenInstant: c.Now()}
 }
 
-// GetTime does not count the time for which the machine was suspended.
-func (s *Sample) GetTime() time.Time { return s.reading.Add(time.Since(s.takenAt)) }
-
-// GetStep returns how far reading is ahead of the sample, less what a suspension explains.
-func (s *Sample) GetStep(reading time.Time) time.Duration {
-	step := reading.Sub(s.GetTime())
-	if step > time.Second { // Clock.Now is a system call
-		suspended := s.clock.Now().Sub(s.takenInstant) - time.Since(s.takenAt)
-		step -= min(max(suspended, 0), step)
+func (c Clock) getMonotonicTime() time.Time {
+	if c.ReadMonotonicTime != nil {
+		return c.ReadMonotonicTime()
 	}
-	return step
+	return time.Now()
+}
+
+// AddOffset returns a sample that is offset ahead of s.
+func (s *Sample) AddOffset(offset time.Duration) *Sample {
+	moved := *s
+	moved.reading = s.reading.Add(offset)
+	return &moved
+}
+
+// GetTime counts a suspension of the machine as far as both Instant and the wall clock show it.
+func (s *Sample) GetTime() time.Time {
+	age := s.clock.getMonotonicTime().Sub(s.takenAt)
+	if wallAge := s.clock.GetWallTime().Sub(s.takenWallTime); wallAge > age+time.Second { // Clock.Now is a system call
+		age = max(age, min(wallAge, s.clock.Now().Sub(s.takenInstant)))
+	}
+	return s.reading.Add(age)
 }

@@ -3,7 +3,7 @@
 // The standard library announces every read and write as a system call that may block. In a process that was
 // idle, that wakes the runtime's monitor thread, which then polls every 20 µs and hands the processor to another
 // thread during any longer write. These sockets never block, so the announcement is pure cost: a sixth of a
-// node's CPU time in a virtual machine. See journal/wake-ups.md.
+// node's CPU time in a virtual machine. See journal/decisions/system/wake-ups.md.
 package socket
 
 import (

@@ -86,6 +86,8 @@ type State struct {
 	Peer PeerState
 	// InputAge is the time since data last arrived, to within a kernel tick.
 	InputAge time.Duration
+	// ReceivedBytes counts all input, whether or not it has been read.
+	ReceivedBytes int64
 }
 
 // GetState may be called by any goroutine.
@@ -94,7 +96,7 @@ func (c *Conn) GetState() State {
 		return c.emulated.GetState()
 	}
 	info := c.getTCPInfo()
-	state := State{InputAge: time.Duration(info.Last_data_recv) * time.Millisecond}
+	state := State{InputAge: time.Duration(info.Last_data_recv) * time.Millisecond, ReceivedBytes: int64(info.Bytes_received)}
 	switch info.State {
 	case unix.BPF_TCP_CLOSE_WAIT:
 		state.Peer = PeerFinished

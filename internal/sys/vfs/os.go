@@ -31,6 +31,7 @@ func (OS) Open(path string, flags OpenFlags) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	file.isQueued = flags&Queued != 0
 	// Both settings affect speed only, so a file system may refuse them.
 	if flags&Direct != 0 {
 		_, _ = unix.FcntlInt(uintptr(file.descriptor), unix.F_SETFL, unix.O_DIRECT)
@@ -113,7 +114,8 @@ func (OS) GetUsage(path string) (Usage, error) {
 
 // osFile uses a raw descriptor, because os.File offers preadv2 and pwritev only through a callback that allocates.
 type osFile struct {
-	path string
+	path     string
+	isQueued bool
 	// mutex is read-locked during a system call, so that Close cannot free the descriptor's number for reuse.
 	mutex      sync.RWMutex
 	descriptor int // negative after Close
@@ -152,9 +154,11 @@ func (f *osFile) call(operation string, systemCall func(descriptor int) error) e
 
 // callBlocking is call for a system call that may wait for a disk. In a lightly loaded process, the calling thread may be
 // the one that polled the network, and the Go runtime appoints another only after 10 ms, in which no request is noticed.
-// A new goroutine wakes a thread, which then polls. See journal/production-benchmark.md.
+// A new goroutine wakes a thread, which then polls. See journal/measurements/production-benchmark.md.
 func (f *osFile) callBlocking(operation string, systemCall func(descriptor int) error) error {
-	go func() {}()
+	if !f.isQueued {
+		go func() {}()
+	}
 	return f.call(operation, systemCall)
 }
 

@@ -35,6 +35,9 @@ const (
 	Direct
 	// Random turns readahead off, so that a read transfers only the pages that it covers.
 	Random
+	// Queued says that a dedicated goroutine uses the file, which another wakes for each batch. That wake-up leaves a
+	// thread to poll the network, so the file's calls need not start one.
+	Queued
 )
 
 // Usage is the space of a file system.

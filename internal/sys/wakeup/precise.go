@@ -18,7 +18,7 @@ type kernelTimer struct {
 var idleTimers sync.Pool
 
 // SleepUntil is more precise than time.Sleep, which an idle process rounds up to whole milliseconds and which
-// would thereby lengthen an emulated round trip or a measured latency. See journal/link-emulator.md.
+// would thereby lengthen an emulated round trip or a measured latency. See journal/decisions/tools/link-emulator.md.
 func SleepUntil(deadline time.Time) {
 	if time.Until(deadline) <= 0 {
 		return

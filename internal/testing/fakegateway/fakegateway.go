@@ -138,6 +138,12 @@ func (c *Cluster) newHandler(gateway *Gateway) http.Handler {
 	mux.HandleFunc("DELETE /v1/objects/{id}", requireToken(c.handleDelete))
 	mux.HandleFunc("POST /v1/deletes", requireToken(c.handleBatchDelete))
 	mux.HandleFunc(readPattern, func(w http.ResponseWriter, r *http.Request) {
+		if holder := c.Gateways[0]; gateway != holder && r.Header.Get(locations.HeaderRouting) == locations.RoutingDirect {
+			w.Header().Set(locations.HeaderLocations, `{"urls":["`+holder.URL+`"]}`)
+			w.Header().Set("Location", holder.URL+r.RequestURI)
+			w.WriteHeader(http.StatusTemporaryRedirect)
+			return
+		}
 		gateway.ReadCount.Add(1)
 		c.handleRead(w, r)
 	})

@@ -3,6 +3,7 @@ package waittest
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -20,4 +21,14 @@ func WaitUntil(t testing.TB, description string, isTrue func() bool) {
 			t.Fatalf("waited %s until %s", timeout, description)
 		}
 	}
+}
+
+// RunInVirtualTime runs test in parallel with the others, on a clock that no stall of the machine advances.
+// The test must use no socket, and must not sleep while another goroutine waits for a mutex that it holds.
+func RunInVirtualTime(t *testing.T, test func(t *testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(timeout) }) // lets sleeping goroutines exit
+		test(t)
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -74,12 +76,17 @@ func Open(options Options) *Tracker {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved directory members", "error", err)
 	}
+	t.getCredentials().RaisePeerGeneration(stored.PeerGeneration)
 	for _, client := range []*rpc.DirectoryClient{options.Directory, options.PeerDirectory} {
 		t.sites[client.Site] = &trackedSite{client: client, seeds: client.ListAddresses()}
 		// The seeds may be newer than the file.
 		client.SetAddresses(mergeAddresses(stored.Sites[client.Site], client.ListAddresses()))
 	}
 	return t
+}
+
+func (t *Tracker) getCredentials() *identity.Credentials {
+	return t.options.Directory.Client.GetCredentials()
 }
 
 func mergeAddresses(first, second []string) []string {
@@ -147,6 +154,7 @@ func (t *Tracker) isSilent(site *trackedSite) bool {
 
 // refreshSite reports whether a member of the site answered.
 func (t *Tracker) refreshSite(ctx context.Context, site *trackedSite) bool {
+	peerLifetime := t.getCredentials().WatchPeerGeneration()
 	addresses := site.client.ListAddresses()
 	t.mutex.Lock()
 	if site.isSilent {
@@ -163,12 +171,17 @@ func (t *Tracker) refreshSite(ctx context.Context, site *trackedSite) bool {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if site.isSilent = !isAnswered; !isAnswered {
+	if site.isSilent = !isAnswered || peerLifetime.Err() != nil; site.isSilent { // the response may name a replaced site
 		return false
 	}
 	site.answeredAt = time.Now()
 	site.client.SetAddresses(addresses)
-	if other := t.sites[site.client.Site.GetPeer()]; other.isSilent || time.Since(other.answeredAt) > 2*refreshInterval {
+	other := t.sites[site.client.Site.GetPeer()]
+	isNewer := other.isSilent || time.Since(other.answeredAt) > 2*refreshInterval
+	if credentials := t.getCredentials(); site.client == t.options.Directory {
+		isNewer = credentials.RaisePeerGeneration(response.PeerGeneration) || isNewer && reflect.DeepEqual(response.PeerGeneration, credentials.ExportPeerGeneration())
+	}
+	if isNewer {
 		other.client.SetAddresses(response.Sites[other.client.Site])
 	}
 	if err := t.saveFile(); err != nil {
@@ -216,7 +229,7 @@ func readFile(fileSystem vfs.FS, path string, expectedPrefix []byte) (stored pro
 }
 
 func (t *Tracker) saveFile() error {
-	var current protocol.MemberAddresses
+	current := protocol.MemberAddresses{PeerGeneration: t.getCredentials().ExportPeerGeneration()}
 	for index, site := range t.sites {
 		current.Sites[index] = site.client.ListAddresses()
 	}

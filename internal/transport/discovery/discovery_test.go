@@ -100,9 +100,9 @@ func TestDirectoryThatMovedUnseenAnnouncesItself(t *testing.T) {
 	f := newFixture(t)
 	moved, _ := f.startMember(cluster.SiteB)
 	dead := f.getDeadAddress()
-	f.setMembers(dead, moved)
 	stranded := f.openTracker(dead, dead)
 	endpoint, _ := f.network.StartServer(cluster.SiteA, cluster.DirectoryRole, stranded.RegisterHandlers)
+	f.setMembers(endpoint.Address, moved)
 	f.runTracker(stranded)
 
 	client := f.network.NewClient(cluster.SiteB, cluster.DirectoryRole)
@@ -110,7 +110,7 @@ func TestDirectoryThatMovedUnseenAnnouncesItself(t *testing.T) {
 		FS: vfs.NewMemory(), DataDirectory: "/", Logger: slog.New(slog.DiscardHandler),
 		Directory: rpc.NewDirectoryClient(client, cluster.SiteB, []string{moved}), PeerDirectory: rpc.NewDirectoryClient(client, cluster.SiteA, []string{endpoint.Address}),
 	}))
-	f.awaitMembers(stranded, dead, moved)
+	f.awaitMembers(stranded, endpoint.Address, moved)
 }
 
 func TestSeedsStayIfTheAdvertisedAddressesAreUnreachable(t *testing.T) {

@@ -66,10 +66,18 @@ func (a *Authority) GetClusterID() string { return a.parsed.Leaf.Subject.CommonN
 
 // IssueKeyPair generates a certificate for the processes of one role in one site.
 func (a *Authority) IssueKeyPair(site cluster.Site, role cluster.Role) (KeyPair, error) {
-	name := Identity{Cluster: a.GetClusterID(), Site: site, Role: role}.String()
+	return a.IssueForGeneration(site, 0, role)
+}
+
+// IssueForGeneration is IssueKeyPair for any generation of site.
+func (a *Authority) IssueForGeneration(site cluster.Site, generation cluster.SiteGeneration, role cluster.Role) (KeyPair, error) {
+	names := []string{Identity{Cluster: a.GetClusterID(), Site: site, Role: role}.String()}
+	if generation > 0 {
+		names = append(names, fmt.Sprint(generation, generationSuffix))
+	}
 	return generateKeyPair(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: name},
-		DNSNames:    []string{name},
+		Subject:     pkix.Name{CommonName: names[0]},
+		DNSNames:    names,
 		NotAfter:    time.Now().Add(holderLifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

@@ -14,6 +14,7 @@ import (
 type Credentials struct {
 	Identity Identity
 	current  atomic.Pointer[tls.Config]
+	peer     atomic.Pointer[peerGeneration]
 }
 
 // NewCredentials parses a key pair and the PEM certificates of one or more authorities.
@@ -24,6 +25,7 @@ func NewCredentials(authorities []byte, pair KeyPair) (*Credentials, error) {
 	}
 	credentials := &Credentials{Identity: holder}
 	credentials.current.Store(config)
+	credentials.peer.Store(newPeerGeneration(0, holder.Generation > 0))
 	return credentials, nil
 }
 
@@ -34,7 +36,7 @@ func (c *Credentials) Replace(authorities []byte, pair KeyPair) error {
 		return err
 	}
 	if holder != c.Identity {
-		return fmt.Errorf("new certificate is for %s, expected %s", holder, c.Identity)
+		return fmt.Errorf("new certificate is for %s in generation %d, expected %s in generation %d", holder, holder.Generation, c.Identity, c.Identity.Generation)
 	}
 	c.current.Store(config)
 	return nil

@@ -1,11 +1,13 @@
 // Package identity issues and loads the certificates with which a cluster's processes authenticate each other.
 //
 // A certificate names its holder in one DNS name, ROLE.SITE.CLUSTER.haystore.invalid, which is never resolved.
+// That of a standby has a second name, GENERATION.generation.haystore.invalid.
 package identity
 
 import (
 	"crypto/x509"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -17,9 +19,14 @@ type Identity struct {
 	Cluster string
 	Site    cluster.Site
 	Role    cluster.Role
+	// Generation is no part of String, so a disk stays valid in another generation of its site.
+	Generation cluster.SiteGeneration
 }
 
-const nameSuffix = ".haystore.invalid"
+const (
+	nameSuffix       = ".haystore.invalid"
+	generationSuffix = ".generation" + nameSuffix
+)
 
 // String returns the DNS name in the holder's certificate.
 func (i Identity) String() string {
@@ -36,8 +43,19 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		}
 		parsed := Identity{Role: cluster.Role(labels[0]), Cluster: labels[2]}
 		if parsed.Site.UnmarshalText([]byte(labels[1])) == nil && (parsed.Role == cluster.NodeRole || parsed.Role == cluster.DirectoryRole) {
-			return parsed, nil
+			generation, err := parseGeneration(certificate)
+			parsed.Generation = cluster.SiteGeneration(generation)
+			return parsed, err
 		}
 	}
 	return Identity{}, fmt.Errorf("certificate has DNS names %q, expected ROLE.SITE.CLUSTER%s", certificate.DNSNames, nameSuffix)
+}
+
+func parseGeneration(certificate *x509.Certificate) (uint64, error) {
+	for _, name := range certificate.DNSNames {
+		if text, hasSuffix := strings.CutSuffix(name, generationSuffix); hasSuffix {
+			return strconv.ParseUint(text, 10, 32)
+		}
+	}
+	return 0, nil
 }

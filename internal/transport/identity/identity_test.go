@@ -30,8 +30,8 @@ func TestSavedAuthorityIssuesCertificatesThatNameTheirHolder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, testClusterID, authority.GetClusterID())
 	for name, expected := range map[string]Identity{
-		"node.a.0123456789abcdef.haystore.invalid":      {testClusterID, cluster.SiteA, cluster.NodeRole},
-		"directory.b.0123456789abcdef.haystore.invalid": {testClusterID, cluster.SiteB, cluster.DirectoryRole},
+		"node.a.0123456789abcdef.haystore.invalid":      {testClusterID, cluster.SiteA, cluster.NodeRole, 0},
+		"directory.b.0123456789abcdef.haystore.invalid": {testClusterID, cluster.SiteB, cluster.DirectoryRole, 0},
 	} {
 		credentials, err := NewCredentials(authority.Certificate, issueTestPair(t, authority, expected.Site, expected.Role))
 		require.NoError(t, err)

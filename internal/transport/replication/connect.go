@@ -36,7 +36,7 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	getTarget := func(site cluster.Site, position int) target {
 		volume := log.Volume
 		return target{route.Endpoints[site][position], protocol.OpenAppendRequest{
-			Volume: volume.ID, Salt: volume.Salt, WriteReplica: volume.WriteReplicas[site][position], ExpiresUnix: volume.ExpiresUnix,
+			Volume: volume.ID, Salt: volume.Salt, WriteReplica: volume.WriteReplicas[site][position], ExpiresUnix: volume.ExpiresUnix, StoredWriter: volume.StoredWriter,
 		}}
 	}
 	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -72,11 +74,35 @@ func TestStalledVolumeLeavesMemoryAtItsRelayAndStores(t *testing.T) {
 	require.NoError(t, f.log.GetStatus().Failure, "the stalled volume still holds its memory")
 }
 
-func TestWaitForTheMemoryOfAHungDiskEnds(t *testing.T) {
+func TestHungDisksBlockNoAppendToAnother(t *testing.T) {
+	const diskCount, clipBytes = 12, memory.MaxRecordBytes
 	synctest.Test(t, func(t *testing.T) {
-		stream := reservation{budget: newMemoryBudget(1 << 20).getShare(0)}
-		require.NoError(t, stream.waitForMemory(t.Context(), 2<<20))
-		require.ErrorIs(t, stream.waitForMemory(t.Context(), 2<<20), context.DeadlineExceeded)
+		budget := memory.NewBudget(400<<20, nil)
+		s := &server{Options: Options{Memory: budget}, diskMemoryLimit: 128 << 20, diskMemory: map[cluster.DiskID]memory.SizeClasses{}}
+		var streams []*reservation
+		for disk := range cluster.DiskID(diskCount) {
+			streams = append(streams, &reservation{pools: s.getDiskMemory(disk)})
+		}
+		reservedBytes, healthy := budget.GetStatus().Used, streams[0]
+		for _, hung := range streams[1:] {
+			var err error
+			for err == nil {
+				err = hung.waitForMemory(t.Context(), 2<<20)
+			}
+			require.ErrorIs(t, err, limiter.ErrOverloaded, "the wait ends")
+		}
+		status := budget.GetStatus()
+		require.True(t, status.Used <= status.Limit && status.Used > status.Limit-clipBytes, "%+v", status)
+
+		require.NoError(t, healthy.waitForMemory(t.Context(), clipBytes))
+		healthy.assignRecord(0, clipBytes)
+		require.ErrorIs(t, healthy.waitForMemory(t.Context(), clipBytes), limiter.ErrOverloaded)
+		time.AfterFunc(time.Second, func() { healthy.releaseBefore(1) })
+		require.NoError(t, healthy.waitForMemory(t.Context(), clipBytes))
+		for _, stream := range streams {
+			stream.releaseAll()
+		}
+		require.Equal(t, reservedBytes, budget.GetStatus().Used)
 	})
 }
 

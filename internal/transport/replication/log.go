@@ -53,6 +53,7 @@ type Log struct {
 // Entry is one needle in a Log.
 type Entry struct {
 	Key     cluster.NeedleKey
+	header  needle.Header
 	log     *Log
 	changed wakeup.Signal
 	status  EntryStatus
@@ -96,26 +97,27 @@ func NewLog(volume cluster.Volume, maxBytes int64, changed wakeup.Signal, open f
 	return l
 }
 
-// Append sends record builder as the next needle, or returns nil if the log has no room. It notifies changed when the entry is
+// Append sends the record as the next needle, or returns nil if the log has no room. It notifies changed when the entry is
 // delivered, committed or aborted.
 func (l *Log) Append(builder *needle.RecordBuilder, changed wakeup.Signal) *Entry {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	entry := l.addEntry(builder.Header.Layout.GetRecordLength(), changed)
+	entry := l.addEntry(builder.Header, builder.Header.Layout.GetRecordLength(), changed)
 	if entry != nil {
 		l.replicas.SendRecord(builder.Bind(entry.Key, l.Volume.Salt))
 	}
 	return entry
 }
 
-func (l *Log) addEntry(recordBytes int, changed wakeup.Signal) *Entry {
+func (l *Log) addEntry(header needle.Header, recordBytes int, changed wakeup.Signal) *Entry {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.hasRoomLocked() {
 		return nil
 	}
+	header.Key = cluster.NeedleKey{Volume: l.Volume.ID, Sequence: l.getEntryCountLocked()}
 	entry := &Entry{
-		Key: cluster.NeedleKey{Volume: l.Volume.ID, Sequence: l.getEntryCountLocked()}, log: l, changed: changed,
+		Key: header.Key, header: header, log: l, changed: changed,
 		status: EntryStatus{RecordBytes: recordBytes, AppendedAt: time.Now()},
 	}
 	l.pending, l.pendingBytes, l.sizeBytes = append(l.pending, entry), l.pendingBytes+recordBytes, l.sizeBytes+int64(recordBytes)
@@ -248,6 +250,16 @@ func (l *Log) findReplicasLocked(isMatch func(progress) bool) (matches ReplicaSe
 	}
 	return matches
 }
+
+// ListUncommitted returns the pending entries, which are the aborted ones after Close.
+func (l *Log) ListUncommitted() []*Entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.pending)
+}
+
+// GetAttempt identifies the entry's record.
+func (e *Entry) GetAttempt() needle.Attempt { return e.header.GetAttempt(e.log.Volume.Salt) }
 
 // GetStatus returns a snapshot.
 func (e *Entry) GetStatus() EntryStatus {

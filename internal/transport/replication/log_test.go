@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -79,7 +80,7 @@ func TestLogHasNoRoomBeyondItsLimits(t *testing.T) {
 	require.True(t, numerous.GetStatus().IsFull)
 
 	behind := newDetachedLog(1 << 40)
-	require.NotNil(t, behind.addEntry(maxPendingBytes, nil))
+	require.NotNil(t, behind.addEntry(needle.Header{}, maxPendingBytes, nil))
 	require.Nil(t, appendContent(behind, 1))
 	for replica := range 4 {
 		behind.RecordProgress(cluster.Site(replica/2), replica%2, 1, nil)

@@ -2,135 +2,94 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/latency/memory"
 )
 
-// The size classes have separate budgets, so that an image never waits for a clip's memory.
-const (
-	smallRecords = iota
-	largeRecords
-	sizeClassCount
+// memoryTimeout exceeds the time after which a writer closes a volume without commits. A stream that waits for
+// memory does not read its socket, and would not notice that.
+const memoryTimeout = 35 * time.Second
 
-	// maxSmallRecordBytes covers the record of the largest image.
-	maxSmallRecordBytes = 1<<20 + 8<<10
-
-	// memoryTimeout exceeds the time after which a writer closes a volume without commits. A stream that waits for
-	// memory does not read its socket, and would not notice that.
-	memoryTimeout = 35 * time.Second
-)
-
-// memoryBudget bounds the bytes of records that have been received and are not yet durable.
-type memoryBudget struct {
-	capacities [sizeClassCount]int64
-	available  [sizeClassCount]*semaphore.Weighted
-	// shares maps a cluster.DiskID to a *memoryBudget, whose bytes are also charged to this one through its parentCharges.
-	shares        sync.Map
-	parentCharges [sizeClassCount]*parentCharge
-}
-
-func newMemoryBudget(byteCount int) *memoryBudget {
-	b := &memoryBudget{capacities: [sizeClassCount]int64{smallRecords: int64(byteCount) / 4, largeRecords: int64(byteCount) / 4 * 3}}
-	for class, capacity := range b.capacities {
-		b.available[class] = semaphore.NewWeighted(capacity)
+// getDiskMemory returns the pools of one disk's streams, so that a hung disk blocks no other.
+func (s *server) getDiskMemory(disk cluster.DiskID) memory.SizeClasses {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isAdded := s.diskMemory[disk]; !isAdded {
+		s.diskMemory[disk] = s.Memory.AddSizeClasses(memory.Options{Name: "append_memory", Limit: s.diskMemoryLimit, Reserve: memory.MaxRecordBytes})
 	}
-	return b
+	return s.diskMemory[disk]
 }
 
-// getShare returns the half of the budget that the streams of one disk may hold, so that a hung disk blocks no other.
-func (b *memoryBudget) getShare(disk cluster.DiskID) *memoryBudget {
-	share := newMemoryBudget(int(b.capacities[smallRecords]+b.capacities[largeRecords]) / 2)
-	for class, capacity := range b.capacities {
-		share.parentCharges[class] = newParentCharge(b.available[class], capacity/excessDivisor)
-	}
-	stored, _ := b.shares.LoadOrStore(disk, share)
-	return stored.(*memoryBudget)
-}
-
-func (b *memoryBudget) acquireBytes(ctx context.Context, class int, cost int64) error {
-	err := b.available[class].Acquire(ctx, cost)
-	if charge := b.parentCharges[class]; err == nil && charge != nil {
-		if err = charge.acquireBytes(ctx, cost); err != nil {
-			b.available[class].Release(cost)
-		}
-	}
-	return err
-}
-
-func (b *memoryBudget) releaseBytes(class int, cost int64) {
-	if charge := b.parentCharges[class]; charge != nil {
-		charge.releaseBytes(cost)
-	}
-	b.available[class].Release(cost)
-}
-
-// getCost lets a record that exceeds the capacity pass alone.
-func (b *memoryBudget) getCost(length int) (class int, cost int64) {
-	if length > maxSmallRecordBytes {
-		class = largeRecords
-	}
-	return class, min(int64(length), b.capacities[class])
-}
-
-// reservation is one stream's share of a budget.
+// reservation holds the memory of one stream's records from their arrival until they are durable.
 type reservation struct {
-	budget *memoryBudget
+	pools memory.SizeClasses
 
-	mutex sync.Mutex
-	// used exceeds acquired by the records that were admitted although the budget was exhausted.
-	used, acquired [sizeClassCount]int64
-	// records is ordered by sequence number.
+	mutex     sync.Mutex
+	usedBytes map[*memory.Pool]int
+	// arriving is the memory of the records that have no sequence number yet. records is ordered by that number.
+	arriving     []memory.Grant
 	records      []reservedRecord
 	durableCount cluster.Sequence
 }
 
 type reservedRecord struct {
 	sequence cluster.Sequence
-	length   int
+	grant    memory.Grant
 }
 
 func (r *reservation) waitForMemory(ctx context.Context, length int) error {
-	class, cost := r.budget.getCost(length)
-	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
-	defer cancel()
-	if err := r.budget.acquireBytes(ctx, class, cost); err != nil {
-		return err
+	grant, err := r.pools.SelectForRecord(length).Acquire(ctx, length, memoryTimeout)
+	if err == nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.addGrantLocked(grant)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.used[class] += cost
-	r.acquired[class] += cost
-	return nil
+	return err
 }
 
-// ReserveMemory implements sitelink.Handler, for a budget without a parent. Beyond its first record a stream leaves as
-// many bytes free as it holds, so that the streams to a paused store block no other.
+// ReserveMemory implements sitelink.Handler. Beyond its first record a stream leaves as many bytes free as it holds,
+// so that the streams to a paused store block no other.
 func (r *reservation) ReserveMemory(length int, isRequired bool) bool {
-	class, cost := r.budget.getCost(length)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var headroom int64
-	if r.used[class] > 0 {
-		headroom = r.used[class] + cost
+	pool, headroom := r.pools.SelectForRecord(length), 0
+	if r.usedBytes[pool] > 0 {
+		headroom = r.usedBytes[pool] + length
 	}
-	if r.budget.available[class].TryAcquire(cost + headroom) {
-		r.budget.available[class].Release(headroom)
-		r.acquired[class] += cost
-	} else if !isRequired {
-		return false
+	grant, isGranted := pool.TryAcquire(length, headroom)
+	if !isGranted {
+		if !isRequired {
+			return false
+		}
+		grant = pool.ForceAcquire(length)
 	}
-	r.used[class] += cost
+	r.addGrantLocked(grant)
 	return true
+}
+
+func (r *reservation) addGrantLocked(grant memory.Grant) {
+	if r.usedBytes == nil {
+		r.usedBytes = map[*memory.Pool]int{}
+	}
+	r.usedBytes[r.pools.SelectForRecord(grant.GetSize())] += grant.GetSize()
+	r.arriving = append(r.arriving, grant)
+}
+
+func (r *reservation) releaseGrantLocked(grant memory.Grant) {
+	r.usedBytes[r.pools.SelectForRecord(grant.GetSize())] -= grant.GetSize()
+	grant.Release()
 }
 
 // assignRecord ties reserved memory to a sequence number.
 func (r *reservation) assignRecord(sequence cluster.Sequence, length int) {
 	r.mutex.Lock()
-	r.records = append(r.records, reservedRecord{sequence, length})
+	index := slices.IndexFunc(r.arriving, func(grant memory.Grant) bool { return grant.GetSize() == length })
+	r.records = append(r.records, reservedRecord{sequence, r.arriving[index]})
+	r.arriving = slices.Delete(r.arriving, index, index+1)
 	r.mutex.Unlock()
 	r.releaseBefore(0) // the record may be durable already, through another relay
 }
@@ -140,24 +99,18 @@ func (r *reservation) releaseBefore(durableCount cluster.Sequence) {
 	defer r.mutex.Unlock()
 	r.durableCount = max(r.durableCount, durableCount)
 	for ; len(r.records) > 0 && r.records[0].sequence < r.durableCount; r.records = r.records[1:] {
-		class, cost := r.budget.getCost(r.records[0].length)
-		r.used[class] -= cost
+		r.releaseGrantLocked(r.records[0].grant)
 	}
-	r.releaseUnusedLocked()
 }
 
 func (r *reservation) releaseAll() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.records, r.used = nil, [sizeClassCount]int64{}
-	r.releaseUnusedLocked()
-}
-
-func (r *reservation) releaseUnusedLocked() {
-	for class, used := range r.used {
-		if unused := r.acquired[class] - used; unused > 0 {
-			r.budget.releaseBytes(class, unused)
-			r.acquired[class] = used
-		}
+	for _, record := range r.records {
+		r.releaseGrantLocked(record.grant)
 	}
+	for _, grant := range r.arriving {
+		r.releaseGrantLocked(grant)
+	}
+	r.arriving, r.records = nil, nil
 }

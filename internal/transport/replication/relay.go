@@ -27,7 +27,7 @@ type relay struct {
 }
 
 func (s *server) acceptRelay(sendStatus func([]byte)) sitelink.Handler {
-	return &relay{reservation: reservation{budget: s.relayMemory}, server: s, sendStatus: sendStatus}
+	return &relay{reservation: reservation{pools: s.relayMemory}, server: s, sendStatus: sendStatus}
 }
 
 // HandleMessage implements sitelink.Handler.

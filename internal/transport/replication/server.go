@@ -11,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -27,6 +28,7 @@ type Options struct {
 	Store  protocol.LocalStore
 	Client *rpc.Client
 	Logger *slog.Logger
+	Memory *memory.Budget
 	// IsCutOff reports whether the node reaches no node of the other site. Only RegisterHandlers needs it.
 	IsCutOff func() bool
 	// IsIsolated is sitelink.Receiver.IsIsolated.
@@ -37,20 +39,22 @@ type Options struct {
 type server struct {
 	Options
 	// Records wait at a relay for a store's memory, so the two must not share it.
-	storeMemory, relayMemory *memoryBudget
-	unreachable              unreachableStores
+	relayMemory     memory.SizeClasses
+	diskMemoryLimit int64
+	unreachable     unreachableStores
 
-	mutex    sync.Mutex
-	replicas map[cluster.ShardID]*replica
+	mutex      sync.Mutex
+	replicas   map[cluster.ShardID]*replica
+	diskMemory map[cluster.DiskID]memory.SizeClasses
 }
 
 // RegisterHandlers makes the node accept appends and act as a relay. The records that it has received but not yet seen
-// confirmed take at most memoryBytes, and up to two more records of each size class in each of the two roles.
-// Each disk may add the excess that parentCharge permits.
+// confirmed take at most half of memoryBytes in the relay, and a quarter for each disk.
 func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
 	s := &server{
-		Options: options, storeMemory: newMemoryBudget(memoryBytes / 2), relayMemory: newMemoryBudget(memoryBytes / 2),
-		replicas: map[cluster.ShardID]*replica{},
+		Options: options, diskMemoryLimit: int64(memoryBytes / 4), diskMemory: map[cluster.DiskID]memory.SizeClasses{},
+		relayMemory: options.Memory.AddSizeClasses(memory.Options{Name: "relay_memory", Limit: int64(memoryBytes / 2), Reserve: memory.MaxRecordBytes}),
+		replicas:    map[cluster.ShardID]*replica{},
 	}
 	receiver := sitelink.NewReceiver(s.acceptRelay, options.Logger)
 	receiver.IsIsolated = func() bool { return s.unreachable.isIsolated() || options.IsIsolated != nil && options.IsIsolated() }
@@ -72,11 +76,12 @@ type inboundStream struct {
 }
 
 func (s *server) acceptStream(ctx context.Context, request openRequest) (func(*rpc.Stream), error) {
-	in := &inboundStream{memory: reservation{budget: s.storeMemory.getShare(request.Replica.WriteReplica.Disk)}}
+	in := &inboundStream{}
 	attached, err := s.newReplicaOpener(request)(ctx, in.reportProgress)
 	if err != nil {
 		return nil, err
 	}
+	in.memory.pools = s.getDiskMemory(request.Replica.WriteReplica.Disk)
 	return func(stream *rpc.Stream) {
 		defer in.memory.releaseAll()
 		in.startReports(ctx, stream)

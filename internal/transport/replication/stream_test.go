@@ -20,6 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -260,7 +261,7 @@ func TestClosedLogReleasesItsUnconfirmedRecords(t *testing.T) {
 
 func TestTruncatedRecordOrOneOfAnotherVolumeIsRefused(t *testing.T) {
 	requireRefusal := func(input []byte, salt uint32) {
-		in, collected := &inboundStream{ctx: t.Context(), memory: reservation{budget: newMemoryBudget(1 << 40)}}, &collectingDestination{}
+		in, collected := &inboundStream{ctx: t.Context(), memory: reservation{pools: memory.NewBudget(memory.Unlimited, nil).AddSizeClasses(memory.Options{Limit: memory.Unlimited})}}, &collectingDestination{}
 		require.NotErrorIs(t, in.receiveRecords(io.NopCloser(bytes.NewReader(input)), salt, collected), errFinished)
 		require.Empty(t, collected.frames, "%d bytes with salt %d", len(input), salt)
 	}
@@ -277,7 +278,7 @@ func FuzzReceiveRecords(f *testing.F) {
 	f.Add(frame[:700])
 	f.Add([]byte{0})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		in, collected := &inboundStream{ctx: t.Context(), memory: reservation{budget: newMemoryBudget(1 << 40)}}, &collectingDestination{}
+		in, collected := &inboundStream{ctx: t.Context(), memory: reservation{pools: memory.NewBudget(memory.Unlimited, nil).AddSizeClasses(memory.Options{Limit: memory.Unlimited})}}, &collectingDestination{}
 		err := in.receiveRecords(io.NopCloser(bytes.NewReader(input)), testSalt, collected)
 		remainder, hasWholeRecords := bytes.CutPrefix(input, collected.frames)
 		require.True(t, hasWholeRecords)

@@ -87,7 +87,10 @@ func OpenStream[Request, Response any](ctx context.Context, client *Client, endp
 }
 
 func (c *Client) getPeerKey(endpoint cluster.Endpoint, method protocol.Descriptor) peerKey {
-	return peerKey{endpoint, method.Server, method.Flags&protocol.Budgeted != 0 && endpoint.Site != c.GetIdentity().Site}
+	return peerKey{
+		endpoint: endpoint, role: method.Server, isBudgeted: method.Flags&protocol.Budgeted != 0 && endpoint.Site != c.GetIdentity().Site,
+		isAnyGeneration: method.Flags&protocol.AnyGeneration != 0 || c.options.AcceptsAnyGeneration,
+	}
 }
 
 func encodeRequest[Request, Response any](method protocol.Method[Request, Response], request Request) (frame, error) {

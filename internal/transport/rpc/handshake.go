@@ -22,12 +22,14 @@ type Options struct {
 	Credentials *identity.Credentials
 	// PlaintextSiteData sends object bytes between nodes of one site with checksums instead of TLS, if both ends set it.
 	// That halves the CPU time of a hop. It is off by default, because the connection is then neither private
-	// nor authenticated after its handshake; turn it on only in a trusted network. See journal/rpc-transport.md.
+	// nor authenticated after its handshake; turn it on only in a trusted network. See journal/decisions/transport/rpc-transport.md.
 	PlaintextSiteData bool
 	// LinkProxy, if set, is the address of an HTTP CONNECT proxy for all connections to the other site.
 	LinkProxy string
 	// Dial defaults to DialTCP.
 	Dial DialFunc
+	// AcceptsAnyGeneration is for a tool that does not follow substitutions. The servers still check its own generation.
+	AcceptsAnyGeneration bool
 }
 
 // DialTarget describes a connection to open.
@@ -73,6 +75,11 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 1
 
 // dialStream returns a connection that suits calls with flags.
 func (c *Client) dialStream(ctx context.Context, target peerKey, flags protocol.Flags) (stream *Stream, err error) {
+	credentials := c.options.Credentials
+	peerLifetime, isFenceable := credentials.WatchPeerGeneration(), target.endpoint.Site != credentials.Identity.Site && !target.isAnyGeneration
+	if isFenceable && credentials.IsStandby() {
+		return nil, identity.ErrStandby
+	}
 	conn, err := c.options.connectSocket(ctx, target, flags)
 	if err != nil {
 		return nil, err
@@ -87,6 +94,9 @@ func (c *Client) dialStream(ctx context.Context, target peerKey, flags protocol.
 	if err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	if isFenceable {
+		stream.closeAtEnd(peerLifetime)
 	}
 	return stream, nil
 }
@@ -143,6 +153,9 @@ func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol
 	config.ServerName = identity.Identity{
 		Cluster: o.Credentials.Identity.Cluster, Site: target.endpoint.Site, Role: target.role,
 	}.String()
+	if !target.isAnyGeneration {
+		config.VerifyConnection = o.verifyServerGeneration
+	}
 	config.NextProtos = []string{protocolEncrypted}
 	if flags&protocol.Multiplexed != 0 {
 		config.NextProtos = []string{protocolMultiplexed}

@@ -32,6 +32,8 @@ type peerKey struct {
 	role     cluster.Role
 	// isBudgeted separates the connections of Budgeted calls across the link, whose budget bounds their number.
 	isBudgeted bool
+	// isAnyGeneration separates the connections whose server may be of any generation.
+	isAnyGeneration bool
 }
 
 // peer holds the connections to one process. The peerTable's mutex guards all fields but peerKey.

@@ -46,8 +46,15 @@ func (c *Client) acquirePooled(ctx context.Context, target *peer) (stream *Strea
 }
 
 func (c *Client) callPooled(ctx context.Context, target *peer, stream *Stream, request frame) (frame, error) {
-	c.pooledCallCount.Add(1)
+	if request.name != "" {
+		c.pooledCallCount.Add(1)
+	}
 	reply, isReplyPending, err := stream.performRoundTrip(ctx, request)
+	c.returnPooled(target, stream, isReplyPending, err)
+	return reply, err
+}
+
+func (c *Client) returnPooled(target *peer, stream *Stream, isReplyPending bool, err error) {
 	if isReplyPending {
 		go func() {
 			c.peers.releasePooled(target, stream, runInterruptibly(c.lifetime, stream, stream.discardReply))
@@ -55,7 +62,6 @@ func (c *Client) callPooled(ctx context.Context, target *peer, stream *Stream, r
 	} else {
 		c.peers.releasePooled(target, stream, err)
 	}
-	return reply, err
 }
 
 // performRoundTrip returns as soon as ctx ends. After an error the stream is unusable, unless isReplyPending is set and
@@ -65,17 +71,25 @@ func (s *Stream) performRoundTrip(ctx context.Context, request frame) (reply fra
 		_ = s.SetDeadline(expiredDeadline)
 		s.interrupted <- struct{}{}
 	})
-	if err = writeFrame(s, request); err == nil {
-		if err = s.awaitFrame(); err == nil {
-			reply, err = readFrame(&s.unreadFrame)
-		}
-		isReplyPending = errors.Is(err, os.ErrDeadlineExceeded)
-	}
+	reply, isReplyPending, err = s.exchangeFrames(request)
 	if !stopInterrupt() {
 		<-s.interrupted
 		_ = s.SetDeadline(time.Time{})
 	}
 	return reply, isReplyPending, err
+}
+
+// exchangeFrames sends request and reads the reply. With an empty request, it reads the reply to the previous one.
+func (s *Stream) exchangeFrames(request frame) (reply frame, isReplyPending bool, err error) {
+	if request.name != "" {
+		if err = writeFrame(s, request); err != nil {
+			return reply, false, err
+		}
+	}
+	if err = s.awaitFrame(); err == nil {
+		reply, err = readFrame(&s.unreadFrame)
+	}
+	return reply, errors.Is(err, os.ErrDeadlineExceeded), err
 }
 
 // awaitFrame sets unreadFrame to the next frame, unless it holds the rest of one.

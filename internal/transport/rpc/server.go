@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/latency/admission"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/machine"
@@ -25,6 +26,9 @@ const (
 
 // Server dispatches calls to handlers, which must all be registered before Serve.
 type Server struct {
+	// ReadScheduler, if set before Serve, admits the calls of HandleRead. No other call waits for it.
+	ReadScheduler *admission.Scheduler
+
 	options      Options
 	logger       *slog.Logger
 	handlers     map[string]handler
@@ -127,6 +131,9 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 		s.logger.Debug("handshake failed", "peer", socket.RemoteAddr(), "error", err)
 		return
 	}
+	if credentials := s.options.Credentials; caller.Site != credentials.Identity.Site {
+		defer context.AfterFunc(credentials.WatchPeerGeneration(), cancel)()
+	}
 	if stream.encrypted != nil && stream.encrypted.ConnectionState().NegotiatedProtocol == protocolMultiplexed {
 		s.serveMultiplexed(ctx, stream, caller)
 	} else {
@@ -172,11 +179,13 @@ func (s *Server) dispatchCall(ctx context.Context, request frame, caller identit
 
 func (s *Server) runHandler(ctx context.Context, request frame, caller identity.Identity, stream *Stream) (reply frame, run func(*Stream), err error) {
 	registered, exists := s.handlers[request.name]
-	switch {
+	switch generationErr := s.checkCallerGeneration(registered.Descriptor, caller); {
 	case !exists:
 		err = errcode.Errorf(errcode.Unavailable, "this process does not serve method %q", request.name)
 	case !IsAllowed(registered.Descriptor, s.options.Credentials.Identity, caller):
 		err = errcode.Errorf(errcode.Denied, "%s may not call %s", caller, request.name)
+	case generationErr != nil:
+		err = generationErr
 	case stream == nil && registered.isStream:
 		err = errcode.Errorf(errcode.Invalid, "%s needs a connection of its own", request.name)
 	case stream != nil && stream.encrypted == nil && registered.Flags&protocol.BulkData == 0:

@@ -24,6 +24,8 @@ type Stream struct {
 	// unreadFrame and interrupted serve performRoundTrip.
 	unreadFrame io.LimitedReader
 	interrupted chan struct{}
+	// cancelClose undoes closeAtEnd, or is nil.
+	cancelClose func() bool
 }
 
 var expiredDeadline = time.Unix(1, 0)
@@ -92,7 +94,12 @@ func (s *Stream) encryptBuffers(buffers [][]byte) (err error) {
 func (s *Stream) SetDeadline(deadline time.Time) error { return s.socket.SetDeadline(deadline) }
 
 // Close closes the socket without blocking, and interrupts reads and writes.
-func (s *Stream) Close() error { return s.socket.Close() }
+func (s *Stream) Close() error {
+	if s.cancelClose != nil {
+		s.cancelClose()
+	}
+	return s.socket.Close()
+}
 
 // batchSize is how many bytes of TLS records one system call writes.
 const batchSize = 256 << 10

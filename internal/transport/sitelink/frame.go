@@ -1,5 +1,5 @@
 // Package sitelink carries object bytes across the link between the sites, which has a long round trip and may lose
-// packets. docs/link.md describes the design, and journal/link-transport.md the measurements behind it.
+// packets. docs/design/link.md describes the design, and journal/decisions/transport/link-transport.md the measurements behind it.
 //
 // A Sender keeps a session, which is a pool of TCP connections, to each of two relays in the other site. A Stream is
 // an ordered sequence of messages. Each message is cut into pieces of about one initial congestion window, and the

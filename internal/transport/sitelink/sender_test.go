@@ -95,7 +95,7 @@ func TestStreamOutlivesItsRelay(t *testing.T) {
 	}
 }
 
-// journal/gray-store.md: the replies of a briefly slow relay raised the timeout by which its pause was judged.
+// journal/decisions/gateway/gray-store.md: the replies of a briefly slow relay raised the timeout by which its pause was judged.
 func TestSlowRepliesDoNotDelayTheFailoverFromAPausedRelay(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
 		images, victim := openTestStream(s, Interactive), l.getFirstRelay(s)

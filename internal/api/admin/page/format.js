@@ -8,6 +8,7 @@ export const formatTimeAndAge = (time) => `${new Date(time).toLocaleTimeString()
 export function formatSeconds(seconds) {
   if (seconds < 1) return `${(seconds * 1000).toFixed(seconds < 0.01 ? 1 : 0)} ms`;
   if (seconds < 120) return `${Math.round(seconds)} s`;
+  if (seconds >= 172800) return `${Math.round(seconds / 86400)} days`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
 
@@ -17,6 +18,10 @@ export function formatBytes(bytes) {
   const value = bytes / 1024 ** exponent;
   return `${value.toFixed(exponent > 0 && value < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
 }
+
+/** @param {number} bitsPerSecond */
+export const formatBitRate = (bitsPerSecond) =>
+  bitsPerSecond < 1e9 ? `${Math.round(bitsPerSecond / 1e6)} Mbit/s` : `${(bitsPerSecond / 1e9).toFixed(1)} Gbit/s`;
 
 /** @param {Counts | null} counts */
 export function formatCounts(counts) {

@@ -1,7 +1,7 @@
 // Draws the card of one site.
 
 import { createElement } from "./dom.js";
-import { formatBytes, formatCount, formatCounts, formatRepair, formatSeconds, formatTimeAndAge } from "./format.js";
+import { formatBitRate, formatBytes, formatCount, formatCounts, formatRepair, formatSeconds, formatTimeAndAge } from "./format.js";
 
 const nameOrder = new Intl.Collator("en", { numeric: true });
 
@@ -63,6 +63,19 @@ function drawNodes({ name, nodes }) {
   return grid;
 }
 
+/** @param {Resync} resync */
+function describeResync(resync) {
+  const { remaining_seconds: seconds, days_until_full: days, lacking_bytes: lackingBytes } = resync;
+  return {
+    Resync: `${resync.state}: ${formatBitRate(resync.bits_per_second)} of ${formatBitRate(resync.budget_bits_per_second)}` +
+      (seconds === undefined ? "" : `, ends in ${formatSeconds(seconds)}`),
+    "In one site only": `${resync.counting ? "at least " : ""}${formatBytes(resync.single_site_bytes)}; by age: ` +
+      resync.single_site_bytes_by_age.map(({ age, bytes }) => `${age} ${formatBytes(bytes)}`).join(", "),
+    ...(lackingBytes > 0 && { "Capacity to add": `${formatBytes(lackingBytes)}; ${formatBytes(resync.reserve_bytes)} is left to uploads` }),
+    ...(days !== undefined && { "Full in": `${days.toFixed(1)} days` }),
+  };
+}
+
 /** @param {Site} site */
 function drawFacts(site) {
   const { volumes, link, jobs } = site;
@@ -71,11 +84,13 @@ function drawFacts(site) {
   for (const node of site.nodes) nodeCounts[node.health] = (nodeCounts[node.health] ?? 0) + 1;
   const facts = {
     Nodes: formatCounts({ ...nodeCounts, draining: site.nodes.filter((node) => node.draining).length }),
-    Space: `${formatBytes(site.stored_bytes)} sealed, ${formatBytes(site.free_bytes)} free`,
+    Space: `${site.used_share === undefined ? "" : `${Math.round(100 * site.used_share)}% full, `}${formatBytes(site.stored_bytes)} sealed, ${formatBytes(site.free_bytes)} free`,
     Volumes: formatCounts({ open: volumes.unsealed, replicated: volumes.replicated, striped: volumes.striped }),
     "Lacking copies": formatCounts({ unreadable: volumes.unreadable, "at risk": volumes.at_risk, degraded: volumes.degraded }),
+    ...(site.resync && describeResync(site.resync)),
     Jobs: formatCounts(jobs.running),
     Backlog: formatCounts(jobs.backlog),
+    "Needs space": formatCounts(jobs.waiting_for_space),
     Link: `${link.up ? `round trip ${formatSeconds(link.round_trip_seconds)}` : `silent for ${formatSeconds(link.silence_seconds)}`}, ` +
       `${formatCount(link.unconfirmed_records)} records unconfirmed`,
     ...(jobs.last_failure && { "Last job failure": jobs.last_failure }),

@@ -11,13 +11,19 @@ interface StoreNode extends Verdict {
   disks?: (Verdict & { id: string; path: string })[];
 }
 
+interface Resync {
+  state: string; counting: boolean; single_site_bytes: number; single_site_bytes_by_age: { age: string; bytes: number }[];
+  bits_per_second: number; budget_bits_per_second: number; remaining_seconds?: number; reserve_bytes: number; lacking_bytes: number; days_until_full?: number;
+}
+
 interface Site {
-  name: string; error?: string; stored_bytes: number; free_bytes: number; volumes: Counts; traffic: Traffic; nodes: StoreNode[];
+  resync?: Resync;
+  name: string; error?: string; stored_bytes: number; free_bytes: number; used_share?: number; volumes: Counts; traffic: Traffic; nodes: StoreNode[];
   directory: { members: { name: string; state: string }[] | null };
   link: { up: boolean; round_trip_seconds: number; silence_seconds: number; unconfirmed_records: number };
   operations: { name: string; state: string; age_seconds: number; done: number; total: number; unit: string; problem?: string }[] | null;
   jobs: {
-    running: Counts | null; backlog: Counts | null; last_failure?: string;
+    running: Counts | null; backlog: Counts | null; waiting_for_space: Counts | null; last_failure?: string;
     oldest: { purpose: string; volume: string; age_seconds: number; done_bytes: number; total_bytes: number }[] | null;
   };
 }

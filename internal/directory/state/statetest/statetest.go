@@ -32,6 +32,7 @@ type Machine struct {
 
 	t        T
 	database *pebble.DB
+	version  cluster.Version
 }
 
 type silentLogger struct{ pebble.Logger }
@@ -40,10 +41,15 @@ func (silentLogger) Infof(string, ...any) {}
 
 // NewMachine returns a directory whose key is derived from seed, and which has imported nothing.
 func NewMachine(t T, site cluster.Site, seed byte) *Machine {
+	return NewMachineAt(t, site, seed, cluster.NewestVersion)
+}
+
+// NewMachineAt is NewMachine under a cluster version, which lasts until a command raises it.
+func NewMachineAt(t T, site cluster.Site, seed byte, version cluster.Version) *Machine {
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: silentLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
-	m := &Machine{View: state.View{Reader: database}, Now: time.Unix(1_800_000_000, 0), t: t, database: database}
+	m := &Machine{View: state.View{Reader: database}, Now: time.Unix(1_800_000_000, 0), t: t, database: database, version: version}
 	m.MustApply(state.Initialize{Key: cluster.Key{Site: site, Secret: [32]byte{seed}}})
 	return m
 }
@@ -59,7 +65,7 @@ func NewPair(t T) (siteA, siteB *Machine) {
 // Apply executes a command, which may be rejected.
 func (m *Machine) Apply(command state.Command) state.Result {
 	m.t.Helper()
-	entry, err := state.EncodeCommand(command, m.Now)
+	entry, err := state.EncodeCommandAt(m.version, command, m.Now)
 	require.NoError(m.t, err)
 	batch := m.database.NewIndexedBatch()
 	defer batch.Close()
@@ -67,6 +73,7 @@ func (m *Machine) Apply(command state.Command) state.Result {
 	require.NoError(m.t, err)
 	require.True(m.t, result.Rejection == nil || batch.Empty(), "a rejected command wrote to the state")
 	require.NoError(m.t, batch.Commit(pebble.NoSync))
+	m.version = changes.Meta.ClusterVersion
 	if m.Observe != nil {
 		m.Observe(changes)
 	}

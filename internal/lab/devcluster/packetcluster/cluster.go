@@ -32,8 +32,10 @@ type Options struct {
 	// Directory is created for the data and logs. Every user must be able to reach it.
 	Directory    string
 	NodesPerSite int
-	// Assignments have the form KEY=VALUE, and apply to the nodes.
-	Assignments []string
+	// RackCount, unless zero, spreads each site's nodes over that many racks, in turn.
+	RackCount int
+	// Assignments have the form KEY=VALUE, and apply to the nodes. DirectoryAssignments apply to the members.
+	Assignments, DirectoryAssignments []string
 }
 
 // Node is a running node.
@@ -49,14 +51,15 @@ type Cluster struct {
 	Clients [2]*http.Client
 	Tokens  [2]string
 
-	link     *packetlink.Link
-	options  Options
-	commands []*exec.Cmd
+	link    *packetlink.Link
+	options Options
+	// commands has the running processes by name.
+	commands map[string]*exec.Cmd
 }
 
 // Deploy returns once every gateway has accepted an upload.
 func Deploy(ctx context.Context, link *packetlink.Link, options Options) (_ *Cluster, err error) {
-	c := &Cluster{link: link, options: options}
+	c := &Cluster{link: link, options: options, commands: map[string]*exec.Cmd{}}
 	defer func() {
 		if err != nil {
 			c.Stop()
@@ -69,7 +72,7 @@ func Deploy(ctx context.Context, link *packetlink.Link, options Options) (_ *Clu
 		return nil, err
 	}
 	for site := range cluster.Site(2) {
-		if err := c.startSite(site); err != nil {
+		if err := c.StartSite(site, options.NodesPerSite); err != nil {
 			return nil, err
 		}
 	}
@@ -79,13 +82,12 @@ func Deploy(ctx context.Context, link *packetlink.Link, options Options) (_ *Clu
 // ReplaceDisks kills the nodes of site, and starts them with empty disks.
 func (c *Cluster) ReplaceDisks(ctx context.Context, site cluster.Site) error {
 	for _, node := range c.Nodes[site] {
-		_ = node.Process.Kill()
-		_, _ = node.Process.Wait()
-		if err := os.RemoveAll(c.getPath(node.Name)); err != nil {
+		c.KillProcess(node.Name)
+		if err := os.RemoveAll(c.GetPath(node.Name)); err != nil {
 			return err
 		}
 	}
-	if err := c.startNodes(site); err != nil {
+	if err := c.startNodes(site, len(c.Nodes[site])); err != nil {
 		return err
 	}
 	return c.waitUntilAllWritable(ctx)
@@ -112,7 +114,8 @@ func (c *Cluster) Stop() {
 	}
 }
 
-func (c *Cluster) getPath(name string) string { return filepath.Join(c.options.Directory, name) }
+// GetPath returns the path of a file in Options.Directory.
+func (c *Cluster) GetPath(name string) string { return filepath.Join(c.options.Directory, name) }
 
 func getAddress(site cluster.Site, port int) string {
 	return fmt.Sprintf("%s:%d", packetlink.GetAddress(site), port)
@@ -128,14 +131,14 @@ func listMembers(site cluster.Site) string {
 
 // installExecutable copies the binary, whose own directory the unprivileged user may be unable to read.
 func (c *Cluster) installExecutable() error {
-	if output, err := exec.Command("install", "-D", c.options.Executable, c.getPath("haystore")).CombinedOutput(); err != nil {
+	if output, err := exec.Command("install", "-D", c.options.Executable, c.GetPath("haystore")).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return os.Chown(c.options.Directory, unprivilegedID, unprivilegedID)
 }
 
 func (c *Cluster) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(c.getPath("haystore"), arguments...)
+	command := exec.Command(c.GetPath("haystore"), arguments...)
 	command.Dir = c.options.Directory
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}}
 	return command
@@ -151,7 +154,7 @@ func (c *Cluster) runCommand(site cluster.Site, arguments ...string) error {
 }
 
 func (c *Cluster) startServer(site cluster.Site, name string, arguments ...string) (*os.Process, error) {
-	log, err := os.Create(c.getPath(name + ".log"))
+	log, err := os.Create(c.GetPath(name + ".log"))
 	if err != nil {
 		return nil, err
 	}
@@ -161,22 +164,26 @@ func (c *Cluster) startServer(site cluster.Site, name string, arguments ...strin
 	if err := c.link.StartCommand(site, command); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
-	c.commands = append(c.commands, command)
+	c.commands[name] = command
 	return command.Process, nil
 }
 
-func (c *Cluster) describeProcess(site cluster.Site, role string, index, port int) (name string, flags []string) {
-	name = fmt.Sprintf("%s-%s-%d", site, role, index)
-	return name, []string{
-		fmt.Sprintf("--config=secrets/site-%s/%s/%[2]s.toml", site, role), "--set=name=" + name, "--set=data_dir=" + c.getPath(name),
-		fmt.Sprint("--set=rpc_listen=:", port), "--set=rpc_address=" + getAddress(site, port),
-		fmt.Sprint("--set=http_listen=127.0.0.1:", port+1),
+func (c *Cluster) describeProcess(site cluster.Site, role string, index, port int, assignments []string) (name string, flags []string) {
+	for _, assignment := range assignments {
+		flags = append(flags, "--set="+assignment)
 	}
+	name = fmt.Sprintf("%s-%s-%d", site, role, index)
+	return name, append(flags,
+		fmt.Sprintf("--config=secrets/site-%s/%s/%[2]s.toml", site, role), "--set=name="+name, "--set=data_dir="+c.GetPath(name),
+		fmt.Sprint("--set=rpc_listen=:", port), "--set=rpc_address="+getAddress(site, port),
+		fmt.Sprint("--set=http_listen=127.0.0.1:", port+1),
+	)
 }
 
-func (c *Cluster) startSite(site cluster.Site) error {
+// StartSite bootstraps a directory, and starts it with nodeCount nodes. It does not wait for them.
+func (c *Cluster) StartSite(site cluster.Site, nodeCount int) error {
 	for index := range membersPerSite {
-		name, flags := c.describeProcess(site, "directory", index, firstMemberPort+2*index)
+		name, flags := c.describeProcess(site, "directory", index, firstMemberPort+2*index, c.options.DirectoryAssignments)
 		if err := c.runCommand(site, append([]string{"directory", "bootstrap"}, flags...)...); err != nil {
 			return err
 		}
@@ -184,14 +191,14 @@ func (c *Cluster) startSite(site cluster.Site) error {
 			return err
 		}
 	}
-	if err := c.startNodes(site); err != nil {
+	if err := c.startNodes(site, nodeCount); err != nil {
 		return err
 	}
 	c.Clients[site] = &http.Client{Transport: &http.Transport{
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return c.link.Dial(ctx, site, address) },
 		MaxIdleConnsPerHost: 1024,
 	}}
-	content, err := os.ReadFile(c.getPath(fmt.Sprintf("secrets/site-%s/node/tokens", site)))
+	content, err := os.ReadFile(c.GetPath(fmt.Sprintf("secrets/site-%s/node/tokens", site)))
 	if err != nil {
 		return err
 	}
@@ -202,13 +209,13 @@ func (c *Cluster) startSite(site cluster.Site) error {
 	return err
 }
 
-func (c *Cluster) startNodes(site cluster.Site) error {
+func (c *Cluster) startNodes(site cluster.Site, nodeCount int) error {
 	c.Nodes[site] = nil
-	for index := range c.options.NodesPerSite {
-		port := firstNodePort + 2*index
-		name, flags := c.describeProcess(site, "node", index, port)
-		for _, assignment := range c.options.Assignments {
-			flags = append(flags, "--set="+assignment)
+	for index := range nodeCount {
+		port := firstNodePort + 2*(int(site)*c.options.NodesPerSite+index) // so that a URL identifies its site
+		name, flags := c.describeProcess(site, "node", index, port, c.options.Assignments)
+		if c.options.RackCount > 0 {
+			flags = append(flags, fmt.Sprint("--set=rack=rack-", index%c.options.RackCount))
 		}
 		process, err := c.startServer(site, name, append([]string{"node", "--set=machine=" + name}, flags...)...)
 		if err != nil {

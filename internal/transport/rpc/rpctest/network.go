@@ -3,9 +3,11 @@ package rpctest
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,12 +25,16 @@ type Network struct {
 	// DialCount counts the established connections, and OpenCount those whose client has not closed them.
 	DialCount, OpenCount atomic.Int64
 	listeners            sync.Map
+	lastPort             atomic.Int64
 }
 
-// Listen replaces any earlier listener at address.
+// Listen replaces any earlier listener at address. Port 0 selects a new port.
 func (n *Network) Listen(address string) net.Listener {
 	const backlog = 128
-	listener := &memoryListener{accepted: make(chan net.Conn, backlog)}
+	if host, isNew := strings.CutSuffix(address, ":0"); isNew {
+		address = fmt.Sprintf("%s:%d", host, n.lastPort.Add(1))
+	}
+	listener := &memoryListener{address: address, accepted: make(chan net.Conn, backlog)}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
 	n.listeners.Store(address, listener)
 	return listener
@@ -55,6 +61,7 @@ func (n *Network) Dial(ctx context.Context, target rpc.DialTarget) (net.Conn, er
 }
 
 type memoryListener struct {
+	address  string
 	accepted chan net.Conn
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -71,10 +78,17 @@ func (l *memoryListener) Accept() (net.Conn, error) {
 
 func (l *memoryListener) Close() error {
 	l.cancel()
-	return nil
+	for {
+		select {
+		case conn := <-l.accepted:
+			_ = conn.Close()
+		default:
+			return nil
+		}
+	}
 }
 
-func (l *memoryListener) Addr() net.Addr { return &net.TCPAddr{} }
+func (l *memoryListener) Addr() net.Addr { return &net.UnixAddr{Name: l.address} }
 
 // memoryConn differs from net.Pipe in that it buffers writes, as TCP does.
 type memoryConn struct {

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+func TestClientsOfALargeSiteWriteThroughTheSameFewGateways(t *testing.T) {
+	var urls []string
+	for index := range 1500 {
+		urls = append(urls, fmt.Sprintf("http://127.0.0.1:%d", 20000+index))
+	}
+	isWriter := map[string]bool{}
+	for range 2 {
+		slices.Reverse(urls)
+		c, err := New(Options{URLs: urls})
+		require.NoError(t, err)
+		for range 50 * cluster.MaxUploadGateways {
+			picked, _ := c.gateways.pickInSite(nearestSite, true, nil, nil)
+			isWriter[picked.url] = true
+		}
+		require.Len(t, isWriter, cluster.MaxUploadGateways)
+		picked, isHealthy := c.gateways.pickInSite(nearestSite, true, nil, slices.Collect(maps.Keys(isWriter)))
+		require.True(t, isHealthy)
+		require.NotContains(t, isWriter, picked.url)
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// readFromEitherSite returns the first answer, so that a dark site does not delay it.
+func readFromEitherSite[Result any](ctx context.Context, session *adminSession, read func(context.Context, cluster.Site) (Result, error)) (Result, error) {
+	readCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan Result, len(session.sites))
+	err := admin.PollUntil(ctx, func() (bool, error) {
+		err := session.runInSites(func(site cluster.Site) error {
+			result, err := read(readCtx, site)
+			if err == nil {
+				results <- result
+				cancel()
+			}
+			return err
+		})
+		if len(results) > 0 {
+			return true, nil
+		}
+		return false, err
+	})
+	close(results)
+	return <-results, err
+}
+
+// changeInEitherSite sends a repeatable change to each site, since the link may be cut, and succeeds once one has committed it.
+func changeInEitherSite[Result any](ctx context.Context, session *adminSession, change func(cluster.Site) (_ Result, isInBothSites bool, _ error)) (result Result, _ error) {
+	err := admin.PollUntil(ctx, func() (bool, error) {
+		var outcomes [2]struct {
+			result        Result
+			isInBothSites bool
+			err           error
+		}
+		outcomes[session.sites[0].GetPeer()].err = errors.New("it has not confirmed it")
+		err := session.runInSites(func(site cluster.Site) error {
+			outcome := &outcomes[site]
+			outcome.result, outcome.isInBothSites, outcome.err = change(site)
+			return outcome.err
+		})
+		for _, site := range session.sites {
+			if own, peer := outcomes[site], outcomes[site.GetPeer()]; own.err == nil {
+				if result = own.result; !own.isInBothSites && peer.err != nil {
+					fmt.Fprintf(session.progress, "warning: site %s gets the change only once site %s reaches it: %v\n", site.GetPeer(), site, peer.err)
+				}
+				return true, nil
+			}
+		}
+		return false, err
+	})
+	return result, err
+}

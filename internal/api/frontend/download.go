@@ -1,0 +1,63 @@
+package frontend
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/gateway/objects"
+)
+
+// SendContent makes content, which has the selected bytes of an object of size bytes, the body of a response whose status
+// and Content-Type are set.
+func (s *Server) SendContent(request *fasthttp.RequestCtx, content httpserver.Body, selected objects.Range, size int64) {
+	conn, header := httpserver.GetConn(request), &request.Response.Header
+	conn.AddField(fasthttp.HeaderAcceptRanges, []byte("bytes"))
+	conn.AddField(fasthttp.HeaderXContentTypeOptions, []byte("nosniff"))
+	conn.AddField(fasthttp.HeaderContentSecurityPolicy, selectSecurityPolicy(header.ContentType()))
+	if header.StatusCode() == fasthttp.StatusPartialContent {
+		var scratch [64]byte
+		conn.AddField(fasthttp.HeaderContentRange, AppendContentRange(scratch[:0], selected, size))
+	}
+	conn.CountBodyBytes(s.traffic.getByteCounter(request, gateway.OperationRead))
+	httpserver.SetBody(request, content, selected.End-selected.Start)
+}
+
+var (
+	documentPolicy = []byte("sandbox")
+	playerPolicy   = []byte("sandbox allow-same-origin")
+)
+
+// selectSecurityPolicy keeps stored HTML or SVG from running as a page of the gateway's origin. Neither policy allows
+// scripts. Audio and video keep their origin, because Chromium's player cannot load a clip that is opened in a tab
+// without one. A list of types or a "+xml" suffix could make a browser render a document instead.
+func selectSecurityPolicy(mediaType []byte) []byte {
+	isPlayable := bytes.HasPrefix(mediaType, []byte("video/")) || bytes.HasPrefix(mediaType, []byte("audio/"))
+	// Browsers split the field at commas, and take the last piece that is a type. "codecs=vp8,opus" has no second one.
+	if isPlayable && bytes.Count(mediaType, []byte("/")) == 1 && !bytes.Contains(mediaType, []byte("+")) {
+		return playerPolicy
+	}
+	return documentPolicy
+}
+
+// FormatCacheControl forbids stale responses, which a cache that reaches no gateway could serve after a delete.
+func FormatCacheControl(maxAge time.Duration) []byte {
+	return fmt.Appendf(nil, "must-revalidate, max-age=%d", maxAge/time.Second)
+}
+
+// FormatPublicCacheControl is for reads that need no signature.
+func FormatPublicCacheControl(maxAge, sharedMaxAge time.Duration) []byte {
+	if sharedMaxAge == 0 {
+		return FormatCacheControl(maxAge)
+	}
+	return fmt.Appendf(FormatCacheControl(maxAge), ", s-maxage=%d", sharedMaxAge/time.Second)
+}
+
+// FormatPrivateCacheControl keeps a response out of shared caches, whose key may omit the token and the signature.
+func FormatPrivateCacheControl(maxAge time.Duration) []byte {
+	return append([]byte("private, "), FormatCacheControl(maxAge)...)
+}

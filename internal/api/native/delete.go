@@ -1,0 +1,102 @@
+package native
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/gateway/trash"
+)
+
+const (
+	maxBatchDeletes     = trash.MaxDeleteIDs
+	maxBatchDeleteBytes = 256 * maxBatchDeletes
+)
+
+func (g *Gateway) serveDelete(request *fasthttp.RequestCtx, idText []byte) error {
+	err := g.deleteObjects(request, []string{string(idText)}, func(id objectid.ID) error {
+		// A condition that would answer a read with 304 or 412 stops a delete (RFC 9110, section 13.2.2).
+		if status, _ := frontend.EvaluateConditions(&request.Request.Header, id.AppendETag(nil), 0, id.Size); status != fasthttp.StatusOK {
+			return errPreconditionFailed
+		}
+		return nil
+	})[0]
+	if err == nil {
+		request.SetStatusCode(fasthttp.StatusNoContent)
+	}
+	return err
+}
+
+type deleteResult struct {
+	ID     string `json:"id"`
+	Status int    `json:"status"`
+}
+
+func (g *Gateway) serveBatchDelete(request *fasthttp.RequestCtx, _ []byte) error {
+	encoded, err := io.ReadAll(frontend.NewRequestBody(request, maxBatchDeleteBytes))
+	if err != nil {
+		return err
+	}
+	texts, isValid := parseBatch(encoded)
+	if !isValid {
+		return frontend.NewBadRequest("invalid_batch", `the body must be {"ids": [...]} with at most %d strings`, maxBatchDeletes)
+	}
+	ids, results := make([]string, len(texts)), make([]deleteResult, len(texts))
+	for index, text := range texts {
+		ids[index], _, _ = strings.Cut(text, ".")
+	}
+	for index, err := range g.deleteObjects(request, ids, nil) {
+		results[index] = deleteResult{texts[index], g.getDeleteStatus(err)}
+	}
+	respondJSON(request, fasthttp.StatusOK, map[string][]deleteResult{"results": results})
+	return nil
+}
+
+// parseBatch reads tokens, because json.Unmarshal accepts null elements and repeated or unknown members, such as "dry_run".
+func parseBatch(encoded []byte) (texts []string, isValid bool) {
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	readToken := func() json.Token {
+		token, _ := decoder.Token() // nil after an error
+		return token
+	}
+	if !json.Valid(encoded) || readToken() != json.Delim('{') {
+		return nil, false
+	}
+	if name, _ := readToken().(string); !strings.EqualFold(name, "ids") || readToken() != json.Delim('[') {
+		return nil, false
+	}
+	for decoder.More() {
+		text, isString := readToken().(string)
+		if texts = append(texts, text); !isString || len(texts) > maxBatchDeletes {
+			return nil, false
+		}
+	}
+	return texts, readToken() == json.Delim(']') && !decoder.More()
+}
+
+func (g *Gateway) getDeleteStatus(err error) int {
+	if err != nil {
+		return g.ClassifyError(gateway.OperationDelete, err).Status
+	}
+	return fasthttp.StatusNoContent
+}
+
+func (g *Gateway) deleteObjects(request *fasthttp.RequestCtx, ids []string, checkCondition func(objectid.ID) error) []error {
+	grant, err := g.authorizeToken(request, auth.ScopeDelete)
+	if err != nil {
+		return slices.Repeat([]error{err}, len(ids))
+	}
+	return g.Trash.DeleteObjects(&httpserver.GetConn(request).Trace, trash.DeleteRequest{
+		IDs: ids, CheckCondition: checkCondition,
+		Grant: grant, Client: request.RemoteIP().String(), RequestID: string(frontend.AssignRequestID(request)),
+	})
+}

@@ -1,0 +1,40 @@
+package native
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/api/locations"
+	"github.com/mipic/haystore/internal/gateway"
+)
+
+func TestRedirectNamesTheHolderOfTheFragment(t *testing.T) {
+	f := newFixture(t, fixtureOptions{isStriped: true, configure: func(config *gateway.Config) { config.RequireSignedURLs = true }})
+	f.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	path := f.uploadObject(1).path
+	for _, suffix := range []string{"", "/gateway"} {
+		require.Equal(t, http.StatusUnauthorized, f.sendRequest(http.MethodGet, path+suffix, nil, locations.HeaderRouting, locations.RoutingDirect).status)
+	}
+	received := f.sendWithToken(http.MethodGet, path+".jpg?width=1", nil, locations.HeaderRouting, locations.RoutingDirect)
+	require.Equal(t, http.StatusTemporaryRedirect, received.status)
+	require.Equal(t, "http://a-1"+path+".jpg?width=1", received.header.Get("Location"))
+	require.Equal(t, "no-store", received.header.Get("Cache-Control"))
+	require.JSONEq(t, `{"urls": ["http://a-1"], "sequence_end": 1000, "needs_token": true}`, received.header.Get(locations.HeaderLocations))
+
+	require.Equal(t, "a-1", f.sendWithToken(http.MethodGet, path+".jpg/gateway", nil).header.Get(headerGateway))
+	require.Equal(t, http.StatusOK, f.sendWithToken(http.MethodGet, path, nil, headerGateway, f.Node.Name).status)
+}
+
+func TestHolderRefusesAViralObjectOnlyIfTheRequestPermitsIt(t *testing.T) {
+	f := newFixture(t, fixtureOptions{holders: []int{0, 1}})
+	stored := f.uploadObject(1)
+	getStatus := func(header ...string) int { return f.sendRequest(http.MethodGet, stored.path, nil, header...).status }
+	require.Equal(t, http.StatusOK, getStatus(locations.HeaderRouting, locations.RoutingDirect))
+	require.True(t, f.Direct.AdmitRead(stored.id.Needle, 1<<40))
+	require.Equal(t, locations.StatusHot, getStatus(locations.HeaderRouting, locations.RoutingDirect))
+	require.Equal(t, locations.StatusHot, getStatus(headerGateway, f.Node.Name))
+	require.Equal(t, http.StatusOK, getStatus(headerGateway, "a-1"))
+	require.Equal(t, http.StatusOK, getStatus())
+}

@@ -1,0 +1,152 @@
+package native
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/registerkey"
+	"github.com/mipic/haystore/internal/format/signedurl"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/tenants"
+)
+
+var (
+	errUploadURLUsed    = frontend.NewError(fasthttp.StatusConflict, "upload_url_used", "the upload URL has taken its object, or too many unfinished uploads")
+	errOtherContentType = frontend.NewError(fasthttp.StatusForbidden, "forbidden", "the upload URL permits another content type")
+)
+
+// listUploadSecrets returns the secrets that verify an upload URL. The first signs. Such a URL names no key, so the
+// secret derived from any key is valid.
+func (g *Gateway) listUploadSecrets(tenant metadata.Tenant) [][]byte {
+	return g.ListURLSecrets(tenant, g.Routes.ListKeys()...)
+}
+
+func (g *Gateway) serveUploadURL(request *fasthttp.RequestCtx, _ []byte) error {
+	grant, err := g.authorizeToken(request, auth.ScopeSign)
+	if err != nil {
+		return err
+	}
+	query, limit := request.QueryArgs(), int64(g.Config.MaxObjectSize)
+	maxSize, hasSize := frontend.ParsePosition(query.Peek("max_size"))
+	if !hasSize || maxSize > limit {
+		return frontend.NewBadRequest("invalid_size", "max_size must be a number of bytes from 0 to %d", limit)
+	}
+	expires, expiryErr := g.parseURLExpiry(query)
+	objectTTL, ttlErr := parseTTL(query, "object_ttl")
+	tenant, tenantErr := g.Tenants.GetTenant(grant.TenantID)
+	if err := cmp.Or(expiryErr, ttlErr, tenantErr); err != nil {
+		return err
+	}
+	signed := signedurl.Upload{
+		MaxSize: maxSize, ExpiresUnix: expires, ObjectTTLSeconds: int64(objectTTL / time.Second),
+		ContentType: string(query.Peek("content_type")), Tenant: grant.TenantName,
+	}
+	signed.Nonce = registerkey.GenerateNonce(signed, g.Clock.GetWallTime(), g.Node.Endpoint.Site)
+	if err := signed.Validate(); err != nil {
+		return frontend.NewBadRequest("invalid_content_type", "%v", err)
+	}
+	secrets := g.listUploadSecrets(tenant)
+	if len(secrets) == 0 {
+		return errNoURLSecret
+	}
+	respondWithURL(request, signed.SignPath(secrets[0]), expires)
+	return nil
+}
+
+// verifyUploadURL fetches the keys before it refuses a signature, which may come from a rebuilt directory's new key.
+func (g *Gateway) verifyUploadURL(query string, tenant metadata.Tenant) (signedurl.Upload, error) {
+	signed, isValid := signedurl.VerifyUpload(query, g.listUploadSecrets(tenant))
+	if tenant.ID == cluster.DefaultTenant && !isValid {
+		if !g.Routes.IsReady() || g.Routes.RefreshKeys(g.Link.WatchLink()) != nil {
+			return signed, frontend.ErrUnavailable
+		}
+		signed, isValid = signedurl.VerifyUpload(query, g.listUploadSecrets(tenant))
+	}
+	if !isValid || cmp.Or(signed.Tenant, cluster.DefaultTenantName) != tenant.Name {
+		return signed, g.getCredentialError(errBadSignature)
+	}
+	return signed, nil
+}
+
+// uploadTerms is what a token or a signed URL permits an upload.
+type uploadTerms struct {
+	tenant  cluster.TenantID
+	maxSize int64
+	ttl     time.Duration
+	// mediaType is empty if the client may choose it.
+	mediaType string
+	// idempotency record is zero if each request stores an object.
+	idempotency objects.IdempotencyRecord
+	isSigned    bool
+}
+
+// authorizeUpload checks the signature of a signed upload URL, and otherwise the token.
+func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTerms, err error) {
+	terms.maxSize = int64(g.Config.MaxObjectSize)
+	if string(request.Path()) != signedurl.UploadsPath || !request.QueryArgs().Has("signature") {
+		grant, err := g.authorizeToken(request, auth.ScopeUpload)
+		if terms.tenant = grant.TenantID; err != nil {
+			return terms, err
+		}
+		if request.QueryArgs().Has("object_ttl") {
+			return terms, frontend.NewBadRequest("invalid_ttl", "object_ttl is a parameter of /v1/upload-urls; an upload takes ttl")
+		}
+		if terms.ttl, err = parseTTL(request.QueryArgs(), "ttl"); err == nil {
+			terms.idempotency, err = g.parseIdempotencyKey(&request.Request.Header, terms.tenant)
+		}
+		return terms, err
+	}
+	tenant, err := g.Tenants.FindTenant(cmp.Or(string(request.QueryArgs().Peek("tenant")), cluster.DefaultTenantName))
+	if errors.Is(err, tenants.ErrUnknownTenant) {
+		return terms, errBadSignature
+	} else if err != nil {
+		return terms, err
+	}
+	httpserver.GetConn(request).Tenant = tenant.ID
+	signed, err := g.verifyUploadURL(string(request.URI().QueryString()), tenant)
+	if err == nil {
+		err = g.AwaitUploadTime()
+	}
+	now, clockErr := g.GetURLTime()
+	remaining := time.Unix(min(signed.ExpiresUnix, math.MaxUint32), 0).Sub(now)
+	switch err = cmp.Or(err, clockErr); {
+	case err != nil:
+		return terms, err
+	case remaining <= 0:
+		return terms, g.getExpiredURLError(signed.ExpiresUnix)
+	case remaining > maxAcceptedURLLifetime || signed.ObjectTTLSeconds > int64(objects.MaxTTL/time.Second):
+		return terms, frontend.NewBadRequest("invalid_ttl", "an upload URL must expire within %s, and its object within %s", signedurl.MaxLifetime, objects.MaxTTL)
+	}
+	key := registerkey.HashUploadURL(signed)
+	idempotency := objects.IdempotencyRecord{Name: deriveIdempotencyName(key), Lifetime: remaining + idempotencyLifetime, IssuedUnix: signed.GetIssuedUnix()}
+	if idempotency.IssuedUnix == 0 {
+		idempotency.IssuedUnix, idempotency.UndatedExpiresUnix = signed.ExpiresUnix-int64(maxAcceptedURLLifetime/time.Second), signed.ExpiresUnix
+	}
+	return uploadTerms{
+		maxSize: min(terms.maxSize, signed.MaxSize), ttl: time.Duration(signed.ObjectTTLSeconds) * time.Second, mediaType: signed.ContentType,
+		tenant: tenant.ID, idempotency: idempotency,
+		isSigned: true,
+	}, nil
+}
+
+// selectMediaType takes the type that the client gave, which may be empty.
+func (t uploadTerms) selectMediaType(requested string) (string, error) {
+	if len(requested) > needle.MaxMediaTypeLength || strings.ContainsFunc(requested, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
+		return "", frontend.NewBadRequest("invalid_content_type", "Content-Type has %d bytes, expected at most %d and no control character", len(requested), needle.MaxMediaTypeLength)
+	}
+	if t.mediaType != "" && requested != "" && requested != t.mediaType {
+		return "", errOtherContentType
+	}
+	return cmp.Or(t.mediaType, requested, defaultMediaType), nil
+}

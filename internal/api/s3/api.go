@@ -1,0 +1,121 @@
+// Package s3 speaks the S3 protocol, path-style, on the gateway's listener. docs/use/s3-api.md lists what it supports.
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/names"
+)
+
+// API is the frontend.API for buckets and names.
+type API struct {
+	server *frontend.Server
+	named  *named.Service
+	// fallback answers the unsigned requests whose path names no bucket, which may not be meant for S3.
+	fallback frontend.API
+	// The pools are separate, so that anonymous listings cannot block writes.
+	requestMemory, responseMemory *semaphore.Weighted
+}
+
+// New returns the API.
+func New(server *frontend.Server, fallback frontend.API) *API {
+	return &API{server, server.NewNamedService(), fallback, semaphore.NewWeighted(documentPoolBytes), semaphore.NewWeighted(documentPoolBytes)}
+}
+
+// SelectAPI returns a for a request that has an AWS signature, or that has no credentials and may name a bucket. It
+// returns the fallback for all others.
+func (a *API) SelectAPI(http *fasthttp.RequestCtx) frontend.API {
+	target := http.Request.Header.RequestURI()
+	if bytes.HasPrefix(target, []byte("/v1/")) {
+		return a.fallback
+	}
+	authorization, query := http.Request.Header.Peek(fasthttp.HeaderAuthorization), http.QueryArgs()
+	if bytes.HasPrefix(authorization, []byte("AWS")) || query.Has(parameterAlgorithm) || query.Has(parameterV2AccessKey) {
+		return a
+	}
+	path, _ := splitTarget(string(target))
+	bucketName, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if scheme, _, _ := bytes.Cut(authorization, []byte(" ")); isValidBucketName(bucketName) && !bytes.EqualFold(scheme, []byte("Bearer")) {
+		return a
+	}
+	return a.fallback
+}
+
+// GetOperation implements frontend.API.
+func (*API) GetOperation(http *fasthttp.RequestCtx) gateway.Operation {
+	switch {
+	case http.IsGet(), http.IsHead():
+		return gateway.OperationRead
+	case http.IsDelete(), http.IsPost() && http.QueryArgs().Has("delete"):
+		return gateway.OperationDelete
+	case http.IsPut(), http.IsPost():
+		return gateway.OperationUpload
+	}
+	return gateway.OperationOther
+}
+
+// AdmitBody implements frontend.API.
+func (a *API) AdmitBody(http *fasthttp.RequestCtx, isClientWaiting bool) error {
+	r, err := a.getRequest(http)
+	if err != nil || !r.operation.IsWrite() || r.isAnonymous() && !isClientWaiting {
+		return err
+	}
+	if r.isAnonymous() {
+		if err := r.runHandler(deniedRoute.serve); !errors.Is(err, names.ErrBucketNotFound) {
+			return err
+		}
+		return nil
+	}
+	r.conn.BeginUpload(a.server.Link.CheckLink)
+	if !r.route.storesBody {
+		return nil
+	}
+	if err = a.server.CheckLink(); err == nil && isClientWaiting {
+		err = r.runHandler((*request).prepareUpload)
+	}
+	return a.server.AdmitUploadBody(http, r.credential.Grant, r.upload.size, isClientWaiting, err)
+}
+
+// ServeRequest implements frontend.API.
+func (a *API) ServeRequest(http *fasthttp.RequestCtx) error {
+	r, err := a.getRequest(http)
+	if err == nil {
+		err = r.runHandler(r.route.serve)
+	}
+	if r.isAnonymous() && errors.Is(err, names.ErrBucketNotFound) {
+		err = a.fallback.ServeRequest(http)
+		a.fallback.AddHeaders(http, gateway.OperationOther)
+		if err != nil {
+			http.SetConnectionClose() // the position in the body is unknown
+		}
+	} else if err != nil {
+		httpserver.RefuseBody(http, r.body.Size)
+	}
+	return err
+}
+
+// AddHeaders implements frontend.API.
+func (*API) AddHeaders(http *fasthttp.RequestCtx, _ gateway.Operation) {
+	httpserver.GetConn(http).AddField("x-amz-request-id", frontend.AssignRequestID(http))
+	if r := findRequest(http); r != nil && !http.IsOptions() {
+		r.addCORSHeaders(cmp.Or(r.header[headerRequestMethod], r.method), nil)
+	}
+}
+
+// GetIDText implements frontend.API.
+func (*API) GetIDText(http *fasthttp.RequestCtx, _ gateway.Operation) []byte {
+	if r := findRequest(http); r != nil && len(r.loggedIDs) > 0 {
+		return r.loggedIDs[0].AppendTo(nil)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package s3
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/names"
+)
+
+// maxPutBytes is S3's limit on one request's content.
+const maxPutBytes = 5 << 30
+
+// preparedUpload is content whose request has passed every check that needs no body.
+type preparedUpload struct {
+	content *payload
+	// size is negative if it is unknown.
+	size int64
+	// bind writes the row, once content has been read. It gets a zero ID for empty content.
+	bind     func(objectid.ID) error
+	storedAt time.Time
+}
+
+func (r *request) getPutLimit() int64 { return min(int64(r.server.Config.MaxObjectSize), maxPutBytes) }
+
+// prepareUpload sets upload for PutObject or UploadPart. It may be repeated after a success.
+func (r *request) prepareUpload() error {
+	if r.upload.bind != nil {
+		return nil
+	}
+	if !r.hasHeader("content-length") && r.body.DeclaredSize == 0 {
+		r.http.SetConnectionClose() // a body may follow
+		return newError(fasthttp.StatusLengthRequired, "MissingContentLength", "an upload needs Content-Length or chunked transfer encoding")
+	}
+	content, err := r.openPayload(r.getPutLimit())
+	if err = cmp.Or(err, frontend.CheckBodyIsWhole(&r.http.Request.Header)); err != nil {
+		return err
+	}
+	if err := r.server.Tenants.CheckQuota(r.credential.TenantID, content.size); err != nil {
+		return err
+	}
+	if r.hasParameter("uploadId") {
+		return r.preparePart(content)
+	}
+	metadata, metadataErr := r.parseMetadata()
+	condition, conditionErr := r.parseWriteCondition()
+	if err := cmp.Or(metadataErr, conditionErr); err != nil {
+		return err
+	}
+	return r.prepareObject(content, metadata, condition)
+}
+
+func (r *request) prepareObject(content *payload, metadata attributes, condition names.Condition) error {
+	if err := r.loadBucketForNewObject(); err != nil {
+		return err
+	}
+	r.upload = preparedUpload{content: content, size: content.size, bind: func(id objectid.ID) error {
+		object := names.Object{Name: r.key, Size: id.Size, ETag: content.getETag(), Attributes: metadata.appendChecksum(content.checksum), ModifiedAt: r.upload.storedAt}
+		if id.Size > 0 {
+			object.IDs = []objectid.ID{id}
+		}
+		return r.named.PutObject(r.ctx, r.bucket, object, condition)
+	}}
+	return nil
+}
+
+// storeBody serves PutObject and UploadPart.
+func (r *request) storeBody() error {
+	if err := r.prepareUpload(); err != nil {
+		return err
+	}
+	if err := r.commitUpload(); err != nil {
+		return err
+	}
+	r.addField(fasthttp.HeaderETag, quoteETag(r.upload.content.getETag()))
+	r.addChecksumFields(r.upload.content.checksum)
+	return nil
+}
+
+// commitUpload returns once the prepared content and its row are durable in both sites.
+func (r *request) commitUpload() error {
+	if err := cmp.Or(checkSize(r.upload.size, r.getPutLimit()), r.server.Tenants.CheckQuota(r.credential.TenantID, r.upload.size), r.server.CheckLink()); err != nil {
+		return err
+	}
+	upload, err := r.server.AdmitUpload(r.http, r.credential.Grant, r.upload.size)
+	if err != nil {
+		return err
+	}
+	upload.Tenant = r.credential.TenantID
+	if r.upload.size < 0 {
+		r.upload.content.checkFinalSize = func(size int64) error { return r.server.Tenants.CheckQuota(upload.Tenant, size) }
+	}
+	r.conn.BeginUpload(upload.GetFailure)
+	err = r.named.StoreAndBind(r.ctx, upload, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {
+		r.loggedIDs, r.upload.storedAt = []objectid.ID{id}, r.server.Clock.GetWallTime()
+		return r.upload.bind(id)
+	})
+	r.conn.BeginUpload(r.server.Link.CheckLink) // for skipping the rest of a refused body
+	if err == nil {
+		r.server.RecordUploadBytes(r.http, r.upload.content.readBytes)
+	}
+	return r.explainWriteError(err)
+}

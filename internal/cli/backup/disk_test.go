@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+func TestOmittedCommandsAreCountedAndACorruptTableFailsTheBackup(t *testing.T) {
+	path := t.TempDir()
+	database, err := pebble.Open(path, &pebble.Options{EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}})
+	require.NoError(t, err)
+	defer database.Close()
+	command, err := state.EncodeCommand(state.Initialize{}, time.Now())
+	require.NoError(t, err)
+	batch := database.NewIndexedBatch()
+	_, omittedCount, err := applyCommands(consensus.StoppedMember{State: batch}, [][]byte{command, []byte("malformed"), command})
+	require.NoError(t, err)
+	require.Equal(t, 2, omittedCount)
+
+	require.NoError(t, batch.Commit(pebble.NoSync))
+	require.NoError(t, database.Flush())
+	tables, err := filepath.Glob(filepath.Join(path, "*.sst"))
+	require.NoError(t, err)
+	table, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	table[10] ^= 1
+	require.NoError(t, os.WriteFile(tables[0], table, 0o600))
+	_, _, err = applyCommands(consensus.StoppedMember{State: database.NewIndexedBatch()}, [][]byte{command})
+	require.ErrorContains(t, err, "checksum mismatch")
+}

@@ -1,0 +1,123 @@
+package backup
+
+import (
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/codec"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table"
+	tablestate "github.com/mipic/haystore/internal/table/state"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	// maxSessionsPerPage bounds how often the name table may change its leader during one push.
+	maxSessionsPerPage = 10
+	// mergeTimeout lets a backup directly follow a bootstrap.
+	mergeTimeout      = 15 * time.Second
+	mergePollInterval = 200 * time.Millisecond
+)
+
+// ErrTableMerging means that all rows were saved, but that the other site may have more.
+var ErrTableMerging = errors.New("this copy of the name table is new or was rolled back, and has not merged the other site's names, or awaits \"haystore admin accept-name-loss\"")
+
+// AppendNames continues the output of Save with the rows of the running name table.
+func AppendNames(ctx context.Context, own *rpc.DirectoryClient, output io.Writer) (rowCount int, _ error) {
+	site, err := callDirectory(ctx, protocol.GetSiteStatus, own, protocol.SiteStatusRequest{OmitHealthyDisks: true})
+	if err != nil || site.Versions.Committed < cluster.Version4 {
+		return 0, err
+	}
+	deadline := time.Now().Add(mergeTimeout)
+	return copyNames(output, func(start []byte) (protocol.TableBackupPage, error) {
+		for ; ; wakeup.Sleep(ctx, mergePollInterval) {
+			if page, err := callDirectory(ctx, protocol.ScanTable, own, start); !page.IsIncomplete || time.Now().After(deadline) {
+				return page, err
+			}
+		}
+	})
+}
+
+// AppendNamesFromDisk continues the output of SaveFromDisk with the rows of the stopped member's name table.
+func AppendNamesFromDisk(dataDirectory string, output io.Writer) (rowCount int, err error) {
+	err = table.ReadStoppedMember(dataDirectory, func(readPage func([]byte) (protocol.TableBackupPage, error)) error {
+		rowCount, err = copyNames(output, readPage)
+		return err
+	})
+	return rowCount, err
+}
+
+// copyNames writes a further gzip member, which is valid after a failed read too.
+func copyNames(output io.Writer, readPage func(start []byte) (protocol.TableBackupPage, error)) (rowCount int, err error) {
+	compressor := gzip.NewWriter(output)
+	var filter names.BackupFilter
+	var page protocol.TableBackupPage
+	var readErr, incompleteErr error
+	for hasMore := true; hasMore; hasMore = readErr == nil && len(page.End) > 0 {
+		if page, readErr = readPage(page.End); page.IsIncomplete {
+			incompleteErr = ErrTableMerging
+		}
+		if rows := slices.DeleteFunc(page.Rows, filter.IsOrphanRow); len(rows) > 0 {
+			encoded, err := cbor.Marshal(rows)
+			if err := errors.Join(err, json.NewEncoder(compressor).Encode(tablePage{TableRows: encoded})); err != nil {
+				return 0, err
+			}
+			rowCount += len(rows)
+		}
+	}
+	return rowCount, cmp.Or(compressor.Close(), readErr, incompleteErr)
+}
+
+// tablePage is a value of a backup.
+type tablePage struct {
+	// TableRows is a []protocol.TableRow in CBOR.
+	TableRows []byte `json:"TableRows"`
+}
+
+func (p tablePage) decodeRows() (rows []protocol.TableRow, err error) {
+	err = codec.DecodeRecord(p.TableRows, &rows)
+	return rows, err
+}
+
+// pushTableRows plays the other site's name table too. The target's table serves the rows once it has merged that
+// site's new, empty one.
+func (i *importer) pushTableRows(ctx context.Context, rows []protocol.TableRow) (err error) {
+	push := protocol.TablePush{Rows: rows, HasEntries: true}
+	for range maxSessionsPerPage {
+		if push.Sender, push.ReceiverEpoch = i.tableSession.SenderMark, i.tableSession.Receiver.Epoch; push.ReceiverEpoch != 0 {
+			if _, err = callDirectory(ctx, protocol.PushTableRows, i.target, push); !errors.Is(err, tablestate.ErrEpochEnded) {
+				return err
+			}
+		}
+		if err := i.openTableSession(ctx); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (i *importer) openTableSession(ctx context.Context) (err error) {
+	// Any page commits the cluster version, which starts the table, and makes this importer the directory's peer.
+	if err := i.pushPage(ctx, metadata.SyncRecords{}, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
+		return err
+	}
+	request := protocol.TableSessionRequest{Sender: protocol.TableMark{Epoch: rand.Uint64() | 1, Index: 1}, Directory: i.sender.Incarnation, Ranges: protocol.AllHashRanges}
+	for err == nil && i.tableSession.SenderMark != request.Sender {
+		request.Checked = i.tableSession.SenderMark
+		i.tableSession, err = callDirectory(ctx, protocol.OpenTableSession, i.target, request)
+	}
+	return err
+}

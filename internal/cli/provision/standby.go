@@ -1,0 +1,103 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/node"
+)
+
+// GetSiteDirectory returns the directory with the bundles of one generation of site.
+func GetSiteDirectory(clusterDirectory string, site cluster.Site, generation cluster.SiteGeneration) string {
+	if generation == 0 {
+		return filepath.Join(clusterDirectory, fmt.Sprintf("site-%s", site))
+	}
+	return filepath.Join(clusterDirectory, fmt.Sprintf("site-%s-%d", site, generation))
+}
+
+// listBundles returns firstBundles and those of the standbys in clusterDirectory.
+func listBundles(clusterDirectory string) ([]bundle, error) {
+	entries, err := os.ReadDir(clusterDirectory)
+	bundles := slices.Clone(firstBundles)
+	for _, entry := range entries {
+		for _, target := range firstBundles {
+			_, _ = fmt.Sscanf(entry.Name(), "site-"+target.Site.String()+"-%d", &target.Generation) // another name leaves it zero
+			if target.Generation > 0 && entry.Name() == GetSiteDirectory("", target.Site, target.Generation) {
+				bundles = append(bundles, target)
+			}
+		}
+	}
+	return bundles, err
+}
+
+// CreateStandby adds the bundles of the next generation of site to clusterDirectory. members has the RPC addresses of its directory.
+func CreateStandby(clusterDirectory string, site cluster.Site, members []string) (generation cluster.SiteGeneration, _ error) {
+	if err := validation.CheckAddresses("--directory", members); err != nil {
+		return 0, err
+	}
+	authority, err := loadAuthority(clusterDirectory)
+	if err != nil {
+		return 0, err
+	}
+	existing, err := listBundles(clusterDirectory)
+	var membersBySite [2][]string
+	for _, target := range existing {
+		if target.Site == site {
+			generation = max(generation, target.Generation+1)
+		} else if target.Role == cluster.DirectoryRole { // any of them may be the current one
+			seeds, readErr := readMembers(filepath.Join(clusterDirectory, target.getDirectory(), "directory.toml"))
+			membersBySite[target.Site], err = slices.Compact(slices.Sorted(slices.Values(append(seeds, membersBySite[target.Site]...)))), errors.Join(err, readErr)
+		}
+	}
+	membersBySite[site] = members
+	added := []bundle{{site, cluster.NodeRole, generation}, {site, cluster.DirectoryRole, generation}}
+	files, issueErr := issueCertificates(authority, added)
+	if err = errors.Join(err, issueErr); err != nil {
+		return 0, err
+	}
+	for _, target := range added {
+		if err := errors.Join(files.addExamples(target, authority.GetClusterID(), membersBySite), files.copySharedSecrets(clusterDirectory, target)); err != nil {
+			return 0, err
+		}
+	}
+	return generation, files.writeAll(clusterDirectory)
+}
+
+func readMembers(settingsPath string) ([]string, error) {
+	var settings node.ProcessConfig
+	content, err := os.ReadFile(settingsPath)
+	if err == nil {
+		err = toml.Unmarshal(content, &settings)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read directory_members from %s: %w", settingsPath, err)
+	}
+	return settings.DirectoryMembers, nil
+}
+
+// copySharedSecrets gives target the authorities, tokens and URL secrets of its site's first bundle.
+func (f fileSet) copySharedSecrets(clusterDirectory string, target bundle) error {
+	names, source := target.getSecretPaths(""), bundle{Site: target.Site, Role: target.Role}
+	for _, name := range []string{names.AuthorityFile, names.TokenFile, names.AdminTokenFile, urlSecretFileName} {
+		content, err := os.ReadFile(filepath.Join(clusterDirectory, source.getDirectory(), name))
+		switch {
+		case name == urlSecretFileName && target.Role != cluster.NodeRole:
+			continue
+		case name == urlSecretFileName && errors.Is(err, fs.ErrNotExist):
+			content = []byte(auth.DerivedURLSecret + "\n")
+		case err != nil:
+			return err
+		}
+		f[filepath.Join(target.getDirectory(), name)] = content
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// DeleteRequest says who has asked for the delete of some objects. Its keys are short, because a directory stores millions.
+type DeleteRequest struct {
+	TokenName  string `cbor:"t,omitempty" json:"TokenName,omitempty"`
+	IsTakedown bool   `cbor:"k,omitempty" json:"IsTakedown,omitempty"`
+	// IDs is in the format of objectid.AppendUnsigned.
+	IDs []byte `cbor:"i" json:"IDs"`
+}
+
+// MergeDeleteRequests returns merged with one element for each token and kind. It copies the IDs of added.
+func MergeDeleteRequests(merged []DeleteRequest, added ...DeleteRequest) []DeleteRequest {
+	for _, request := range added {
+		index := slices.IndexFunc(merged, func(other DeleteRequest) bool {
+			return other.TokenName == request.TokenName && other.IsTakedown == request.IsTakedown
+		})
+		if index < 0 {
+			index, merged = len(merged), append(merged, DeleteRequest{TokenName: request.TokenName, IsTakedown: request.IsTakedown})
+		}
+		merged[index].IDs = append(merged[index].IDs, request.IDs...)
+	}
+	return merged
+}
+
+// DeleteRecord is an entry of the delete history. The directory of Site has committed it with the tombstones.
+type DeleteRecord struct {
+	Request DeleteRequest `cbor:"r" json:"Request"`
+	Site    cluster.Site  `cbor:"s" json:"Site"`
+	// The commit was at LatestUnixMilli, or up to UncertaintyMillis earlier.
+	LatestUnixMilli   int64        `cbor:"l" json:"LatestUnixMilli"`
+	UncertaintyMillis int64        `cbor:"u,omitempty" json:"UncertaintyMillis,omitempty"`
+	Position          FeedPosition `cbor:"p" json:"Position"`
+}
+
+// MarkHistoryGap moves the start of the delete history to now if the sender may lack the records of some deletes. That
+// holds below cluster version 4, and for the scan of a restore or of a directory that has lost its own state too.
+func (b *SyncBatch) MarkHistoryGap(now time.Time) {
+	hasTombstones := len(b.SyncRecords.Tombstones) > 0
+	isNewCluster := !hasTombstones && len(b.SyncRecords.Volumes) == 0 && cmp.Or(b.Sender.Origin, b.Sender.Incarnation) == b.Sender.Incarnation
+	if hasTombstones && b.ClusterVersion < cluster.Version4 || b.Page != nil && !b.Sender.IsImported && !isNewCluster {
+		b.SyncRecords.HistoryStartUnixMilli = max(b.SyncRecords.HistoryStartUnixMilli, now.UnixMilli()+1)
+	}
+}

@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/stretchr/testify/require"
+)
+
+// encodeLogs returns two closed write-ahead logs from Pebble's writer: number 7, and the longer number 3.
+func encodeLogs(t *testing.T) (current, earlier []byte) {
+	var outputs [2]bytes.Buffer
+	config := record.LogWriterConfig{WriteWALSyncOffsets: func() bool { return true }}
+	for index, writer := range []*record.LogWriter{record.NewLogWriter(&outputs[0], 7, config), record.NewLogWriter(&outputs[1], 3, config)} {
+		for sequence := range byte(100) {
+			_, err := writer.WriteRecord(bytes.Repeat([]byte{sequence + 1}, 600+index*333))
+			require.NoError(t, err)
+		}
+		require.NoError(t, writer.Close())
+	}
+	return outputs[0].Bytes(), outputs[1].Bytes()
+}
+
+func TestUnreadTailOfTheWriteAheadLogIsReported(t *testing.T) {
+	closed, earlier := encodeLogs(t)
+	end := len(closed) - walTrailerSize
+	directory := t.TempDir()
+	findTail := func(content []byte) *UnreadTail {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "000007.log"), content, 0o600))
+		tail, err := findUnreadTail(directory)
+		require.NoError(t, err)
+		return tail
+	}
+	killed, closedRecycled, killedRecycled := closed[:end], slices.Concat(closed, earlier[len(closed):]), slices.Concat(closed[:end], earlier[end:])
+	for _, content := range [][]byte{nil, closed, killed, closedRecycled} {
+		require.Nil(t, findTail(content))
+	}
+	require.Equal(t, &UnreadTail{Path: filepath.Join(directory, "000007.log"), Offset: end, MayBeRecycled: true}, findTail(killedRecycled))
+	require.True(t, findTail(earlier).MayBeRecycled)
+	require.False(t, findTail(killed[:end-100]).MayBeRecycled, "truncated record")
+
+	lastHeaderOffset := end - 600 - walChunkHeaderSize
+	for _, content := range [][]byte{closed, killed, closedRecycled, killedRecycled} {
+		for name, corrupt := range map[string]func([]byte){
+			"bit flip 28 KB before the end":    func(log []byte) { log[end-28000] ^= 1 },
+			"bit flip in the last record":      func(log []byte) { log[end-1] ^= 1 },
+			"bit flip in the last length":      func(log []byte) { log[lastHeaderOffset+4] ^= 1 },
+			"log number that equals a trailer": func(log []byte) { log[7]++ },
+			"zeroed last block":                func(log []byte) { clear(log[walBlockSize:end]) },
+			"overwritten last block":           func(log []byte) { copy(log[walBlockSize:], bytes.Repeat([]byte{0xee}, walBlockSize)) },
+		} {
+			corrupted := slices.Clone(content)
+			corrupt(corrupted)
+			tail := findTail(corrupted)
+			require.NotNil(t, tail, name)
+			require.False(t, tail.MayBeRecycled, name)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package directory_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
+)
+
+// volumeBytes is the size of the result of writeVolume. Background jobs leave two volumes free on a small disk.
+const volumeBytes = 100 * needleBytes
+
+func startSiteWithSmallVolumes(t *testing.T, nodeCount int) *testSite {
+	config := newTestConfig()
+	config.VolumeSize, config.RebalanceTolerance = volumeBytes, 0
+	site, _ := startCluster(t, config, 1, nodeCount)
+	return site
+}
+
+// setFreeBytes fills the nodes' file systems with other data, and returns once the leader knows.
+func (s *testSite) setFreeBytes(freeBytes int64, nodes ...*fakeNode) {
+	for _, node := range nodes {
+		excessBytes := node.newHeartbeat().Disks[0].FreeBytes - freeBytes
+		node.editLocked(func() { node.foreignBytes += excessBytes })
+		s.awaitStatus("the free space is reported", func(status protocol.SiteStatus) bool {
+			return status.Nodes[slices.Index(s.nodes, node)].FreeBytes == freeBytes
+		})
+	}
+}
+
+func (s *testSite) awaitJobsWithoutSpace(purpose string, count int) {
+	s.t.Helper()
+	s.awaitStatus("the jobs wait for space", func(status protocol.SiteStatus) bool { return status.Jobs.NoSpaceCounts[purpose] == count })
+}
+
+func (s *testSite) writeStripe() (id cluster.VolumeID, holders, others []*fakeNode) {
+	id = s.nodes[0].writeVolume().ID
+	s.runOperation(protocol.OperationConvert)
+	for _, stored := range s.awaitVolume(id, "striped").Shards {
+		holders = append(holders, s.findNode(stored.Machine))
+	}
+	return id, holders, slices.DeleteFunc(slices.Clone(s.nodes), func(node *fakeNode) bool { return slices.Contains(holders, node) })
+}
+
+func TestDrainTakesTheSpaceOfUploadsOnlyIfForced(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 3)
+		site.awaitVolume(site.nodes[0].writeVolume().ID, "replicated")
+		site.setFreeBytes(2*volumeBytes, site.nodes[1:]...)
+		drain := protocol.DrainNodeRequest{Name: "a-0", Draining: true}
+		_, err := callSite(site, protocol.DrainNode, drain)
+		require.ErrorContains(t, err, "drains would move 100 MiB")
+
+		drain.Force = true
+		mustCall(site, protocol.DrainNode, drain)
+		site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].ShardCount == 0 })
+	})
+}
+
+func TestDrainReportsThatItWaitsForSpace(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 3)
+		volume := site.nodes[0].writeVolume()
+		site.awaitVolume(volume.ID, "replicated")
+		target := site.nodes[3-slices.Index(site.nodes, site.findNode(volume.WriteReplicas[0][1].Node))]
+		site.setFreeBytes(2*volumeBytes, target)
+		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true})
+		site.awaitJobsWithoutSpace("drain", 1)
+		status := site.getStatus()
+		require.Contains(t, strings.Join(status.Operations[0].Problems, ""), "waiting for space")
+		site.awaitStatus("the site takes uploads while the drain waits", func(status protocol.SiteStatus) bool {
+			return status.UploadProblem == "" && status.Jobs.NoSpaceCounts["drain"] == 1
+		})
+
+		site.setFreeBytes(4*volumeBytes, target)
+		site.awaitStatus("the drain has ended", func(status protocol.SiteStatus) bool { return status.Operations[0].Finished })
+	})
+}
+
+func TestRepairTakesTheSpaceOfUploadsOnlyUntilTheStripeHasRedundancy(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 8)
+		id, holders, others := site.writeStripe()
+		site.setFreeBytes(2*volumeBytes, others...)
+		holders[0].stop()
+		holders[1].stop()
+		site.awaitStatus("one fragment is rebuilt, and the other waits", func(status protocol.SiteStatus) bool {
+			return len(site.listFiles(id)) == 5 && status.Volumes.Degraded == 1 && status.Jobs.NoSpaceCounts["repair"] == 1
+		})
+
+		site.deleteRange(id, 0, 1)
+		require.Zero(t, site.runOperation(protocol.OperationCompact).FailedCount, "compaction must not wait for the repair")
+		site.awaitVolume(id, "striped")
+	})
+}
+
+func TestStripeWithoutRedundancyBecomesReplicasIfOnlyItsHoldersHaveSpace(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 8)
+		id, holders, others := site.writeStripe()
+		site.setFreeBytes(0, others...)
+		holders[0].stop()
+		holders[1].stop()
+		site.awaitVolume(id, "replicated")
+	})
+}
+
+func TestJobsThatStoresRefuseForLackOfSpaceDoNotFail(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 2)
+		id := site.nodes[0].writeVolume().ID
+		site.deleteRange(id, 0, 1)
+		var attemptCount atomic.Int64
+		site.interceptJobs(func(context.Context) error {
+			if attemptCount.Add(1) <= 5 {
+				return errcode.Errorf(errcode.NoSpace, "disk is full")
+			}
+			return nil
+		})
+		require.Equal(t, 1, site.runOperation(protocol.OperationCompact).DoneCount)
+		require.Zero(t, site.getStatus().Jobs.FailedCount)
+	})
+}
+
+func TestFullSiteIsReportedAsFullInBothSites(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 2)
+		site.awaitVolume(site.nodes[0].writeVolume().ID, "replicated")
+		site.setFreeBytes(volumeBytes/19, site.nodes...)
+		status := site.getStatus()
+		require.InDelta(t, 0.95, *status.UsedShare, 0.001)
+		require.True(t, slices.ContainsFunc(status.Warnings, func(warning protocol.Warning) bool { return strings.Contains(warning.Text, "95% full") }))
+		for _, caller := range site.sites {
+			_, err := callSite(caller, protocol.AllocateVolume, protocol.AllocateVolumeRequest{})
+			require.Equal(t, errcode.SiteFull, errcode.GetCode(err))
+			require.ErrorContains(t, err, "site a is full")
+		}
+	})
+}

@@ -1,0 +1,132 @@
+package outcomes
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// pageSize bounds the needles of one call or pass, and so the reads of registers a second.
+const pageSize = 256
+
+// findWinners has a gateway read the idempotency records of the next undecided needles.
+func (r *Recorder) findWinners(ctx context.Context) error {
+	var undecided []metadata.UnacknowledgedNeedle
+	err := r.State.View(func(view state.View) (err error) {
+		undecided, r.nextUndecided, err = view.ListUndecidedNeedles(r.nextUndecided, pageSize)
+		return err
+	})
+	if err != nil || len(undecided) == 0 {
+		return err
+	}
+	gateways := r.listGateways()
+	if len(gateways) == 0 {
+		return nil
+	}
+	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	duplicates, err := rpc.Call(callCtx, r.Client, gateways[rand.N(len(gateways))], protocol.FindWinners, undecided)
+	if err != nil || len(duplicates) == 0 {
+		return err
+	}
+	err = r.State.View(func(view state.View) (err error) {
+		duplicates, err = verifyWinners(view, undecided, duplicates)
+		return err
+	})
+	if err == nil && len(duplicates) > 0 {
+		_, err = r.State.Propose(ctx, state.RecordDuplicates{Duplicates: duplicates})
+	}
+	return err
+}
+
+// verifyWinners omits the duplicates whose Winner is not settled yet, and clears each Winner that may be unacknowledged. Its
+// gateway may have revoked that one, so its tombstone is no proof of a client's delete.
+func verifyWinners(view state.View, needles []metadata.UnacknowledgedNeedle, duplicates []metadata.Duplicate) (verified []metadata.Duplicate, _ error) {
+	meta, err := view.GetMeta()
+	if err != nil {
+		return nil, err
+	}
+	for _, needle := range needles {
+		id, err := objectid.Parse(needle.ID)
+		index := slices.IndexFunc(duplicates, func(duplicate metadata.Duplicate) bool { return duplicate.Needle == id.Needle })
+		if err != nil || index < 0 {
+			continue
+		}
+		duplicate := duplicates[index]
+		volume, volumeErr := view.GetVolume(duplicate.Winner.Volume)
+		members, err := view.ListCopyLinks(metadata.ContentGroupVolume, roaring.BitmapOf(id.Checksum))
+		if err = errors.Join(volumeErr, err); err != nil {
+			return nil, err
+		}
+		isRecorded := slices.ContainsFunc(members, func(member metadata.CopyLink) bool {
+			memberID, err := objectid.Parse(member.CopyID)
+			return err == nil && memberID.Needle == duplicate.Winner
+		})
+		switch incarnation := duplicate.Winner.Volume.GetIncarnation(); {
+		case duplicate.Winner == cluster.NeedleKey{}:
+		case isRecorded, volume != nil && volume.IsExpired():
+			duplicate.Winner = cluster.NeedleKey{}
+		case incarnation != meta.Incarnation && incarnation != meta.Peer: // a restore or a rollback may have lost the record
+			duplicate.Winner = cluster.NeedleKey{}
+		case volume == nil || volume.SettledCount <= duplicate.Winner.Sequence:
+			continue
+		case volume.ReportedCount <= duplicate.Winner.Sequence:
+			duplicate.Winner = cluster.NeedleKey{}
+		}
+		verified = append(verified, duplicate)
+	}
+	return verified, nil
+}
+
+func (r *Recorder) listGateways() (gateways []cluster.Endpoint) {
+	r.State.ReadTopology(func(topology *replicated.Topology) {
+		for _, node := range topology.Nodes {
+			if node.Node.URL != "" && !node.Removed && node.Health != cluster.Down {
+				gateways = append(gateways, node.Node.Endpoint)
+			}
+		}
+	})
+	slices.SortFunc(gateways, func(left, right cluster.Endpoint) int { return strings.Compare(left.Address, right.Address) })
+	return gateways
+}
+
+// discardDuplicates discards those of the next duplicates whose winners are deleted. If a register has forgotten an
+// acknowledged ID, that object thereby lasts exactly as long as it would have otherwise.
+func (r *Recorder) discardDuplicates(ctx context.Context) error {
+	var discards []cluster.NeedleKey
+	var ended []metadata.Duplicate
+	err := r.State.View(func(view state.View) error {
+		duplicates, next, err := view.ListDuplicates(r.nextDuplicate, pageSize)
+		r.nextDuplicate = next
+		for _, duplicate := range duplicates {
+			tombstones, winnerErr := view.GetTombstones(duplicate.Winner.Volume, 0)
+			hasEnded, needleErr := isGarbage(view, duplicate.Needle)
+			if err = errors.Join(err, winnerErr, needleErr); !hasEnded && tombstones.Contains(uint32(duplicate.Winner.Sequence)) {
+				discards, hasEnded = append(discards, duplicate.Needle), true
+			}
+			if hasEnded {
+				ended = append(ended, metadata.Duplicate{Needle: duplicate.Needle})
+			}
+		}
+		return err
+	})
+	if err != nil || len(ended) == 0 {
+		return err
+	}
+	if err = r.DiscardNeedles(ctx, discards); err == nil {
+		_, err = r.State.Propose(ctx, state.RecordDuplicates{Duplicates: ended})
+	}
+	return err
+}

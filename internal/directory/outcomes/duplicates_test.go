@@ -1,0 +1,70 @@
+package outcomes
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+)
+
+// Needle 1 was revoked and discarded, needle 0 was acknowledged, and holders with old logs name needle 1 again.
+func TestDiscardOfAnUnacknowledgedWinnerDeletesNoDuplicate(t *testing.T) {
+	f := newFixture(t)
+	f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
+	f.sendReport(2, keyedOrigin, 0, 1)
+	require.NoError(t, f.recorder.findWinners(t.Context()))
+	require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+	tombstones, err := f.local.GetTombstones(f.volume, 0)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{1}, tombstones.ToArray())
+}
+
+func TestWinnerThatIsReportedAndDiscardedLaterDeletesNoDuplicate(t *testing.T) {
+	f := newFixture(t)
+	for sequence := range cluster.Sequence(2) {
+		f.sendReport(sequence+1, keyedOrigin, sequence)
+		require.NoError(t, f.recorder.findWinners(t.Context()))
+	}
+	f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
+	require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+	tombstones, err := f.local.GetTombstones(f.volume, 0)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{1}, tombstones.ToArray())
+}
+
+// In each case needle 1 was revoked and discarded, and the settled count passes it without a record.
+func TestWinnerWhoseRecordMayBeMissingDeletesNoDuplicate(t *testing.T) {
+	for name, settleWinner := range map[string]func(f *fixture){
+		"its header was erased before the leader read it": func(f *fixture) {
+			f.isErased.Store(true)
+			f.gateway.Process++
+			f.sealVolume(2, 0)
+			require.NoError(f.t, f.recorder.settleAbandonedVolumes(f.t.Context()))
+		},
+		"its report was lost with the directory": func(f *fixture) {
+			f.local.SendOutbox(f.peer)
+			f.sendReport(2, keyedOrigin, 1)
+			f.local = statetest.NewMachine(f.t, cluster.SiteA, 3)
+			f.peer.SendScan(f.local, 1<<20)
+			f.sendReport(3, keyedOrigin, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.sendReport(1, keyedOrigin, 0)
+			settleWinner(f)
+			f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
+			require.NoError(t, f.recorder.findWinners(t.Context()))
+			require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+			tombstones, err := f.local.GetTombstones(f.volume, 0)
+			require.NoError(t, err)
+			require.Equal(t, []uint32{1}, tombstones.ToArray())
+			undecided, _, err := f.local.ListUndecidedNeedles(cluster.NeedleKey{}, pageSize)
+			require.NoError(t, err)
+			require.Empty(t, undecided)
+		})
+	}
+}

@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/space"
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+// lacksRedundancy reports whether the site is one loss away from lacking a needle, or can regain one. An unreachable
+// shard counts until it is lost, so that a restart gives no repair the space that uploads need.
+func (l *layout) lacksRedundancy() bool {
+	return len(l.kept) <= l.requiredCount || l.HasFoundMissing && !l.missing.IsZero()
+}
+
+func (l *layout) getRepairUrgency() Urgency {
+	switch spareCount := l.countShards(isAvailable) - l.requiredCount; {
+	case spareCount < 0:
+		return UrgencyUnreadable
+	case spareCount == 0:
+		return UrgencyAtRisk
+	case l.isPurgeDue():
+		return UrgencyBeforePurge
+	}
+	return UrgencyDegraded
+}
+
+// planRepair restores the nominal number of shards.
+func (l *layout) planRepair() *Job {
+	urgency := l.getRepairUrgency()
+	if l.stripe == nil {
+		job := l.newJob(metadata.BuildReplicas, Repair, urgency, l.kept)
+		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
+		job.Targets[len(job.Targets)-1].Replaces = listIDs(l.surplus)
+		return job
+	}
+	if !l.canRebuildFragments() {
+		job := l.planRewrite(metadata.BuildReplicas, Repair, urgency)
+		if l.CannotRebuild || l.isPurgeDue() { // the fragments may be corrupt, or hold bytes that must be erased
+			job.Placement.Priority = space.Critical
+		}
+		return job
+	}
+	job := l.planFragmentRebuild(urgency)
+	job.Placement.Priority, job.Fallback = space.Background, l.planCriticalRepair(urgency)
+	return job
+}
+
+// planCriticalRepair returns the least work on a stripe that outranks uploads, or nil.
+func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
+	switch {
+	case l.lacksRedundancy(): // one fragment or, if only machines within the stripe have space, two replicas
+		job = l.planFragmentRebuild(urgency)
+		job.Targets, job.Fallback = job.Targets[:1], l.planRewrite(metadata.BuildReplicas, Repair, urgency)
+	case l.isSettled() && l.isCompactionDue(): // which would otherwise wait for the repair
+		job = l.planRewrite(metadata.BuildStripe, Repair, urgency)
+		job.Placement.Priority = space.Critical
+	}
+	return job
+}
+
+func (l *layout) planFragmentRebuild(urgency Urgency) *Job {
+	job := l.newJob(metadata.RebuildFragments, Repair, urgency, l.kept)
+	for fragment := range uint8(cluster.StripeFragments) {
+		if slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return stored.Fragment == fragment }) {
+			continue
+		}
+		target := Target{Fragment: fragment}
+		for _, stored := range l.surplus {
+			if stored.IsInLayout(l.stripe) && stored.Fragment == fragment {
+				target.Replaces = append(target.Replaces, stored.ID)
+			}
+		}
+		job.Targets = append(job.Targets, target)
+	}
+	job.MinTargetCount = 1
+	return job
+}

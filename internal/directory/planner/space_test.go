@@ -1,0 +1,39 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/planner"
+)
+
+func TestLackOfSpaceIsNoEvidenceOfLostData(t *testing.T) {
+	for _, kind := range []metadata.JobKind{metadata.BuildReplicas, metadata.RebuildFragments} {
+		var history planner.History
+		for range 10 {
+			history.RecordFailure(&planner.Job{Kind: kind, Purpose: planner.Repair}, errcode.NoSpace)
+		}
+		require.Equal(t, planner.History{NoSpaceCount: 10}, history)
+	}
+}
+
+func TestRackWithoutSpaceCausesNoViolation(t *testing.T) {
+	s := newStripedSite(t, 7)
+	s.labelRacks()
+	s.takeStep()
+	require.True(t, s.getVolume().ViolatesRackSpread)
+	s.input.RackMachines["second"][0].HardDiskBytes = s.getVolume().Shards[0].SizeBytes / 2
+	s.requireJobs()
+	require.Nil(t, s.decideNext().UnderReplicatedVolume)
+}
+
+func TestRebalancingMarginNarrowsAsTheSiteFills(t *testing.T) {
+	for meanBytes, expectedSources := range map[int64][]cluster.DiskID{500: nil, 900: {1}} {
+		disks := map[cluster.DiskID]planner.DiskUsage{1: {StoredBytes: meanBytes + 30, CapacityBytes: 1000}, 2: {StoredBytes: meanBytes - 30, CapacityBytes: 1000}}
+		require.Equal(t, expectedSources, planner.NewBalance(disks, 0.1).ListSources())
+	}
+}

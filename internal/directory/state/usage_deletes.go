@@ -1,0 +1,87 @@
+package state
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+// maxTombstoneReadRate bounds the reads of a volume's tombstones in a second. One costs as much as 10 to 35 deletes.
+const maxTombstoneReadRate = 256
+
+// DeleteSample describes the deletes of one second.
+type DeleteSample struct {
+	TimeUnix  int64 `cbor:"TimeUnix"`
+	ReadCount int64 `cbor:"ReadCount"`
+	// Of CheckedCount objects, RepeatCount had a tombstone already.
+	CheckedCount int64 `cbor:"CheckedCount"`
+	RepeatCount  int64 `cbor:"RepeatCount"`
+	// Unchecked sums the later objects, which are assumed to be like most of the checked ones.
+	Unchecked metadata.Usage `cbor:"Unchecked"`
+}
+
+func (s DeleteSample) estimateUncertainty() metadata.Usage {
+	scaleUp := func(amount int64) int64 {
+		return (amount + s.CheckedCount) / (s.CheckedCount + 1) * (s.RepeatCount + 1)
+	}
+	return metadata.Usage{ObjectCount: scaleUp(s.Unchecked.ObjectCount), ByteCount: scaleUp(s.Unchecked.ByteCount)}
+}
+
+// countDeletes has to precede the records' tombstones, which make a repeated delete count once.
+func (t *transaction) countDeletes(records []metadata.DeleteRecord) {
+	ids := t.listOwnObjects(records)
+	if len(ids) == 0 {
+		return
+	}
+	status, current, recounted := t.getUsageStatus(), metadata.UsageCounters{}, metadata.UsageCounters{}
+	if status.Deletes.TimeUnix != t.nowUnix {
+		status.Deletes = DeleteSample{TimeUnix: t.nowUnix}
+	}
+	before := status.Deletes.estimateUncertainty()
+	for _, id := range t.selectFirstDeletes(ids, &status.Deletes) {
+		if current.AddObject(id.Tenant, id.ExpiresUnix, id.Size, -1); status.isRecounted(id.Needle) {
+			recounted.AddObject(id.Tenant, id.ExpiresUnix, id.Size, -1)
+		}
+	}
+	t.addToCounters(status.Generation, current.ListCounters())
+	t.addToCounters(status.Generation+1, recounted.ListCounters())
+	status.Uncertainty = status.Uncertainty.Add(status.Deletes.estimateUncertainty()).Add(metadata.Usage{ObjectCount: -before.ObjectCount, ByteCount: -before.ByteCount})
+	t.putUsageStatus(status)
+}
+
+func (t *transaction) listOwnObjects(records []metadata.DeleteRecord) (own []objectid.ID) {
+	for _, record := range records {
+		ids, _ := objectid.ParseUnsignedList(record.Request.IDs) // the proposer has validated them
+		for _, id := range ids {
+			if id.Needle.Volume.GetIncarnation().GetSite() == t.meta.Incarnation.GetSite() {
+				own = append(own, id)
+			}
+		}
+	}
+	return own
+}
+
+func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample) (selected []objectid.ID) {
+	tombstones := map[cluster.VolumeID]*roaring.Bitmap{}
+	for _, id := range ids {
+		volume := id.Needle.Volume
+		if tombstones[volume] == nil && sample.ReadCount < maxTombstoneReadRate {
+			read, err := t.view.GetTombstones(volume, 0)
+			t.recordError(err)
+			tombstones[volume], sample.ReadCount = read, sample.ReadCount+1
+		}
+		switch {
+		case tombstones[volume] == nil:
+			if sample.Unchecked = sample.Unchecked.Add(metadata.Usage{ObjectCount: 1, ByteCount: id.Size}); 2*sample.RepeatCount < sample.CheckedCount {
+				selected = append(selected, id)
+			}
+		case tombstones[volume].CheckedAdd(uint32(id.Needle.Sequence)):
+			selected, sample.CheckedCount = append(selected, id), sample.CheckedCount+1
+		default:
+			sample.CheckedCount, sample.RepeatCount = sample.CheckedCount+1, sample.RepeatCount+1
+		}
+	}
+	return selected
+}

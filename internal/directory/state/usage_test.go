@@ -1,0 +1,103 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+// newUsageReport settles the first needles of a volume, which are objects of 10 bytes, in one range each.
+func newUsageReport(volume cluster.VolumeID, count cluster.Sequence) (_ state.SettleNeedles, ids []objectid.ID) {
+	settled := metadata.SettledCount{Volume: volume, NeedleCount: count}
+	for sequence := range count {
+		counters := metadata.UsageCounters{}
+		counters.AddObject(1, 0, 10, 1)
+		settled.Usage = append(settled.Usage, metadata.UsageRange{End: sequence + 1, Counters: counters.ListCounters()})
+		ids = append(ids, objectid.ID{Needle: cluster.NeedleKey{Volume: volume, Sequence: sequence}, Size: 10, MediaCode: 1, Tenant: 1})
+	}
+	return state.SettleNeedles{Counts: []metadata.SettledCount{settled}}, ids
+}
+
+func newObjectDeletes(ids ...objectid.ID) state.DeleteNeedles {
+	var needles []cluster.NeedleKey
+	for _, id := range ids {
+		needles = append(needles, id.Needle)
+	}
+	command := state.NewDeleteNeedles(needles)
+	command.Requests = []metadata.DeleteRequest{{IDs: objectid.AppendUnsigned(nil, ids...)}}
+	return command
+}
+
+func requireObjectCount(t *testing.T, machine *statetest.Machine, expected int64) state.UsageStatus {
+	t.Helper()
+	var total metadata.Usage
+	status, err := machine.GetUsageStatus()
+	require.NoError(t, err)
+	require.NoError(t, machine.ScanUsageCounters(status.Generation, func(_ metadata.UsageKey, usage metadata.Usage) { total = total.Add(usage) }))
+	require.Equal(t, metadata.Usage{ObjectCount: expected, ByteCount: 10 * expected}, total)
+	return status
+}
+
+func TestRepeatedReportsAndDeletesCountOnce(t *testing.T) {
+	siteA, siteB := statetest.NewPair(t)
+	volume := siteA.MustApply(state.CreateVolume{}).Volume
+	first, _ := newUsageReport(volume, 3)
+	second, ids := newUsageReport(volume, 5)
+	for _, report := range []state.SettleNeedles{first, second, first, second} {
+		siteA.MustApply(report)
+	}
+	requireObjectCount(t, siteA, 5)
+	siteA.MustApply(newObjectDeletes(ids[0], ids[0]))
+	siteB.MustApply(newObjectDeletes(ids[0], ids[1]))
+	siteB.MustApply(newObjectDeletes(ids[1]))
+	siteA.SendOutbox(siteB)
+	siteB.SendOutbox(siteA)
+	require.Zero(t, requireObjectCount(t, siteA, 3).Uncertainty)
+	requireObjectCount(t, siteB, 0)
+}
+
+func TestRepeatedDeleteOfManyVolumesCountsOnce(t *testing.T) {
+	machine, _ := statetest.NewPair(t)
+	var deleted []objectid.ID
+	for range 1000 {
+		report, ids := newUsageReport(machine.MustApply(state.CreateVolume{}).Volume, 2)
+		machine.MustApply(report)
+		deleted = append(deleted, ids[0])
+	}
+	machine.MustApply(newObjectDeletes(deleted...))
+	require.Less(t, requireObjectCount(t, machine, 1000).Uncertainty.ObjectCount, int64(5))
+	machine.Now = machine.Now.Add(time.Second)
+	machine.MustApply(newObjectDeletes(deleted...))
+	require.Greater(t, requireObjectCount(t, machine, 1000).Uncertainty.ObjectCount, int64(500), "most were unchecked")
+}
+
+func TestRecountIsExactUnderConcurrentReportsAndDeletes(t *testing.T) {
+	machine, _ := statetest.NewPair(t)
+	machine.MustApply(state.InitializeUsage{Seed: []metadata.UsageCounter{{Usage: metadata.Usage{ObjectCount: 50, ByteCount: 500}}}})
+	volume := machine.MustApply(state.CreateVolume{}).Volume
+	_, ids := newUsageReport(volume, 9)
+	reportObjects := func(count cluster.Sequence) {
+		report, _ := newUsageReport(volume, count)
+		machine.MustApply(report)
+	}
+	reportObjects(4)
+	machine.MustApply(state.BeginRecount{})
+	page := state.RecountUsage{IDs: objectid.AppendUnsigned(nil, ids[:4]...), End: ids[4].Needle, IsVolumeEnd: true}
+	machine.MustApply(newObjectDeletes(ids[0]))
+	reportObjects(6)
+	machine.MustApply(page)
+	require.Error(t, machine.Apply(page).Rejection)
+	machine.MustApply(newObjectDeletes(ids[1], ids[5]))
+	machine.MustApply(state.RecountUsage{Cursor: page.End, IDs: objectid.AppendUnsigned(nil, ids[4:6]...), End: ids[6].Needle, IsVolumeEnd: true})
+	reportObjects(9)
+	machine.MustApply(newObjectDeletes(ids[8]))
+	machine.MustApply(state.RecountUsage{Cursor: requireObjectCount(t, machine, 55).RecountCursor})
+	require.False(t, requireObjectCount(t, machine, 5).IsRecounting)
+}

@@ -1,0 +1,85 @@
+package directory
+
+import (
+	"context"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// Table is the member of the name table in the same process. Its methods do not wait for its group.
+type Table interface {
+	// ExchangeWitness takes a heartbeat's witness and returns that of the response.
+	ExchangeWitness(protocol.TableWitness) protocol.TableWitness
+	ConfirmDisks()
+	// TakeGarbageAnnouncement reports whether the next gateway is to collect.
+	TakeGarbageAnnouncement() bool
+	// ScanGarbage visits the objects that the table has yet to delete.
+	ScanGarbage(context.Context, func(objectid.ID)) error
+	// GetStatus returns nil until the table has started.
+	GetStatus() *protocol.TableStatus
+}
+
+// absentTable is the Table of a member that runs alone.
+type absentTable struct{}
+
+func (absentTable) ExchangeWitness(protocol.TableWitness) (none protocol.TableWitness) { return none }
+func (absentTable) ConfirmDisks()                                                      {}
+func (absentTable) TakeGarbageAnnouncement() bool                                      { return false }
+func (absentTable) ScanGarbage(context.Context, func(objectid.ID)) error               { return nil }
+func (absentTable) GetStatus() *protocol.TableStatus                                   { return nil }
+
+// SetTable has to precede Run.
+func (d *Directory) SetTable(table Table) { d.table = table }
+
+// GetGroup returns the directory's Raft group, whose membership and leader the table follows.
+func (d *Directory) GetGroup() *consensus.Group { return d.state.Group }
+
+// GetIncarnations returns those of this directory and of the other site's.
+func (d *Directory) GetIncarnations() (own, peer cluster.Incarnation) {
+	meta := d.state.GetMeta()
+	return meta.Incarnation, meta.Peer
+}
+
+// GetOrigin returns the incarnation with which the directory was bootstrapped.
+func (d *Directory) GetOrigin() cluster.Incarnation { return d.state.GetMeta().GetIdentity().Origin }
+
+// IsPredecessor reports whether origin is the GetOrigin of an earlier directory of this site.
+func (d *Directory) IsPredecessor(origin cluster.Incarnation) bool {
+	return origin != d.GetOrigin() && d.state.GetMeta().HasKey(origin)
+}
+
+// GetClusterVersion returns the committed one.
+func (d *Directory) GetClusterVersion() cluster.Version { return d.state.GetMeta().ClusterVersion }
+
+// GetTableGroup returns the applied record.
+func (d *Directory) GetTableGroup() protocol.TableGroup { return d.state.GetMeta().TableGroup }
+
+// RecordTableGroup commits state.RecordTableGroup, on the leader.
+func (d *Directory) RecordTableGroup(group protocol.TableGroup) error {
+	l := d.leader.Load()
+	if l == nil {
+		return errcode.ErrNotLeader
+	}
+	_, err := d.state.Propose(l.term, state.RecordTableGroup(group))
+	return err
+}
+
+// confirmDisks serves protocol.ConfirmDisks.
+func (d *Directory) confirmDisks(ctx context.Context, request protocol.Empty) (protocol.Empty, error) {
+	response, err := d.guard.ConfirmDisks(ctx, request)
+	if err == nil {
+		d.table.ConfirmDisks()
+	}
+	return response, err
+}
+
+// exchangeTableWitness has to precede the heartbeat's effect on the node's health.
+func (d *Directory) exchangeTableWitness(request protocol.HeartbeatRequest) protocol.TableWitness {
+	request.Table.IsWitness = request.Table.IsWitness && !d.guard.IsOutOfContact(request.Node.Name)
+	return d.table.ExchangeWitness(request.Table)
+}

@@ -1,0 +1,107 @@
+// Package tenancy serves a directory's tenants, credentials and usage. See docs/design/tenancy.md.
+package tenancy
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// Records serves the reads, on every member.
+type Records struct {
+	State *replicated.State
+
+	// creationMutex makes the choice of a tenant's ID and its commit atomic.
+	creationMutex sync.Mutex
+
+	mutex sync.Mutex
+	// cached has at least the records of cachedVersion, a state.Meta.TenancyVersion.
+	cached        *metadata.TenancySet
+	cachedVersion uint64
+	// freeBytes is for cached, and was computed at freeBytesTime.
+	freeBytes     map[cluster.TenantID]int64
+	freeBytesTime time.Time
+}
+
+// readSet is linearizable.
+func (r *Records) readSet(ctx context.Context) (*metadata.TenancySet, error) {
+	if _, err := r.State.AwaitImportedBarrier(ctx); err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	err := r.State.View(func(view state.View) error {
+		meta, err := view.GetMeta()
+		if err != nil || r.cached != nil && r.cachedVersion == meta.TenancyVersion {
+			return err
+		}
+		records, err := view.ListTenancyRecords()
+		if err == nil {
+			r.cached, r.cachedVersion = metadata.NewTenancySet().MergeRecords(records), meta.TenancyVersion
+			r.freeBytes = nil
+		}
+		return err
+	})
+	return r.cached, err
+}
+
+// SyncTenancy serves protocol.SyncTenancy.
+func (r *Records) SyncTenancy(ctx context.Context, digests metadata.TenancyDigests) (response protocol.SyncTenancyResponse, _ error) {
+	set, err := r.readSet(ctx)
+	if err != nil {
+		return response, err
+	}
+	response.Records, response.Digests = set.ListDifferingRecords(digests), set.Digests
+	response.FreeBytes, err = r.getFreeBytes(ctx)
+	return response, err
+}
+
+// getFreeBytes has to follow readSet. The calls of one second share its result.
+func (r *Records) getFreeBytes(ctx context.Context) (map[cluster.TenantID]int64, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.freeBytes != nil && time.Since(r.freeBytesTime) < time.Second {
+		return r.freeBytes, nil
+	}
+	usage, err := r.GetUsage(ctx, protocol.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	r.freeBytes, r.freeBytesTime = map[cluster.TenantID]int64{}, time.Now()
+	totals := usage.SumByTenant()
+	for id, tenant := range r.cached.Tenants {
+		if tenant.QuotaBytes.Value > 0 {
+			r.freeBytes[id] = max(tenant.QuotaBytes.Value-totals[id].ByteCount, 0)
+		}
+	}
+	return r.freeBytes, nil
+}
+
+// GetUsage serves protocol.GetUsage.
+func (r *Records) GetUsage(context.Context, protocol.Empty) (usage metadata.ClusterUsage, err error) {
+	err = r.State.View(func(view state.View) error {
+		usage, err = view.GetClusterUsage()
+		return err
+	})
+	return usage, err
+}
+
+// ListTenants serves protocol.ListTenants.
+func (r *Records) ListTenants(ctx context.Context, _ protocol.Empty) (response protocol.ListTenantsResponse, _ error) {
+	set, err := r.readSet(ctx)
+	if err != nil {
+		return response, err
+	}
+	response.Tenants = slices.SortedFunc(maps.Values(set.Tenants), func(left, right metadata.Tenant) int { return cmp.Compare(left.Name, right.Name) })
+	response.Usage, err = r.GetUsage(ctx, protocol.Empty{})
+	return response, err
+}

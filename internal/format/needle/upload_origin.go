@@ -1,0 +1,4 @@
+package needle
+
+// AttributeUploadOrigin has the format of metadata.UploadOrigin.
+const AttributeUploadOrigin AttributeType = 2

@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const deleteFeedTimeout = 5 * time.Second
+
+// ReadDeleteFeed returns the deletes after cursor of the objects that grant may access.
+func (s *Service) ReadDeleteFeed(ctx context.Context, grant auth.Grant, cursor string) (protocol.DeleteFeedPage, error) {
+	if !s.Objects.StoresOrigins.Load() {
+		return protocol.DeleteFeedPage{}, errcode.Errorf(errcode.UpgradePending, "the feed of deletes needs cluster version 4")
+	}
+	request := protocol.DeleteFeedRequest{Cursor: cursor}
+	if !grant.Permits(auth.ScopeAdmin) {
+		request.Tenant = &grant.TenantID
+	}
+	ctx, cancel := context.WithTimeout(ctx, deleteFeedTimeout)
+	defer cancel()
+	return rpc.CallDirectory(ctx, s.Directory, protocol.ReadDeleteFeed, request)
+}

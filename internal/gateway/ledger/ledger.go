@@ -1,0 +1,185 @@
+// Package ledger tracks the outcome of each needle that a gateway appends, until its directory has committed that. Nothing
+// depends on its memory: after a crash the directory takes every unreported needle as unacknowledged. See
+// docs/design/upload-outcomes.md.
+package ledger
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+const (
+	// reportDelay separates an outcome from its report, so that the response has left the machine, or the discard has committed.
+	reportDelay = 3 * time.Second
+	// reportTimeout also bounds the delay of a shutdown.
+	reportTimeout = 2 * time.Second
+	// maxFailedCount bounds the entries that an outage of the directory accumulates.
+	maxFailedCount = 50_000
+)
+
+var errFull = errcode.Errorf(errcode.Unavailable, "the directory has yet to record %d failed uploads of this gateway", maxFailedCount)
+
+// Ledger is safe for concurrent use.
+type Ledger struct {
+	sendReport  func(context.Context, protocol.OutcomeReport) error
+	writer      cluster.ProcessID
+	failedCount atomic.Int64
+
+	mutex sync.Mutex
+	// entries has those in progress, and the failed ones that are unreported.
+	entries map[*Entry]struct{}
+	// appendedCounts has the volumes with needles that no report has covered.
+	appendedCounts map[cluster.VolumeID]cluster.Sequence
+	usage          usageTable
+}
+
+// Entry is one append of an object, a manifest, a part or a chunk.
+type Entry struct {
+	ledger *Ledger
+	origin metadata.UploadOrigin
+	// The ledger's mutex guards the fields below.
+	attempts              []objectid.ID
+	hasFailed, isInReport bool
+}
+
+// New returns the ledger of the process writer. sendReport calls protocol.ReportOutcomes.
+func New(writer cluster.ProcessID, sendReport func(context.Context, protocol.OutcomeReport) error) *Ledger {
+	return &Ledger{sendReport: sendReport, writer: writer, entries: map[*Entry]struct{}{}, appendedCounts: map[cluster.VolumeID]cluster.Sequence{}, usage: usageTable{}}
+}
+
+// CheckCapacity returns the error with which uploads are refused while the ledger is full.
+func (l *Ledger) CheckCapacity() error {
+	if l.failedCount.Load() >= maxFailedCount {
+		return errFull
+	}
+	return nil
+}
+
+// NewEntry returns an entry whose RecordOutcome the caller must call once.
+func (l *Ledger) NewEntry(origin metadata.UploadOrigin) *Entry {
+	return &Entry{ledger: l, origin: origin}
+}
+
+// AddAttempt takes each needle as soon as it is sent to its volume.
+func (e *Entry) AddAttempt(id objectid.ID) {
+	l := e.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.appendedCounts[id.Needle.Volume] = max(l.appendedCounts[id.Needle.Volume], id.Needle.Sequence+1)
+	e.attempts, l.entries[e] = append(e.attempts, id), struct{}{}
+}
+
+// RecordOutcome ends the entry, which may be nil. isAcknowledged means that a response, or for a chunk its upload's state, has the ID.
+func (e *Entry) RecordOutcome(isAcknowledged bool) {
+	if e == nil {
+		return
+	}
+	l := e.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if e.hasFailed = !isAcknowledged && len(e.attempts) > 0; e.hasFailed {
+		l.failedCount.Add(1)
+	} else {
+		delete(l.entries, e)
+	}
+	if isAcknowledged && len(e.attempts) > 0 && e.origin.IsObject() {
+		l.usage.addObject(e.attempts[len(e.attempts)-1]) // only the last attempt can win
+	}
+}
+
+func (e *Entry) appendNeedles(needles []metadata.UnacknowledgedNeedle) []metadata.UnacknowledgedNeedle {
+	for _, id := range e.attempts {
+		needles = append(needles, metadata.UnacknowledgedNeedle{ID: id.FormatUnsigned(), Origin: e.origin})
+	}
+	return needles
+}
+
+// ListUnreportedNeedles serves protocol.ListUnreportedNeedles.
+func (l *Ledger) ListUnreportedNeedles(context.Context, protocol.Empty) (protocol.OutcomeReport, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	response := protocol.OutcomeReport{Writer: l.writer}
+	if len(l.entries) > protocol.MaxOutcomeBatch {
+		return response, errcode.Errorf(errcode.Overloaded, "the gateway has %d unreported uploads, and lists at most %d", len(l.entries), protocol.MaxOutcomeBatch)
+	}
+	for entry := range l.entries {
+		response.Needles = entry.appendNeedles(response.Needles)
+	}
+	return response, nil
+}
+
+// Run reports until ctx ends, and then once more without a delay.
+func (l *Ledger) Run(ctx context.Context) {
+	for isLast := false; !isLast; {
+		isLast = ctx.Err() != nil
+		counts, needles := l.beginReport()
+		if wakeup.Sleep(ctx, reportDelay); isLast {
+			l.finishReport(context.WithoutCancel(ctx), counts, needles)
+		} else if ctx.Err() == nil {
+			l.finishReport(ctx, counts, needles)
+		}
+	}
+}
+
+// beginReport selects the failed entries of the next report, and returns the counts that it may cover.
+func (l *Ledger) beginReport() (counts map[cluster.VolumeID]cluster.Sequence, needles []metadata.UnacknowledgedNeedle) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for entry := range l.entries {
+		if entry.isInReport = entry.hasFailed && len(needles)+len(entry.attempts) <= protocol.MaxOutcomeBatch; entry.isInReport {
+			needles = entry.appendNeedles(needles)
+		}
+	}
+	counts = maps.Clone(l.appendedCounts)
+	l.limitCountsLocked(counts)
+	return counts, needles
+}
+
+// limitCountsLocked lowers counts to the first needle of each volume that is unsettled and not in the report.
+func (l *Ledger) limitCountsLocked(counts map[cluster.VolumeID]cluster.Sequence) {
+	for entry := range l.entries {
+		for _, id := range entry.attempts {
+			if !entry.isInReport && id.Needle.Sequence < counts[id.Needle.Volume] {
+				counts[id.Needle.Volume] = id.Needle.Sequence
+			}
+		}
+	}
+}
+
+// finishReport sends the result of beginReport. After a failure the next report repeats it.
+func (l *Ledger) finishReport(ctx context.Context, counts map[cluster.VolumeID]cluster.Sequence, needles []metadata.UnacknowledgedNeedle) {
+	l.mutex.Lock()
+	l.limitCountsLocked(counts) // AddAttempt of a needle may have followed that of its successor
+	report := protocol.OutcomeReport{Writer: l.writer, Needles: needles}
+	for _, volume := range slices.Sorted(maps.Keys(counts))[:min(len(counts), protocol.MaxOutcomeBatch)] {
+		report.Counts = append(report.Counts, metadata.SettledCount{Volume: volume, NeedleCount: counts[volume], Usage: l.usage.listRanges(volume, counts[volume])})
+	}
+	l.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if len(counts) == 0 || l.sendReport(ctx, report) != nil {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previousCount := len(l.entries)
+	maps.DeleteFunc(l.entries, func(entry *Entry, _ struct{}) bool { return entry.isInReport })
+	l.failedCount.Add(int64(len(l.entries) - previousCount))
+	for _, count := range report.Counts {
+		l.usage.removeRanges(count.Volume, count.NeedleCount)
+		if l.appendedCounts[count.Volume] == count.NeedleCount {
+			delete(l.appendedCounts, count.Volume)
+		}
+	}
+}

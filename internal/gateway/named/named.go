@@ -1,0 +1,81 @@
+// Package named stores and reads the objects that have names. It joins the rows of package names to the bytes of
+// package objects, whatever protocol the client speaks.
+package named
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	// Table's writes must run inside RunWrite.
+	names.Table
+	Objects *objects.Service
+	Link    *remotesite.Monitor
+	// Directory is that of the gateway's site.
+	Directory *rpc.DirectoryClient
+}
+
+// RunWrite refuses write during an outage of the link, and cancels its context when one begins.
+func (s *Service) RunWrite(ctx context.Context, write func(context.Context) error) error {
+	outage := s.Link.WatchLink()
+	if err := s.Link.GetOutage(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-outage:
+			cancel(remotesite.ErrLinkDown)
+		case <-ctx.Done():
+		}
+	}()
+	if err := write(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// StoreAndBind stores body as a named object, closes upload, and calls bind to write the ID to the table. It discards
+// the object only if the table has refused it, since a write with an unknown outcome may still take effect.
+// body must verify itself before it returns io.EOF. An empty one needs no needle, and gets the zero ID.
+func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, body io.Reader, isAbandoned func() bool, bind func(objectid.ID) error) error {
+	defer upload.Close()
+	input := bufio.NewReaderSize(body, 0) // the minimum, so that reads bypass the buffer
+	if _, err := input.Peek(1); errors.Is(err, io.EOF) {
+		_ = upload.Close()
+		return bind(objectid.ID{})
+	} else if err != nil {
+		return err
+	}
+	id, err := upload.StoreObject(objects.Content{Body: input, IsNamed: true, IsAbandoned: isAbandoned, VerifyBody: func(uint32) error { return nil }})
+	if err != nil {
+		return err
+	}
+	entry, isBound := upload.DeferOutcome(), false
+	defer func() { entry.RecordOutcome(isBound) }()
+	_ = upload.Close() // a slow table must not hold the admission of native uploads
+	err = bind(id)
+	if isBound = err == nil; isRefusal(err) {
+		s.Objects.Deletion.DiscardNeedles(s.Objects.ListNeedles(ctx, []objectid.ID{id})...)
+	}
+	return err
+}
+
+// isRefusal reports whether err proves that a write has bound nothing, and never will.
+func isRefusal(err error) bool {
+	refusals := []error{names.ErrBucketNotFound, names.ErrObjectNotFound, names.ErrUploadNotFound, names.ErrPreconditionFailed, names.ErrInvalidArgument, names.ErrTableFull}
+	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
+}

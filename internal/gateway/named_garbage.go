@@ -1,0 +1,22 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/trash"
+)
+
+// garbageTokenName identifies the collector's deletes in the delete history.
+const garbageTokenName = "name-table"
+
+// deleteGarbage deletes objects whose names have been replaced or deleted.
+func (s *Service) deleteGarbage(ctx context.Context, ids []objectid.ID) error {
+	request := trash.DeleteRequest{Grant: auth.Grant{Name: garbageTokenName, Scopes: auth.ScopeAdmin}, IsUnbound: true}
+	for _, id := range ids {
+		request.IDs = append(request.IDs, id.String())
+	}
+	return cmp.Or(s.Trash.DeleteObjects(ctx, request)...)
+}

@@ -1,0 +1,195 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+func encodeBucket(bucket Bucket) protocol.TableRow {
+	return protocol.TableRow{Key: makeBucketKey(bucket.Name), Tag: cryptorand.Text(), Value: encodeValue(rowValue{
+		UnixMilli: bucket.CreatedAt.UnixMilli(), Attributes: bucket.Settings, BucketID: bucket.ID, Generation: bucket.Generation, Tenant: bucket.Tenant,
+	})}
+}
+
+func decodeBucket(name string, row protocol.TableRow) (Bucket, error) {
+	if row.Version == 0 {
+		return Bucket{}, ErrBucketNotFound
+	}
+	value, err := decodeValue(row)
+	return Bucket{
+		Name: name, Tenant: value.Tenant, Settings: value.Attributes, ID: value.BucketID, Generation: value.Generation, CreatedAt: time.UnixMilli(value.UnixMilli),
+	}, err
+}
+
+// replaceBucketRow returns false unless the row has revision, which is empty for an absent row.
+func (c *Client) replaceBucketRow(ctx context.Context, revision string, row protocol.TableRow) (bool, error) {
+	condition := protocol.TableCondition{Kind: protocol.TagEquals, Key: row.Key, Tag: revision}
+	if revision == "" {
+		condition.Kind = protocol.RowIsAbsent
+	}
+	failedCondition, err := c.writeRows(ctx, protocol.TableWrite{
+		Hash: protocol.HashTableKey(row.Key), Conditions: []protocol.TableCondition{condition}, Rows: []protocol.TableRow{row},
+	})
+	return err == nil && failedCondition == 0, err
+}
+
+func checkSettings(settings []byte) error {
+	return checkRange("the size of the settings", len(settings), 0, MaxSettingsBytes)
+}
+
+// CreateBucket implements Table.
+func (c *Client) CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error) {
+	if err := cmp.Or(checkName(bucket.Name, MaxBucketNameBytes), checkSettings(bucket.Settings)); err != nil {
+		return Bucket{}, err
+	}
+	bucket.ID, bucket.Generation, bucket.CreatedAt = rand.Uint64(), 0, time.UnixMilli(time.Now().UnixMilli())
+	for {
+		if isCreated, err := c.replaceBucketRow(ctx, "", encodeBucket(bucket)); err != nil || isCreated {
+			return bucket, err
+		}
+		if existing, err := c.GetBucket(ctx, bucket.Name); !errors.Is(err, ErrBucketNotFound) {
+			return existing, cmp.Or(err, ErrBucketExists)
+		}
+	}
+}
+
+func (c *Client) readRow(ctx context.Context, hash protocol.TableHash, key []byte) (protocol.TableRow, error) {
+	response, err := c.readPair(ctx, c.findPair(hash), protocol.TableRead{Keys: [][]byte{key}})
+	if err != nil {
+		return protocol.TableRow{}, err
+	}
+	return response.Rows[0], nil
+}
+
+func (c *Client) readBucket(ctx context.Context, name string) (_ Bucket, revision string, _ error) {
+	key := makeBucketKey(name)
+	row, err := c.readRow(ctx, protocol.HashTableKey(key), key)
+	if err != nil {
+		return Bucket{}, "", err
+	}
+	bucket, err := decodeBucket(name, row)
+	return bucket, row.Tag, err
+}
+
+// refreshBucket is readBucket, but does not accept a later bucket of the same name.
+func (c *Client) refreshBucket(ctx context.Context, bucket Bucket) (_ Bucket, revision string, _ error) {
+	current, revision, err := c.readBucket(ctx, bucket.Name)
+	if err == nil && current.ID != bucket.ID {
+		err = ErrBucketNotFound
+	}
+	return current, revision, err
+}
+
+// GetBucket implements Table.
+func (c *Client) GetBucket(ctx context.Context, name string) (Bucket, error) {
+	bucket, _, err := c.readBucket(ctx, name)
+	return bucket, err
+}
+
+// ListBuckets implements Table.
+func (c *Client) ListBuckets(ctx context.Context) (buckets []Bucket, _ error) {
+	for scan := (protocol.TableScan{Prefix: []byte{prefixBucket}, Limit: MaxPageSize}); ; {
+		rows, hasMore, err := c.scanPairs(ctx, c.pairs, scan)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			bucket, err := decodeBucket(string(row.Key[1:]), row)
+			if err != nil {
+				return nil, err
+			}
+			buckets, scan.Start = append(buckets, bucket), row.GetNextStart()
+		}
+		if !hasMore {
+			return buckets, nil
+		}
+	}
+}
+
+// UpdateBucketSettings implements Table.
+func (c *Client) UpdateBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error {
+	for {
+		current, revision, err := c.refreshBucket(ctx, bucket)
+		if err == nil {
+			current.Settings, err = update(current.Settings)
+		}
+		if err = cmp.Or(err, checkSettings(current.Settings)); err != nil {
+			return err
+		}
+		if isReplaced, err := c.replaceBucketRow(ctx, revision, encodeBucket(current)); err != nil || isReplaced {
+			return err
+		}
+	}
+}
+
+// DeleteBucket implements Table. It fences the bucket's generation in every group, so that no write can follow the check
+// for objects. A write that meets a fence starts the next generation, which makes this attempt fail.
+func (c *Client) DeleteBucket(ctx context.Context, bucket Bucket) error {
+	for {
+		current, revision, err := c.refreshBucket(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		for _, runStep := range []func(context.Context, Bucket) error{c.checkBucketEmpty, c.fenceBucket, c.checkBucketEmpty} {
+			if err := runStep(ctx, current); err != nil {
+				return err
+			}
+		}
+		if isDeleted, err := c.replaceBucketRow(ctx, revision, protocol.TableRow{Key: makeBucketKey(bucket.Name), IsDeleted: true}); err != nil {
+			return err
+		} else if isDeleted {
+			return c.abortAllUploads(ctx, current)
+		}
+	}
+}
+
+func (c *Client) checkBucketEmpty(ctx context.Context, bucket Bucket) error {
+	page, err := c.ListObjects(ctx, bucket, ListQuery{Limit: 1})
+	if len(page.Items) > 0 {
+		return ErrBucketNotEmpty
+	}
+	return err
+}
+
+func (c *Client) fenceBucket(ctx context.Context, bucket Bucket) error {
+	writes, ctx := errgroup.WithContext(ctx)
+	for _, pair := range c.pairs {
+		for offset := range protocol.TableHash(len(pair.groups)) { // adjacent ranges have different home sites
+			hash := protocol.TableHash(pair.ranges.Start) + offset
+			writes.Go(func() error {
+				fence := protocol.TableRow{Key: makeFenceKey(bucket, hash.GetHomeSite()), Tag: formatFenceTag(bucket)}
+				_, err := c.writeRows(ctx, protocol.TableWrite{
+					Hash: hash, IsExclusive: true, Conditions: []protocol.TableCondition{newFenceCondition(bucket, hash)}, Rows: []protocol.TableRow{fence},
+				})
+				return err
+			})
+		}
+	}
+	return writes.Wait()
+}
+
+func newFenceCondition(bucket Bucket, hash protocol.TableHash) protocol.TableCondition {
+	return protocol.TableCondition{Kind: protocol.TagIsBelow, Key: makeFenceKey(bucket, hash.GetHomeSite()), Tag: formatFenceTag(bucket)}
+}
+
+// advanceGeneration returns the bucket with a generation above that of fenced.
+func (c *Client) advanceGeneration(ctx context.Context, fenced Bucket) (Bucket, error) {
+	for {
+		current, revision, err := c.refreshBucket(ctx, fenced)
+		if err != nil || current.Generation > fenced.Generation {
+			return current, err
+		}
+		current.Generation++
+		if isReplaced, err := c.replaceBucketRow(ctx, revision, encodeBucket(current)); err != nil || isReplaced {
+			return current, err
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	// maxHedgeDelay is how long a member may be silent before the next one is called, whatever the budget.
+	maxHedgeDelay = 300 * time.Millisecond
+	// roundDelay is the mean delay before members that have all been tried are called again.
+	roundDelay = 100 * time.Millisecond
+	// RemoteReadDelay is how long a read stays within the site. It outlasts a transfer of leadership.
+	RemoteReadDelay = 500 * time.Millisecond
+)
+
+// group locates the members of one Raft group.
+type group struct {
+	members *rpc.DirectoryClient
+	// leaderIndex and readerIndex select the members that last served a write and a read.
+	leaderIndex, readerIndex atomic.Int64
+	// leaderAnsweredAt is when a write last got its answer, or nil.
+	leaderAnsweredAt atomic.Pointer[time.Time]
+}
+
+func (g *group) initialize(members *rpc.DirectoryClient) {
+	g.members = members
+	g.readerIndex.Store(int64(rand.Int32()))
+}
+
+// includesLiveLeader reports whether one of endpoints has just answered another write. Hedges to its followers would
+// then only add to its overload.
+func (g *group) includesLiveLeader(endpoints []cluster.Endpoint) bool {
+	members, answeredAt := g.members.ListMembers(), g.leaderAnsweredAt.Load()
+	return answeredAt != nil && time.Since(*answeredAt) < maxHedgeDelay && slices.Contains(endpoints, members[int(g.leaderIndex.Load())%len(members)])
+}
+
+// callPlan says where a call goes. A write has neither fallback nor policy.
+type callPlan struct {
+	group, fallback *group
+	policy          *hedge.Policy
+}
+
+// memberRotation yields the members of a group in turn, from the preferred one on.
+type memberRotation struct {
+	members          *rpc.DirectoryClient
+	preferredIndex   *atomic.Int64
+	firstIndex, turn int
+}
+
+func (g *group) newRotation(flags protocol.Flags) *memberRotation {
+	rotation := &memberRotation{members: g.members, preferredIndex: &g.readerIndex}
+	if flags&protocol.LeaderOnly != 0 {
+		rotation.preferredIndex = &g.leaderIndex
+	}
+	rotation.firstIndex = int(rotation.preferredIndex.Load())
+	return rotation
+}
+
+func (r *memberRotation) takeMember() (_ cluster.Endpoint, index int) {
+	endpoints := r.members.ListMembers()
+	index = (r.firstIndex + r.turn) % len(endpoints)
+	r.turn++
+	return endpoints[index], index
+}
+
+// getRetryDelay is zero until a round of the members is complete.
+func (r *memberRotation) getRetryDelay(isCallPending bool) time.Duration {
+	if r.turn%len(r.members.ListMembers()) != 0 {
+		return 0
+	}
+	if isCallPending {
+		return maxHedgeDelay // the callers of a busy leader would otherwise keep the followers busy too
+	}
+	return roundDelay/2 + rand.N(roundDelay)
+}
+
+// callGroup calls members until one gives an answer that another could not improve, or ctx ends. isOnlyAttempt means
+// that no other member can have executed the request.
+func callGroup[Request, Response any](ctx context.Context, plan callPlan, method protocol.Method[Request, Response], request Request) (_ Response, isOnlyAttempt bool, _ error) {
+	type outcome struct {
+		endpoint cluster.Endpoint
+		response Response
+		err      error
+		// recordSuccess makes the member the preferred one.
+		recordSuccess func()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome)
+	var pending []cluster.Endpoint
+	startAttempt := func(rotation *memberRotation) bool {
+		endpoint, index := rotation.takeMember()
+		if slices.Contains(pending, endpoint) {
+			return false
+		}
+		pending = append(pending, endpoint)
+		go func() {
+			startedAt := time.Now()
+			result := outcome{endpoint: endpoint, recordSuccess: func() {
+				rotation.preferredIndex.Store(int64(index))
+				if plan.policy != nil {
+					plan.policy.RecordLatency(time.Since(startedAt))
+				} else {
+					plan.group.leaderAnsweredAt.Store(new(time.Now()))
+				}
+			}}
+			result.response, result.err = rpc.Call(ctx, rotation.members.Client, endpoint, method, request)
+			select {
+			case outcomes <- result:
+			case <-ctx.Done():
+			}
+		}()
+		return true
+	}
+
+	startedAt, rotation, hedgeDelay := time.Now(), plan.group.newRotation(method.Flags), maxHedgeDelay
+	if plan.policy != nil {
+		hedgeDelay = min(plan.policy.GetDelay(), maxHedgeDelay)
+	}
+	startAttempt(rotation)
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	var fallback *memberRotation
+	var lastErr error
+	var lossErrBySite [2]error
+	for needsToken, hasUnknownOutcome := plan.policy != nil, false; ; {
+		select {
+		case <-timer.C:
+			if plan.policy == nil && plan.group.includesLiveLeader(pending) {
+				timer.Reset(maxHedgeDelay)
+				continue
+			}
+			if (!needsToken || plan.policy.TakeTokens(1)) && !startAttempt(rotation) {
+				timer.Reset(rotation.getRetryDelay(len(pending) > 0))
+			} else {
+				timer.Reset(maxHedgeDelay)
+			}
+			if needsToken = false; plan.fallback != nil && time.Since(startedAt) >= RemoteReadDelay {
+				if fallback == nil {
+					fallback = plan.fallback.newRotation(method.Flags)
+				}
+				if fallback.turn <= int((time.Since(startedAt)-RemoteReadDelay)/maxHedgeDelay) {
+					startAttempt(fallback)
+				}
+			}
+		case result := <-outcomes:
+			pending = slices.DeleteFunc(pending, func(endpoint cluster.Endpoint) bool { return endpoint == result.endpoint })
+			code := errcode.GetCode(result.err)
+			if code == errcode.NamesLost { // the other site may have them
+				if lossErrBySite[result.endpoint.Site] = result.err; plan.fallback == nil || lossErrBySite[result.endpoint.Site.GetPeer()] != nil {
+					return result.response, false, result.err
+				}
+			} else if code != errcode.Unavailable && code != errcode.NotLeader && (code != errcode.Overloaded || plan.policy == nil) {
+				result.recordSuccess()
+				return result.response, !hasUnknownOutcome && len(pending) == 0, result.err
+			}
+			if lastErr == nil || code != errcode.NotLeader {
+				lastErr = result.err
+			}
+			needsToken, hasUnknownOutcome = false, hasUnknownOutcome || code != errcode.NotLeader
+			timer.Reset(rotation.getRetryDelay(len(pending) > 0))
+		case <-ctx.Done():
+			var none Response
+			return none, false, fmt.Errorf("%s: no member of the name table answered: %w", method.Name, errors.Join(context.Cause(ctx), cmp.Or(cmp.Or(lossErrBySite[:]...), lastErr)))
+		}
+	}
+}

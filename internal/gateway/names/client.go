@@ -1,0 +1,145 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	// callTimeout outlasts an election.
+	callTimeout = 5 * time.Second
+	// Together these leave a quarter of a connection's calls to the directory, which shares it.
+	maxConcurrentLookups = 256
+	maxConcurrentScans   = 64
+	maxConcurrentWrites  = 448
+)
+
+var errReceiptLost = errors.New("the name table no longer knows whether an earlier attempt of the write took effect")
+
+// Pair locates the two groups that own Ranges. Members is indexed by site.
+type Pair struct {
+	Ranges  protocol.HashRanges
+	Members [2]*rpc.DirectoryClient
+}
+
+// Options are the dependencies of a Client.
+type Options struct {
+	// Directory is that of the gateway's site. The members of both directories hold the table.
+	Directory, PeerDirectory *rpc.DirectoryClient
+	// Witness is the node's. If it is nil, the client remembers only its own writes.
+	Witness *Witness
+}
+
+// Client implements Table. It caches no row.
+type Client struct {
+	site                   cluster.Site
+	pairs                  []*pairClient
+	lookups, scans, writes *semaphore.Weighted
+}
+
+var _ Table = (*Client)(nil)
+
+type pairClient struct {
+	ranges protocol.HashRanges
+	groups [2]group
+	// bases has the latest protocol.WriteBase of each group.
+	bases                    [2]atomic.Pointer[protocol.WriteBase]
+	lookupPolicy, scanPolicy hedge.Policy
+	witness                  *Witness
+}
+
+// NewClient returns a client for the one pair in the directory members' processes.
+func NewClient(options Options) *Client {
+	pair := Pair{Ranges: protocol.AllHashRanges}
+	site := options.Directory.Site
+	pair.Members[site], pair.Members[site.GetPeer()] = options.Directory, options.PeerDirectory
+	client := NewClientForPairs(site, []Pair{pair})
+	client.pairs[0].witness = cmp.Or(options.Witness, client.pairs[0].witness)
+	return client
+}
+
+// NewClientForPairs returns a client in site. Each hash range must belong to one of pairs.
+func NewClientForPairs(site cluster.Site, pairs []Pair) *Client {
+	c := &Client{
+		site: site, lookups: semaphore.NewWeighted(maxConcurrentLookups), scans: semaphore.NewWeighted(maxConcurrentScans),
+		writes: semaphore.NewWeighted(maxConcurrentWrites),
+	}
+	for _, pair := range pairs {
+		client := &pairClient{
+			ranges:       pair.Ranges,
+			witness:      &Witness{},
+			lookupPolicy: hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 10 * time.Millisecond, Percent: 5, Burst: 20},
+			scanPolicy:   hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 100 * time.Millisecond, Percent: 5, Burst: 5},
+		}
+		for site, members := range pair.Members {
+			client.groups[site].initialize(members)
+			client.bases[site].Store(&protocol.WriteBase{})
+		}
+		c.pairs = append(c.pairs, client)
+	}
+	return c
+}
+
+func (c *Client) findPair(hash protocol.TableHash) *pairClient {
+	return c.pairs[slices.IndexFunc(c.pairs, func(pair *pairClient) bool { return pair.ranges.ContainsHash(hash) })]
+}
+
+// readPair asks the other site too if this one has not answered within RemoteReadDelay.
+func (c *Client) readPair(ctx context.Context, pair *pairClient, request protocol.TableRead) (protocol.TableReadResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	permits, policy := c.lookups, &pair.lookupPolicy
+	if request.Scan != nil {
+		permits, policy = c.scans, &pair.scanPolicy
+	}
+	if err := permits.Acquire(ctx, 1); err != nil {
+		return protocol.TableReadResponse{}, fmt.Errorf("wait to read the name table: %w", err)
+	}
+	defer permits.Release(1)
+	request.Ranges, request.RequiredVersion = pair.ranges, pair.witness.version.Load()
+	response, _, err := callGroup(ctx, callPlan{group: &pair.groups[c.site], fallback: &pair.groups[c.site.GetPeer()], policy: policy}, protocol.ReadTable, request)
+	return response, err
+}
+
+// writeRows returns the one-based index of the first false condition, or zero if the write has taken effect.
+func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (failedCondition int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := c.writes.Acquire(ctx, 1); err != nil {
+		return 0, fmt.Errorf("wait to write the name table: %w", err)
+	}
+	defer c.writes.Release(1)
+	pair, home := c.findPair(request.Hash), request.Hash.GetHomeSite()
+	request.RequiredVersion = pair.witness.version.Load()
+	_, _ = rand.Read(request.ID.Nonce[:]) // never fails
+	for request.ID.Base = *pair.bases[home].Load(); ; {
+		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home]}, protocol.WriteTable, request)
+		if err != nil {
+			return 0, err
+		}
+		pair.bases[home].Store(&response.Base)
+		pair.witness.recordVersion(response.SharedVersion)
+		switch {
+		case response.Outcome.IsTableFull:
+			return 0, ErrTableFull
+		case !response.IsBaseStale:
+			return response.Outcome.FailedCondition, nil
+		case !isOnlyAttempt && request.ID.Base.Incarnation != 0:
+			return 0, errReceiptLost
+		}
+		request.ID.Base = response.Base
+	}
+}

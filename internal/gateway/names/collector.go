@@ -1,0 +1,76 @@
+package names
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	collectionTimeout = time.Minute
+	maxIDsPerDelete   = 1000
+)
+
+// Collector deletes the objects of the garbage queue, when the response to a heartbeat asks for that.
+type Collector struct {
+	directory     *rpc.DirectoryClient
+	deleteObjects func(context.Context, []objectid.ID) error
+	logger        *slog.Logger
+	signal        wakeup.Signal
+}
+
+// NewCollector takes the directory of the gateway's site. deleteObjects returns nil once both sites have the tombstones.
+func NewCollector(directory *rpc.DirectoryClient, deleteObjects func(context.Context, []objectid.ID) error, logger *slog.Logger) *Collector {
+	return &Collector{directory: directory, deleteObjects: deleteObjects, logger: logger, signal: wakeup.NewSignal()}
+}
+
+// HandleHeartbeat does not block.
+func (c *Collector) HandleHeartbeat(response protocol.HeartbeatResponse) {
+	if response.HasGarbage {
+		c.signal.Notify()
+	}
+}
+
+// Run collects until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	for c.signal.WaitIndefinitely(ctx); ctx.Err() == nil; {
+		rowCount, err := c.collectBatch(ctx)
+		if err != nil && ctx.Err() == nil {
+			c.logger.Warn("cannot delete the objects of replaced names; the name table repeats the request", "error", err)
+		}
+		if rowCount == 0 || err != nil {
+			c.signal.WaitIndefinitely(ctx)
+		}
+	}
+}
+
+func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
+	defer cancel()
+	rows, err := rpc.CallDirectory(ctx, c.directory, protocol.TakeGarbage, protocol.Empty{})
+	if err != nil || len(rows) == 0 {
+		return 0, err
+	}
+	var keys [][]byte
+	var ids []objectid.ID
+	for _, row := range rows {
+		rowIDs, err := parseObjectIDs(row)
+		if err != nil {
+			return 0, err
+		}
+		keys, ids = append(keys, row.Key), append(ids, rowIDs...)
+	}
+	for batch := range slices.Chunk(ids, maxIDsPerDelete) {
+		if err := c.deleteObjects(ctx, batch); err != nil {
+			return 0, err
+		}
+	}
+	_, err = rpc.CallDirectory(ctx, c.directory, protocol.FinishGarbage, keys)
+	return len(rows), err
+}

@@ -1,0 +1,151 @@
+// Package names maps buckets and names to object IDs, through the name table (package table).
+//
+// A read is linearizable in the gateway's site, and sees every write that either site has acknowledged. A write returns
+// once both sites have committed it. After one of this package's errors, it has had no effect and never will. After any
+// other error its outcome is unknown, so the caller must not delete the objects that it tried to bind.
+//
+// An object ID is bound at most once. The table queues the IDs that a write replaces or deletes.
+package names
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+// Limits on the arguments of Table's methods.
+const (
+	MaxBucketNameBytes = 63
+	MaxNameBytes       = 1024
+	MaxETagBytes       = 128
+	MaxAttributeBytes  = 16 << 10
+	MaxSettingsBytes   = 128 << 10
+	MaxPartNumber      = 10000
+	MaxPageSize        = 1000
+)
+
+// Errors with a definite outcome.
+var (
+	ErrBucketNotFound     = errors.New("bucket does not exist")
+	ErrBucketExists       = errors.New("bucket already exists")
+	ErrBucketNotEmpty     = errors.New("bucket has objects")
+	ErrObjectNotFound     = errors.New("name does not exist")
+	ErrUploadNotFound     = errors.New("multipart upload does not exist")
+	ErrPartMismatch       = errors.New("part is absent or has been replaced")
+	ErrPreconditionFailed = errors.New("condition of the write is false")
+	ErrInvalidArgument    = errors.New("invalid argument")
+	ErrTableFull          = errors.New("name table is full")
+)
+
+// Bucket is a namespace.
+type Bucket struct {
+	Name   string
+	Tenant string
+	// Settings are opaque to the table.
+	Settings []byte
+	// The table sets the remaining fields. ID is never reused, and Generation rises when a write interrupts DeleteBucket.
+	ID, Generation uint64
+	CreatedAt      time.Time
+}
+
+// Object is the row of a name.
+type Object struct {
+	Name string
+	// IDs lists the objects whose concatenation is the content. It may be empty, and listings omit it.
+	IDs  []objectid.ID
+	Size int64
+	ETag string
+	// Attributes are opaque to the table: headers, user metadata and checksums.
+	Attributes []byte
+	// ModifiedAt is stored in milliseconds. It orders nothing.
+	ModifiedAt time.Time
+}
+
+// Condition restricts a write. The zero value always holds.
+type Condition struct {
+	// IfAbsent gives ErrPreconditionFailed if the name exists.
+	IfAbsent bool
+	// IfPresent gives ErrObjectNotFound if the name does not exist.
+	IfPresent bool
+	// IfETag, unless empty, implies IfPresent, and gives ErrPreconditionFailed if Object.ETag differs.
+	IfETag string
+	// IfID, unless zero, gives ErrPreconditionFailed if Object.IDs lacks it.
+	IfID objectid.ID
+}
+
+// Upload is a multipart upload in progress.
+type Upload struct {
+	Name string
+	// ID is URL-safe, and ascends with CreatedAt.
+	ID         string
+	Attributes []byte
+	CreatedAt  time.Time
+}
+
+// Part is one part of an Upload.
+type Part struct {
+	// Number is from 1 to MaxPartNumber.
+	Number int
+	// ID has the part's size. It is zero for an empty part.
+	ID         objectid.ID
+	ETag       string
+	Attributes []byte
+	ModifiedAt time.Time
+}
+
+// ListQuery selects a page of names in byte order.
+type ListQuery struct {
+	Prefix string
+	// Delimiter, unless empty, groups the names that contain it after Prefix into common prefixes.
+	Delimiter string
+	// After excludes the names and common prefixes up to and including it.
+	After string
+	// AfterUploadID makes ListUploads include the later uploads of the name After.
+	AfterUploadID string
+	// Limit bounds the sum of items and common prefixes. It is from 1 to MaxPageSize.
+	Limit int
+}
+
+// Page is the result of a ListQuery. It is shorter than the limit only at the end of the listing.
+type Page[Item any] struct {
+	Items          []Item
+	CommonPrefixes []string
+	// If IsTruncated, NextAfter and NextAfterUploadID continue the listing.
+	IsTruncated                  bool
+	NextAfter, NextAfterUploadID string
+}
+
+// Table is a gateway's access to the names. Each Bucket argument is a result of GetBucket, which must not be cached
+// across requests. A write to a bucket that has since been deleted gives ErrBucketNotFound.
+type Table interface {
+	// CreateBucket uses Name, Tenant and Settings. With ErrBucketExists it returns the existing bucket.
+	CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error)
+	GetBucket(ctx context.Context, name string) (Bucket, error)
+	// ListBuckets returns the buckets of all tenants, ordered by name.
+	ListBuckets(ctx context.Context) ([]Bucket, error)
+	// UpdateBucketSettings replaces the settings atomically. It may call update several times.
+	UpdateBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error
+	// DeleteBucket requires that the bucket has no objects. It aborts the bucket's uploads.
+	DeleteBucket(ctx context.Context, bucket Bucket) error
+
+	// GetObject reads the bucket and the name in one round trip. With ErrObjectNotFound it returns the bucket too.
+	GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error)
+	PutObject(ctx context.Context, bucket Bucket, object Object, condition Condition) error
+	// DeleteObject succeeds for an absent name, unless condition requires it.
+	DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) error
+	ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (Page[Object], error)
+
+	CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte) (Upload, error)
+	GetUpload(ctx context.Context, bucket Bucket, name, uploadID string) (Upload, error)
+	ListUploads(ctx context.Context, bucket Bucket, query ListQuery) (Page[Upload], error)
+	// PutPart adds or replaces the part with part.Number.
+	PutPart(ctx context.Context, bucket Bucket, name, uploadID string, part Part) error
+	// ListParts returns the first limit parts above afterNumber. limit may be MaxPartNumber.
+	ListParts(ctx context.Context, bucket Bucket, name, uploadID string, afterNumber, limit int) (parts []Part, isTruncated bool, err error)
+	// CompleteUpload atomically binds object.Name to parts, which are results of ListParts in ascending order, and
+	// removes the upload. It derives object.IDs and object.Size from parts.
+	CompleteUpload(ctx context.Context, bucket Bucket, uploadID string, object Object, parts []Part, condition Condition) error
+	AbortUpload(ctx context.Context, bucket Bucket, name, uploadID string) error
+}

@@ -1,0 +1,126 @@
+package names
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// errBucketReplaced keeps a caller that was authorized for one bucket from the names of its successor.
+var errBucketReplaced = errcode.Errorf(errcode.Unavailable, "the bucket was deleted and created again during the request")
+
+// transaction is a write of the rows of one name.
+type transaction struct {
+	protocol.TableWrite
+	// failures has the error for each condition.
+	failures []error
+}
+
+// newTransaction reserves the first condition for the bucket's fence.
+func newTransaction(bucket Bucket, name string, rows ...protocol.TableRow) *transaction {
+	t := &transaction{TableWrite: protocol.TableWrite{Hash: hashName(bucket.Name, name), Rows: rows}}
+	t.addCondition(protocol.TableCondition{}, ErrBucketNotFound)
+	return t
+}
+
+func (t *transaction) addCondition(condition protocol.TableCondition, failure error) {
+	t.Conditions, t.failures = append(t.Conditions, condition), append(t.failures, failure)
+}
+
+func (t *transaction) addObjectCondition(key []byte, condition Condition) {
+	if condition.IfPresent || condition.IfETag != "" {
+		t.addCondition(protocol.TableCondition{Kind: protocol.RowExists, Key: key}, ErrObjectNotFound)
+	}
+	if condition.IfETag != "" {
+		t.addCondition(protocol.TableCondition{Kind: protocol.TagEquals, Key: key, Tag: condition.IfETag}, ErrPreconditionFailed)
+	}
+	if condition.IfID != (objectid.ID{}) {
+		t.addCondition(protocol.TableCondition{Kind: protocol.HasObjectID, Key: key, Tag: condition.IfID.String()}, ErrPreconditionFailed)
+	}
+	if condition.IfAbsent {
+		t.addCondition(protocol.TableCondition{Kind: protocol.RowIsAbsent, Key: key}, ErrPreconditionFailed)
+	}
+}
+
+func (c *Client) commitTransaction(ctx context.Context, bucket Bucket, t *transaction) error {
+	for {
+		// A hedged attempt may still be encoding the previous conditions.
+		t.Conditions = append([]protocol.TableCondition{newFenceCondition(bucket, t.Hash)}, t.Conditions[1:]...)
+		failedCondition, err := c.writeRows(ctx, t.TableWrite)
+		switch {
+		case err != nil || failedCondition == 0:
+			return err
+		case failedCondition > 1:
+			return t.failures[failedCondition-1]
+		}
+		if bucket, err = c.advanceGeneration(ctx, bucket); err != nil {
+			return err
+		}
+	}
+}
+
+// GetObject implements Table.
+func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error) {
+	rows, err := c.readTwoRows(ctx, makeBucketKey(bucketName), makeObjectKey(bucketName, name))
+	if err != nil {
+		return Bucket{}, Object{}, err
+	}
+	bucket, err := decodeBucket(bucketName, rows[0])
+	if err != nil || rows[1].Version == 0 {
+		return bucket, Object{}, cmp.Or(err, ErrObjectNotFound)
+	}
+	object, bucketID, err := decodeObject(name, rows[1])
+	if err == nil && bucketID != bucket.ID {
+		return Bucket{}, Object{}, errBucketReplaced
+	}
+	return bucket, object, err
+}
+
+// readTwoRows takes keys that determine their own hashes.
+func (c *Client) readTwoRows(ctx context.Context, first, second []byte) ([]protocol.TableRow, error) {
+	keys := [][]byte{first, second}
+	if pair := c.findPair(protocol.HashTableKey(first)); pair.ranges.ContainsHash(protocol.HashTableKey(second)) {
+		response, err := c.readPair(ctx, pair, protocol.TableRead{Keys: keys})
+		return response.Rows, err
+	}
+	rows := make([]protocol.TableRow, len(keys))
+	var reads errgroup.Group
+	for index, key := range keys {
+		reads.Go(func() (err error) {
+			rows[index], err = c.readRow(ctx, protocol.HashTableKey(key), key)
+			return err
+		})
+	}
+	return rows, reads.Wait()
+}
+
+func checkObject(object Object) error {
+	return cmp.Or(checkName(object.Name, MaxNameBytes), checkMetadata(object.ETag, object.Attributes), checkRange("the number of IDs", len(object.IDs), 0, MaxPartNumber))
+}
+
+// PutObject implements Table.
+func (c *Client) PutObject(ctx context.Context, bucket Bucket, object Object, condition Condition) error {
+	if err := checkObject(object); err != nil {
+		return err
+	}
+	return c.writeObjectRow(ctx, bucket, object.Name, encodeObject(bucket, object), condition)
+}
+
+// DeleteObject implements Table.
+func (c *Client) DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) error {
+	if err := checkName(name, MaxNameBytes); err != nil {
+		return err
+	}
+	return c.writeObjectRow(ctx, bucket, name, protocol.TableRow{Key: makeObjectKey(bucket.Name, name), IsDeleted: true}, condition)
+}
+
+func (c *Client) writeObjectRow(ctx context.Context, bucket Bucket, name string, row protocol.TableRow, condition Condition) error {
+	t := newTransaction(bucket, name, row)
+	t.addObjectCondition(row.Key, condition)
+	return c.commitTransaction(ctx, bucket, t)
+}

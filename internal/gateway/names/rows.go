@@ -1,0 +1,136 @@
+package names
+
+import (
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/codec"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// The first byte of a row's key. Integers are big-endian. An upload and its parts have the hash of their object's key.
+const (
+	prefixBucket = 'b' // name; the tag is a random revision
+	prefixFence  = 'f' // bucket ID, home site; the tag is the last generation whose writes are refused
+	prefixObject = 'o' // bucket name, 0, name; the tag is the ETag
+	prefixPart   = 'p' // upload ID, part number; the tag is the object ID
+	prefixUpload = 'u' // bucket ID, name, 0, upload ID
+)
+
+// uploadIDLength is that of 16 bytes in hexadecimal.
+const uploadIDLength = 32
+
+// RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.
+var RecordTypes = map[string]reflect.Type{"RowValue": reflect.TypeFor[rowValue]()}
+
+// rowValue is the value of every kind of row.
+type rowValue struct {
+	UnixMilli int64 `cbor:"1,keyasint"`
+	// Attributes holds the settings of a bucket.
+	Attributes []byte `cbor:"2,keyasint,omitempty"`
+	Size       int64  `cbor:"3,keyasint,omitempty"`
+	BucketID   uint64 `cbor:"4,keyasint,omitempty"`
+	Generation uint64 `cbor:"5,keyasint,omitempty"`
+	Tenant     string `cbor:"6,keyasint,omitempty"`
+	// ETag is set only in a part.
+	ETag string `cbor:"7,keyasint,omitempty"`
+}
+
+func encodeValue(value rowValue) []byte {
+	encoded, _ := cbor.Marshal(value) // it has no field that can fail
+	return encoded
+}
+
+func decodeValue(row protocol.TableRow) (value rowValue, err error) {
+	err = codec.DecodeRecord(row.Value, &value)
+	return value, err
+}
+
+func makeBucketKey(name string) []byte { return append([]byte{prefixBucket}, name...) }
+
+func makeFenceKey(bucket Bucket, home cluster.Site) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{prefixFence}, bucket.ID), byte(home))
+}
+
+func formatFenceTag(bucket Bucket) string { return fmt.Sprintf("%016x", bucket.Generation) }
+
+func makeObjectKey(bucketName, name string) []byte {
+	return []byte(string(prefixObject) + bucketName + "\x00" + name)
+}
+
+func makeUploadPrefix(bucket Bucket) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixUpload}, bucket.ID)
+}
+
+func makeUploadKey(bucket Bucket, name, uploadID string) []byte {
+	return append(makeUploadPrefix(bucket), name+"\x00"+uploadID...)
+}
+
+func makePartPrefix(uploadID string) []byte { return append([]byte{prefixPart}, uploadID...) }
+
+func makePartKey(uploadID string, number int) []byte {
+	return binary.BigEndian.AppendUint16(makePartPrefix(uploadID), uint16(number))
+}
+
+func hashName(bucketName, name string) protocol.TableHash {
+	return protocol.HashTableKey(makeObjectKey(bucketName, name))
+}
+
+func checkRange(argument string, value, minimum, maximum int) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%w: %s is %d, expected %d to %d", ErrInvalidArgument, argument, value, minimum, maximum)
+	}
+	return nil
+}
+
+// checkName refuses the zero byte, which separates the fields of a key.
+func checkName(name string, maxBytes int) error {
+	if strings.Contains(name, "\x00") {
+		return fmt.Errorf("%w: the name contains a zero byte", ErrInvalidArgument)
+	}
+	return checkRange("the length of the name", len(name), 1, maxBytes)
+}
+
+func checkMetadata(etag string, attributes []byte) error {
+	if err := checkRange("the length of the ETag", len(etag), 0, MaxETagBytes); err != nil {
+		return err
+	}
+	return checkRange("the size of the attributes", len(attributes), 0, MaxAttributeBytes)
+}
+
+func encodeObject(bucket Bucket, object Object) protocol.TableRow {
+	row := protocol.TableRow{Key: makeObjectKey(bucket.Name, object.Name), Tag: object.ETag}
+	row.Value = encodeValue(rowValue{UnixMilli: object.ModifiedAt.UnixMilli(), Attributes: object.Attributes, Size: object.Size, BucketID: bucket.ID})
+	for _, id := range object.IDs {
+		row.ObjectIDs = append(row.ObjectIDs, id.String())
+	}
+	return row
+}
+
+func decodeObject(name string, row protocol.TableRow) (_ Object, bucketID uint64, _ error) {
+	value, err := decodeValue(row)
+	if err != nil {
+		return Object{}, 0, err
+	}
+	ids, err := parseObjectIDs(row)
+	return Object{Name: name, IDs: ids, Size: value.Size, ETag: row.Tag, Attributes: value.Attributes, ModifiedAt: time.UnixMilli(value.UnixMilli)}, value.BucketID, err
+}
+
+func parseObjectIDs(row protocol.TableRow) (ids []objectid.ID, _ error) {
+	for _, text := range row.ObjectIDs {
+		id, err := objectid.Parse(text)
+		if err != nil {
+			// Not wrapped: objectid.ErrMalformed would count as evidence of absence.
+			return nil, fmt.Errorf("a row of the name table has an invalid object ID: %s", err.Error())
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}

@@ -1,0 +1,165 @@
+package names
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+const maxConcurrentAborts = 32
+
+// CreateUpload implements Table.
+func (c *Client) CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte) (Upload, error) {
+	if err := cmp.Or(checkName(name, MaxNameBytes), checkMetadata("", attributes)); err != nil {
+		return Upload{}, err
+	}
+	now := time.Now()
+	upload := Upload{Name: name, ID: fmt.Sprintf("%016x%016x", uint64(now.UnixNano()), rand.Uint64()), Attributes: attributes, CreatedAt: time.UnixMilli(now.UnixMilli())}
+	row := protocol.TableRow{Key: makeUploadKey(bucket, name, upload.ID), Value: encodeValue(rowValue{UnixMilli: now.UnixMilli(), Attributes: attributes})}
+	return upload, c.commitTransaction(ctx, bucket, newTransaction(bucket, name, row))
+}
+
+// GetUpload implements Table.
+func (c *Client) GetUpload(ctx context.Context, bucket Bucket, name, uploadID string) (Upload, error) {
+	row, err := c.readRow(ctx, hashName(bucket.Name, name), makeUploadKey(bucket, name, uploadID))
+	if err != nil {
+		return Upload{}, err
+	}
+	return decodeUpload(name, uploadID, row)
+}
+
+// getPartTag is empty for an empty part.
+func getPartTag(part Part) string {
+	if part.ID == (objectid.ID{}) {
+		return ""
+	}
+	return part.ID.String()
+}
+
+func newUploadCondition(bucket Bucket, name, uploadID string) protocol.TableCondition {
+	return protocol.TableCondition{Kind: protocol.RowExists, Key: makeUploadKey(bucket, name, uploadID)}
+}
+
+// PutPart implements Table.
+func (c *Client) PutPart(ctx context.Context, bucket Bucket, name, uploadID string, part Part) error {
+	if err := cmp.Or(checkRange("the part number", part.Number, 1, MaxPartNumber), checkMetadata(part.ETag, part.Attributes)); err != nil {
+		return err
+	}
+	row := protocol.TableRow{Key: makePartKey(uploadID, part.Number), Tag: getPartTag(part)}
+	row.Value = encodeValue(rowValue{UnixMilli: part.ModifiedAt.UnixMilli(), Attributes: part.Attributes, ETag: part.ETag})
+	if row.Tag != "" {
+		row.ObjectIDs = []string{row.Tag}
+	}
+	t := newTransaction(bucket, name, row)
+	t.addCondition(newUploadCondition(bucket, name, uploadID), ErrUploadNotFound)
+	return c.commitTransaction(ctx, bucket, t)
+}
+
+// ListParts implements Table. It reads the upload last, so that a concurrent completion does not look like missing parts.
+func (c *Client) ListParts(ctx context.Context, bucket Bucket, name, uploadID string, afterNumber, limit int) (parts []Part, isTruncated bool, _ error) {
+	if len(uploadID) != uploadIDLength {
+		return nil, false, ErrUploadNotFound
+	}
+	if err := checkRange("the limit", limit, 1, MaxPartNumber); err != nil {
+		return nil, false, err
+	}
+	scan := protocol.TableScan{Prefix: makePartPrefix(uploadID), Start: makePartKey(uploadID, min(max(afterNumber, 0), MaxPartNumber)+1), Limit: limit}
+	rows, isTruncated, err := c.scanPairs(ctx, []*pairClient{c.findPair(hashName(bucket.Name, name))}, scan)
+	if err == nil {
+		_, err = c.GetUpload(ctx, bucket, name, uploadID)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	for _, row := range rows {
+		part, err := decodePart(row)
+		if err != nil {
+			return nil, false, err
+		}
+		parts = append(parts, part)
+	}
+	return parts, isTruncated, nil
+}
+
+func decodePart(row protocol.TableRow) (Part, error) {
+	value, valueErr := decodeValue(row)
+	ids, idErr := parseObjectIDs(row)
+	part := Part{Number: int(binary.BigEndian.Uint16(row.Key[len(row.Key)-2:])), ETag: value.ETag, Attributes: value.Attributes, ModifiedAt: time.UnixMilli(value.UnixMilli)}
+	if len(ids) > 0 {
+		part.ID = ids[0]
+	}
+	return part, errors.Join(valueErr, idErr)
+}
+
+// CompleteUpload implements Table.
+func (c *Client) CompleteUpload(ctx context.Context, bucket Bucket, uploadID string, object Object, parts []Part, condition Condition) error {
+	if len(uploadID) != uploadIDLength {
+		return ErrUploadNotFound
+	}
+	uploadCondition := newUploadCondition(bucket, object.Name, uploadID)
+	t := newTransaction(bucket, object.Name, protocol.TableRow{Key: uploadCondition.Key, IsDeleted: true})
+	t.addCondition(uploadCondition, ErrUploadNotFound)
+	object.IDs, object.Size = nil, 0
+	previousNumber := 0
+	for _, part := range parts {
+		if err := checkRange("the part number", part.Number, previousNumber+1, MaxPartNumber); err != nil {
+			return err
+		}
+		tag := getPartTag(part)
+		t.addCondition(protocol.TableCondition{Kind: protocol.TagEquals, Key: makePartKey(uploadID, part.Number), Tag: tag}, ErrPartMismatch)
+		if previousNumber = part.Number; tag != "" {
+			object.IDs, object.Size = append(object.IDs, part.ID), object.Size+part.ID.Size
+		}
+	}
+	if err := checkObject(object); err != nil {
+		return err
+	}
+	row := encodeObject(bucket, object)
+	t.Rows, t.DeletePrefix, t.GuardKey = append(t.Rows, row), makePartPrefix(uploadID), row.Key
+	t.addObjectCondition(row.Key, condition)
+	return c.commitTransaction(ctx, bucket, t)
+}
+
+// AbortUpload implements Table. It ignores the fence, because it also follows the deletion of a bucket.
+func (c *Client) AbortUpload(ctx context.Context, bucket Bucket, name, uploadID string) error {
+	condition := newUploadCondition(bucket, name, uploadID)
+	failedCondition, err := c.writeRows(ctx, protocol.TableWrite{
+		Hash: hashName(bucket.Name, name), Conditions: []protocol.TableCondition{condition}, GuardKey: makeObjectKey(bucket.Name, name),
+		DeletePrefix: makePartPrefix(uploadID), Rows: []protocol.TableRow{{Key: condition.Key, IsDeleted: true}},
+	})
+	if failedCondition != 0 {
+		return ErrUploadNotFound
+	}
+	return err
+}
+
+func (c *Client) abortAllUploads(ctx context.Context, bucket Bucket) error {
+	for {
+		page, err := c.ListUploads(ctx, bucket, ListQuery{Limit: MaxPageSize})
+		if err != nil || len(page.Items) == 0 {
+			return err
+		}
+		var aborts errgroup.Group
+		aborts.SetLimit(maxConcurrentAborts)
+		for _, upload := range page.Items {
+			aborts.Go(func() error {
+				if err := c.AbortUpload(ctx, bucket, upload.Name, upload.ID); !errors.Is(err, ErrUploadNotFound) {
+					return err
+				}
+				return nil
+			})
+		}
+		if err := aborts.Wait(); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,184 @@
+// Package gateway assembles the gateway role, and owns the rules that hold for every API: admission, the check of the
+// link, the verification of IDs and the delete path. Package objects deals with objects, and the other subpackages with needles.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/deletion"
+	"github.com/mipic/haystore/internal/gateway/direct"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/gateway/readiness"
+	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/gateway/spool"
+	"github.com/mipic/haystore/internal/gateway/tenants"
+	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/latency/admission"
+	"github.com/mipic/haystore/internal/latency/memory"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/peerstats"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/sitelink"
+)
+
+// Options are the gateway's settings and dependencies.
+type Options struct {
+	Config Config
+	Clock  clock.Clock
+	FS     vfs.FS
+	// DataDirectory holds the gateway's copy of the volume map, the needles that it has yet to discard, and the spool.
+	DataDirectory string
+	Node          cluster.Node
+	// Store and IsStoreReady are nil if the process has no store.
+	Store        protocol.LocalStore
+	IsStoreReady func() bool
+	Registers    *register.Table
+	NameWitness  *names.Witness
+	Memory       *memory.Budget
+
+	Scheduler     *admission.Scheduler
+	Client        *rpc.Client
+	LinkBudget    *sitelink.Budget
+	Directory     *rpc.DirectoryClient
+	PeerDirectory *rpc.DirectoryClient
+	Peers         *peerstats.Recorder
+	Tokens        *auth.Tokens
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// NeedleWriter is the part of writer.Writer that the gateway uses.
+type NeedleWriter interface {
+	objects.NeedleWriter
+	Run(ctx context.Context)
+	CountFailedVolumes() uint64
+	UsesOwnStore() bool
+	RecordClusterVersion(version cluster.Version)
+}
+
+// Service is one process's gateway.
+type Service struct {
+	Options
+	Routes  *routes.Map
+	Tenants *tenants.Registry
+	Direct  *direct.Router
+	Link    *remotesite.Monitor
+	Objects *objects.Service
+	// Trash is behind deletes, and behind the admin API's requests about deleted objects.
+	Trash *trash.Service
+
+	reader    *reader.Reader
+	writer    NeedleWriter
+	sender    *sitelink.Sender
+	deletion  *deletion.Batcher
+	deleteLog *trash.Log
+	collector *names.Collector
+
+	readiness     *readiness.Monitor
+	shutdownDrain shutdownDrain
+	// awaitsDiskConfirmation is that of the last heartbeat's response.
+	awaitsDiskConfirmation atomic.Bool
+	clusterVersion         prometheus.Gauge
+	// reportedBusyPeriods is the BusyPeriodCount of the previous heartbeat.
+	reportedBusyPeriods atomic.Uint64
+}
+
+// New returns a gateway, which serves from the volume map on its disk until Run has reached the directory.
+func New(options Options) (*Service, error) {
+	config := options.Config
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	s := &Service{Options: options}
+	s.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)
+	s.deleteLog.DetectNewDirectory() // before any other use of DataDirectory
+	s.Routes = routes.Open(routes.Options{
+		FS: options.FS, DataDirectory: options.DataDirectory,
+		Directory: options.Directory, PeerDirectory: options.PeerDirectory, Logger: options.Logger,
+	})
+	s.Tenants = tenants.Open(tenants.Options{
+		FileTokens: options.Tokens, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
+		Clock: options.Clock, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
+	})
+	s.Direct = &direct.Router{NodeName: options.Node.Name, Routes: s.Routes, GetTime: options.Clock.Now}
+	s.Link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)
+	s.deletion = deletion.NewBatcher(options.Directory, s.Link, options.Logger)
+	s.deletion.LoadOrphans(options.FS, options.DataDirectory)
+	s.deletion.Node, s.deletion.LogCopyLinks = options.Node, s.deleteLog.RecordCopyLinks
+	s.reader = reader.New(reader.Options{
+		Config: config.Reader, Clock: options.Clock, Node: options.Node, Store: options.Store, Client: options.Client, Routes: s.Routes,
+		Link: s.Link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	s.deletion.WriterHistory = s.openWriter()
+	s.Objects = objects.New(objects.Options{
+		Memory: options.Memory, Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory), LookupInSite: s.Routes.LookupInSite,
+		Reader: s.reader, Writer: s.writer, Deletion: s.deletion, Link: s.Link, Client: options.Client, FindKey: s.Routes.FindKey,
+		Endpoint: options.Node.Endpoint, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
+		Registers: options.Registers, Ledger: s.newLedger(), Logger: options.Logger,
+		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
+	})
+	s.Objects.Spool.CheckUploads = s.Link.GetOutage
+	s.Trash = &trash.Service{
+		Directory: options.Directory, PeerDirectory: options.PeerDirectory, Objects: s.Objects,
+		VerifyID: s.Routes.VerifyID, FindKey: s.Routes.FindKey, Link: s.Link, Log: s.deleteLog, Tenants: s.Tenants,
+	}
+	s.collector = names.NewCollector(options.Directory, s.deleteGarbage, options.Logger)
+	s.readiness = s.newReadinessMonitor()
+	s.registerGauges()
+	s.deleteLog.SetClock(s.Objects.ExpiryClock.GetCorrectedTime)
+	return s, nil
+}
+
+// RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
+func (s *Service) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, protocol.GetCondition, s.getCondition)
+	rpc.Handle(server, protocol.ListGatewayRecords, s.listGatewayRecords)
+	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
+	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)
+	rpc.Handle(server, protocol.FindWinners, s.Objects.FindWinners)
+	rpc.Handle(server, protocol.CheckWithdrawal, s.Objects.UploadReconciler.CheckWithdrawal)
+	rpc.Handle(server, protocol.LocateRegister, s.Registers.LocateHolders)
+	rpc.Handle(server, protocol.ListOrphanVolumes, s.deletion.ListOrphanVolumes)
+	rpc.Handle(server, protocol.ListPartsInUse, func(ctx context.Context, _ protocol.Empty) (protocol.PartsInUse, error) {
+		parts, err := s.Objects.ListPartsInUse(ctx)
+		return protocol.PartsInUse{Process: s.Node.Process, Parts: parts}, err
+	})
+	s.registerPeerReads(server)
+}
+
+// Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.
+func (s *Service) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, run := range []func(context.Context){s.Routes.Run, s.Link.Run, s.reader.Run, s.runWriter, s.deletion.Run, s.Objects.UploadReconciler.Run, s.Objects.Ledger.Run, s.readiness.Run} {
+		loops.Go(func() { run(ctx) })
+	}
+	loops.Go(func() { s.Link.PersistPeers(ctx, s.FS, s.DataDirectory) })
+	loops.Go(func() { s.Tenants.Run(ctx) })
+	loops.Go(func() { s.collector.Run(ctx) })
+	loops.Go(func() { s.fetchPeerTime(ctx) })
+	loops.Go(func() { s.Trash.RunLogReplay(ctx) })
+	loops.Wait()
+	s.deleteLog.Flush()
+}
+
+// CheckLink starts or prolongs the probes of the other site, and returns the error with which uploads are refused.
+func (s *Service) CheckLink() error { return uploadLink{s.Link, s.sender}.CheckLink() }
+
+// FillHeartbeat adds the deletes and the load since the previous call.
+func (s *Service) FillHeartbeat(request *protocol.HeartbeatRequest) {
+	s.Trash.FillHeartbeat(request)
+	s.reportLoad(request)
+}

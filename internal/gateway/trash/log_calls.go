@@ -1,0 +1,48 @@
+package trash
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// ListLoggedDeletes serves protocol.ListDeletes.
+func (s *Service) ListLoggedDeletes(_ context.Context, request protocol.ListDeletesRequest) (response protocol.ListDeletesResponse, _ error) {
+	ids, next, err := s.Log.ListDeletes(request)
+	if errors.Is(err, ErrLogIncomplete) {
+		response.Problem, err = err.Error(), nil
+	}
+	for _, id := range ids {
+		key, err := s.FindKey(id.Needle.Volume)
+		if err != nil {
+			return response, err
+		}
+		response.IDs = append(response.IDs, key.Signer.Sign(id).String())
+	}
+	response.Next = next
+	return response, err
+}
+
+// ReadRestorePage returns a page of the log that request selects. It omits the deletes whose outcome is unknown.
+func (l *Log) ReadRestorePage(request protocol.ListGatewayRecordsRequest) (page protocol.GatewayRecords, err error) {
+	switch {
+	case slices.Contains(protocol.CopyLinkLogNames, request.CopyLinkLogName):
+		page.CopyLinks, page.Next, err = l.FindLog(request.CopyLinkLogName).ListCopyLinks(request.ListDeletesRequest)
+	case request.CopyLinkLogName != "":
+		err = errcode.Errorf(errcode.Invalid, "CopyLinkLogName is %q, expected one of %q", request.CopyLinkLogName, protocol.CopyLinkLogNames)
+	case request.IsTakedownLog:
+		page.Deleted, page.Next, err = l.Takedowns.ListTakedowns(request.ListDeletesRequest)
+	default:
+		request.OmitsFailed = true
+		page.Next, err = l.visitEntries(request.ListDeletesRequest, func(_ LogEntry, id objectid.ID) { page.Deleted = append(page.Deleted, id.Needle) })
+	}
+	if errors.Is(err, ErrLogIncomplete) { // the restore also reads the stores' tombstones
+		l.logger.Warn("a restore reads an incomplete delete log", "error", err)
+		page.LogProblem, err = err.Error(), nil
+	}
+	return page, err
+}

@@ -1,0 +1,36 @@
+package trash
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+func TestNewLogIsIncompleteUnlessItHasNoPredecessor(t *testing.T) {
+	for _, hasPredecessor := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newLogFixture(vfs.NewMemory())
+			f.DetectNewDirectory()
+			listAfterRestart := func() error {
+				f = f.restartAfterPowerLoss()
+				f.DetectNewDirectory()
+				_, err := f.countDeletes()
+				return err
+			}
+			require.ErrorIs(t, listAfterRestart(), errPredecessorUnknown)
+			var endUnix int64
+			if hasPredecessor {
+				endUnix = time.Now().Unix()
+			}
+			f.RecordPredecessor(endUnix)
+			time.Sleep(time.Minute) // of simulated time
+			err := listAfterRestart()
+			require.NotErrorIs(t, err, errPredecessorUnknown)
+			require.Equal(t, hasPredecessor, err != nil)
+		})
+	}
+}

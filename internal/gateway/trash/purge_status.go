@@ -1,0 +1,285 @@
+package trash
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	maxConcurrentVolumes = 64
+	maxNamedCauses       = 16
+	storeTimeout         = 3 * time.Second
+)
+
+// remains is what both sites still have of one volume.
+type remains struct {
+	deleted, stored *roaring.Bitmap
+	hasDeletedParts bool
+	contents        []protocol.ContentKey
+	copyLinks       []metadata.CopyLink
+	// garbage also has the needles beyond the volume's exact length.
+	garbage metadata.NeedleSet
+	// obstacle describes a file that could not be examined, and so may have any needle.
+	obstacle string
+}
+
+// CheckPurge calls an object erased only if every recorded shard of both sites has just been found without it.
+func (s *Service) CheckPurge(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
+	outcomes, verified, err := s.verifyIDs(ctx, texts, protocol.ObjectPending)
+	if err != nil {
+		return nil, err
+	}
+	links, err := s.checkObjects(ctx, verified, false)
+	if err != nil {
+		return nil, err
+	}
+	if err = s.checkCopies(ctx, verified, links); err != nil {
+		return nil, err
+	}
+	return outcomes, s.checkUnacknowledged(ctx, verified, links)
+}
+
+func (id verifiedID) markPending(format string, arguments ...any) {
+	id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf(format, arguments...)
+}
+
+// checkObjects covers the objects' needles, parts and hedged duplicates. It returns the links to their other copies.
+func (s *Service) checkObjects(ctx context.Context, verified []verifiedID, areCopies bool) (links []metadata.CopyLink, err error) {
+	idsByVolume := map[cluster.VolumeID][]verifiedID{}
+	for _, id := range verified {
+		idsByVolume[id.Needle.Volume] = append(idsByVolume[id.Needle.Volume], id)
+	}
+	var volumes errgroup.Group
+	var mutex sync.Mutex
+	volumes.SetLimit(maxConcurrentVolumes)
+	for volume, ids := range idsByVolume {
+		volumes.Go(func() error {
+			found, err := s.checkVolume(ctx, volume, ids, areCopies)
+			mutex.Lock()
+			defer mutex.Unlock()
+			links = append(links, found...)
+			return err
+		})
+	}
+	err = volumes.Wait()
+	return links, err
+}
+
+// checkCopies covers the chunks of resumable uploads, and the duplicates of repeated ones, of the objects that are erased so far.
+// It follows links transitively.
+func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (err error) {
+	visited := map[metadata.CopyLink]bool{}
+	for len(links) > 0 && err == nil {
+		for _, link := range links {
+			visited[link] = true
+		}
+		links, err = s.checkLinks(ctx, verified, links)
+		links = slices.DeleteFunc(links, func(link metadata.CopyLink) bool { return visited[link] })
+	}
+	return err
+}
+
+// checkLinks checks the copies that links name. It returns the links of those copies, as links of the verified objects.
+func (s *Service) checkLinks(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (indirectLinks []metadata.CopyLink, _ error) {
+	slices.SortFunc(links, func(left, right metadata.CopyLink) int { return cmp.Compare(left.CopyID, right.CopyID) })
+	var copies, owners []verifiedID
+	for _, link := range slices.Compact(slices.Clone(links)) {
+		id, err := objectid.Parse(link.CopyID)
+		if err != nil {
+			return nil, err
+		}
+		for _, owner := range verified {
+			switch {
+			case owner.Needle != link.Object || owner.outcome.State != protocol.ObjectErased:
+			case id.Needle.Volume == metadata.ChunkGroupVolume: // checkUnacknowledged covers it
+			case id.Needle == link.Object: // stands for chunks with unknown IDs
+				if isExpired, _ := s.Objects.ExpiryClock.IsExpired(id); !isExpired {
+					owner.markPending("its resumable upload may have left a chunk, whose volume expires by %s", time.Unix(int64(id.ExpiresUnix), 0).UTC().Format(time.RFC3339))
+				}
+			default:
+				copies, owners = append(copies, verifiedID{id, &protocol.ObjectOutcome{}}), append(owners, owner)
+			}
+		}
+	}
+	copyLinks, err := s.checkObjects(ctx, copies, true)
+	if err != nil {
+		return nil, err
+	}
+	linksByCopy := map[cluster.NeedleKey][]metadata.CopyLink{}
+	for _, link := range copyLinks {
+		linksByCopy[link.Object] = append(linksByCopy[link.Object], link)
+	}
+	for index, checked := range copies {
+		switch checked.outcome.State {
+		case protocol.ObjectLive:
+			signed, err := s.Objects.SignRecordedID(checked.FormatUnsigned())
+			if err != nil {
+				return nil, err
+			}
+			owners[index].markPending("its upload left the copy %s: wait, or delete that ID unless your application uses it", signed)
+		case protocol.ObjectPending:
+			owners[index].markPending("its upload left a copy in volume %s: %s", checked.Needle.Volume, checked.outcome.Detail)
+		case protocol.ObjectErased:
+			ids, err := parseCopyIDs(linksByCopy[checked.Needle])
+			if err != nil {
+				return nil, err
+			}
+			for _, id := range inheritCopies(ids, checked.Needle, owners[index].Needle) {
+				indirectLinks = append(indirectLinks, metadata.CopyLink{Object: owners[index].Needle, CopyID: id.FormatUnsigned()})
+			}
+		}
+	}
+	return indirectLinks, nil
+}
+
+func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids []verifiedID, areCopies bool) ([]metadata.CopyLink, error) {
+	sequences := roaring.New()
+	for _, id := range ids {
+		sequences.Add(uint32(id.Needle.Sequence))
+	}
+	found, err := s.findRemains(ctx, volume, sequences)
+	if err != nil {
+		return nil, err
+	}
+	if areCopies { // the append of a linked attempt may have failed
+		found.deleted.Or(found.garbage.ToBitmap())
+	}
+	var erased, erasedManifests []verifiedID
+	for _, id := range ids {
+		isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id.ID)
+		switch sequence := uint32(id.Needle.Sequence); {
+		case !found.deleted.Contains(sequence) && clockErr != nil:
+			id.markPending("it may have expired, so try again: %v", clockErr)
+		case !found.deleted.Contains(sequence) && !isExpired:
+			id.outcome.State = protocol.ObjectLive
+		case found.stored.Contains(sequence):
+			id.markPending("deleted, but its bytes are still on a disk")
+		case found.obstacle != "":
+			id.markPending("%s", found.obstacle)
+		case id.IsManifest:
+			id.outcome.State, erasedManifests = protocol.ObjectErased, append(erasedManifests, id)
+		default:
+			id.outcome.State, erased = protocol.ObjectErased, append(erased, id)
+		}
+	}
+	return found.copyLinks, errors.Join(s.checkDuplicates(ctx, volume, erased), s.checkParts(ctx, volume, erasedManifests))
+}
+
+func (s *Service) getWriterDirectory(volume cluster.VolumeID) *rpc.DirectoryClient {
+	if volume.GetIncarnation().GetSite() != s.Directory.Site {
+		return s.PeerDirectory
+	}
+	return s.Directory
+}
+
+// checkDuplicates looks for the losing attempts of hedged or repeated appends. They are deleted at once, but erased only
+// with their own volumes.
+func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, erased []verifiedID) error {
+	if len(erased) == 0 {
+		return nil
+	}
+	concurrent, err := s.listConcurrentVolumes(ctx, volume)
+	if err != nil {
+		return err
+	}
+	contents := make([]protocol.ContentKey, len(erased))
+	for index, id := range erased {
+		contents[index] = protocol.ContentKey{RecordLength: int64(objects.NewProbe(id.ID).Layout.GetRecordLength()), Checksum: id.Checksum}
+		if concurrent.PendingNode != "" {
+			id.markPending("gateway %s may have yet to delete a duplicate of it: wait, start it, or remove it", concurrent.PendingNode)
+		}
+	}
+	return s.searchVolumes(ctx, concurrent.Volumes, contents, func(other cluster.VolumeID, found remains) bool {
+		for index, id := range erased {
+			if slices.Contains(found.contents, contents[index]) {
+				id.markPending("volume %s has a deleted duplicate of it", other)
+			} else if found.obstacle != "" {
+				id.markPending("volume %s may have a duplicate of it: %s", other, found.obstacle)
+			}
+		}
+		return true
+	})
+}
+
+// checkParts handles large objects whose manifests are erased, so that nothing names their parts any more. The same
+// process wrote those, so they are erased if no volume of that process has a deleted or abandoned part.
+func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manifests []verifiedID) error {
+	if len(manifests) == 0 {
+		return nil
+	}
+	directory := s.getWriterDirectory(volume)
+	written, err := rpc.CallDirectory(ctx, directory, protocol.ListWriterVolumes, protocol.VolumeIDList{Volumes: []cluster.VolumeID{volume}})
+	if err != nil {
+		return fmt.Errorf("directory of site %s: %w", directory.Site, err)
+	}
+	var causes []string
+	if written.ScanProblem != "" {
+		causes = append(causes, "the search for its parts failed: "+written.ScanProblem)
+	} else if written.MayHaveUnnamedParts {
+		causes = append(causes, "an abandoned part may be one of its parts: wait for the next search, or run \"admin compact --all\"")
+	}
+	if err := s.searchVolumes(ctx, written.Volumes, nil, func(other cluster.VolumeID, found remains) bool {
+		switch {
+		case found.hasDeletedParts:
+			causes = append(causes, fmt.Sprintf("volume %s has a deleted part", other))
+		case found.obstacle != "":
+			causes = append(causes, fmt.Sprintf("volume %s may have one of its parts: %s", other, found.obstacle))
+		}
+		return len(causes) < maxNamedCauses
+	}); err != nil {
+		return err
+	}
+	for _, id := range manifests {
+		if len(causes) > 0 {
+			id.markPending("%s", strings.Join(causes, "; "))
+		}
+	}
+	return nil
+}
+
+func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, contents ...protocol.ContentKey) (remains, error) {
+	located, err := s.locateDeleted(ctx, volume, sequences)
+	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New(), copyLinks: located.CopyLinks, garbage: located.Garbage, obstacle: located.Obstacle}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	request := protocol.FindStoredNeedlesRequest{Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: contents, Garbage: located.Garbage}
+	parts, listedParts, wholeObjects, duplicates := roaring.New(), roaring.New(), roaring.New(), roaring.New()
+	for _, shard := range located.Shards {
+		stored, _ := rpc.Call(ctx, s.Directory.Client, shard.Endpoint, protocol.FindStoredNeedles, request)
+		if !slices.Contains(stored.Shards, shard.Report.Info.Shard) {
+			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s: wait for it, or remove its node or disk", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Shard)
+			break
+		}
+		found.stored.Or(stored.Needles.ToBitmap())
+		found.contents = append(found.contents, stored.Contents...)
+		found.hasDeletedParts = found.hasDeletedParts || stored.HasDeletedParts && stored.DeletedParts.IsZero()
+		parts.Or(stored.DeletedParts.ToBitmap())
+		if shard.Report.Info.Form != cluster.ParityFragment {
+			listedParts.Or(stored.DeletedParts.ToBitmap())
+		}
+		wholeObjects.Or(stored.DeletedObjects.ToBitmap())
+		duplicates.Or(stored.Duplicates.ToBitmap())
+	}
+	parts.AndNot(wholeObjects) // parity knows no needle's kind
+	found.hasDeletedParts = found.hasDeletedParts || !parts.IsEmpty()
+	if isPartSearch := sequences.IsEmpty() && len(contents) == 0; isPartSearch {
+		return collectMarks(ctx, volume, roaring.And(parts, listedParts), found), err
+	}
+	return collectMarks(ctx, volume, roaring.Or(sequences, duplicates), found), err
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"github.com/mipic/haystore/internal/gateway/ledger"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/latency/memory"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/sitelink"
+)
+
+func (s *Service) openWriter() *writer.LogHistory {
+	options := s.Options
+	s.sender = sitelink.NewSender(sitelink.Options{
+		Network: sitelink.RPCNetwork{Client: options.Client}, ListPeers: s.Link.ListPeers, OnRoundTrip: s.Link.RecordRoundTrip,
+		CheckLink: s.Link.CheckLink, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	connector := replication.Connector{
+		Options: replication.Options{Node: options.Node, Store: options.Store, Client: options.Client, Logger: options.Logger}, Link: s.sender,
+	}
+	created := writer.New(writer.Options{
+		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},
+		Link: uploadLink{s.Link, s.sender}, Transport: s.sender, OpenReplicas: connector.OpenReplicas, Deletion: s.deletion, Peers: options.Peers,
+		LoserMemory: options.Memory.AddPool(memory.Options{Name: "hedge_memory", Limit: int64(options.Config.UploadMemory / 2)}),
+		Logger:      options.Logger, Registerer: options.Registerer,
+	})
+	s.writer = created
+	return &created.History
+}
+
+// WatchRollback returns an error once the process has to end because its memory was rolled back, and nil when ctx ends.
+func (s *Service) WatchRollback(ctx context.Context) error { return s.deletion.WatchRollback(ctx) }
+
+// runWriter keeps the relays until the writer has closed its volumes.
+func (s *Service) runWriter(ctx context.Context) {
+	senderCtx, stopSender := context.WithCancel(context.WithoutCancel(ctx))
+	var sending sync.WaitGroup
+	sending.Go(func() { s.sender.Run(senderCtx) })
+	s.writer.Run(ctx)
+	stopSender()
+	sending.Wait()
+}
+
+// ReplaceWriter substitutes the writer, for tests of an API. It must precede Run.
+func (s *Service) ReplaceWriter(replacement NeedleWriter) {
+	s.writer, s.Objects.Writer = replacement, replacement
+}
+
+func (s *Service) newLedger() *ledger.Ledger {
+	return ledger.New(s.Node.Process, func(ctx context.Context, report protocol.OutcomeReport) error {
+		_, err := rpc.CallDirectory(ctx, s.Directory, protocol.ReportOutcomes, report)
+		if err == nil { // a restore reads these links
+			s.deleteLog.RecordCopyLinks(report.ListLinks())
+		}
+		return err
+	})
+}

@@ -1,0 +1,198 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Calls of the name table's clients. docs/design/names.md explains them.
+var (
+	// ReadTable is linearizable within the member's group.
+	ReadTable = NewDirectoryMethod[TableRead, TableReadResponse]("ReadTable", AllowNodes)
+	// WriteTable is served in the hash range's home site, and returns once both sites have its outcome. It is idempotent.
+	WriteTable = NewDirectoryMethod[TableWrite, TableWriteResponse]("WriteTable", AllowNodes|LeaderOnly)
+	// TakeGarbage returns rows of the garbage queue whose objects the caller is to delete.
+	TakeGarbage = NewDirectoryMethod[Empty, []TableRow]("TakeGarbage", AllowLocalNode|LeaderOnly)
+	// FinishGarbage removes the rows with these keys, once their objects are deleted.
+	FinishGarbage = NewDirectoryMethod[[][]byte, Empty]("FinishGarbage", AllowLocalNode|LeaderOnly)
+)
+
+// HashRangeCount is the number of hash ranges.
+const HashRangeCount = 4096
+
+// TableHash identifies a set of rows that one write may change atomically.
+type TableHash uint64
+
+// HashTableKey returns the hash of the rows that belong to key.
+func HashTableKey(key []byte) TableHash {
+	digest := sha256.Sum256(key)
+	return TableHash(binary.BigEndian.Uint64(digest[:]))
+}
+
+// GetRange returns the index of the hash range. It equals a hash below HashRangeCount.
+func (h TableHash) GetRange() uint16 { return uint16(h % HashRangeCount) }
+
+// GetHomeSite returns the site that orders the writes of the hash range.
+func (h TableHash) GetHomeSite() cluster.Site { return cluster.Site(h % 2) }
+
+// HashRanges is the interval of hash ranges, excluding End, that one pair of groups owns.
+type HashRanges struct {
+	Start uint16 `cbor:"Start"`
+	End   uint16 `cbor:"End"`
+}
+
+// AllHashRanges belong to the only pair of a cluster.
+var AllHashRanges = HashRanges{End: HashRangeCount}
+
+// ContainsHash reports whether the range of hash is in the interval.
+func (r HashRanges) ContainsHash(hash TableHash) bool {
+	return r.Start <= hash.GetRange() && hash.GetRange() < r.End
+}
+
+// TableRow is a row or its tombstone.
+type TableRow struct {
+	Key []byte `cbor:"1,keyasint,omitempty"`
+	// The home group sets Version and HashRange. Of two rows with one key, the higher Version wins. Zero means absent.
+	Version   uint64 `cbor:"2,keyasint,omitempty"`
+	HashRange uint16 `cbor:"3,keyasint,omitempty"`
+	IsDeleted bool   `cbor:"4,keyasint,omitempty"`
+	// Tag is what conditions compare.
+	Tag string `cbor:"5,keyasint,omitempty"`
+	// ObjectIDs enter the garbage queue when a write leaves them without a row.
+	ObjectIDs []string `cbor:"6,keyasint,omitempty"`
+	Value     []byte   `cbor:"7,keyasint,omitempty"`
+	// KeyDigest replaces Key in a stored tombstone.
+	KeyDigest []byte `cbor:"8,keyasint,omitempty"`
+	// IsCommonPrefix marks a result of a scan that stands for all rows whose keys start with Key.
+	IsCommonPrefix bool `cbor:"9,keyasint,omitempty"`
+}
+
+// GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.
+const GarbageKeyPrefix = 'g'
+
+// TableRead reads Keys, and then Scan if it is set, from one snapshot.
+type TableRead struct {
+	// Ranges must be those that the group owns. Otherwise the call gives errcode.NotHeld.
+	Ranges HashRanges `cbor:"Ranges"`
+	Keys   [][]byte   `cbor:"Keys,omitempty"`
+	Scan   *TableScan `cbor:"Scan,omitempty"`
+	// RequiredVersion is the caller's TableWitness.SharedVersion.
+	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+}
+
+// TableScan selects up to Limit rows whose keys have Prefix and are at least Start.
+type TableScan struct {
+	Prefix []byte `cbor:"Prefix"`
+	Start  []byte `cbor:"Start"`
+	Limit  int    `cbor:"Limit"`
+	// Delimiter groups the keys that contain it after Prefix and before their last SuffixLength bytes.
+	Delimiter     []byte `cbor:"Delimiter,omitempty"`
+	SuffixLength  uint8  `cbor:"SuffixLength,omitempty"`
+	OmitObjectIDs bool   `cbor:"OmitObjectIDs,omitempty"`
+}
+
+// FindCommonPrefix returns key up to the end of the first Delimiter after Prefix, or nil.
+func (s TableScan) FindCommonPrefix(key []byte) []byte {
+	rest, hasPrefix := bytes.CutPrefix(key, s.Prefix)
+	if index := bytes.Index(rest, s.Delimiter); hasPrefix && len(s.Delimiter) > 0 && index >= 0 {
+		return key[:len(s.Prefix)+index+len(s.Delimiter)]
+	}
+	return nil
+}
+
+// GetPrefixEnd returns the least key above all that start with prefix, which must have a byte other than 0xff.
+func GetPrefixEnd(prefix []byte) []byte {
+	length := len(prefix)
+	for prefix[length-1] == 0xff {
+		length--
+	}
+	return append(prefix[:length-1:length-1], prefix[length-1]+1)
+}
+
+// GetNextStart returns the TableScan.Start that continues a scan after this result.
+func (r TableRow) GetNextStart() []byte {
+	if r.IsCommonPrefix {
+		return GetPrefixEnd(r.Key)
+	}
+	return append(slices.Clip(r.Key), 0)
+}
+
+// TableReadResponse has one row for each key of the request, followed by the results of the scan.
+type TableReadResponse struct {
+	Rows []TableRow `cbor:"Rows"`
+	// HasMore is set if the scan has further results. It then has returned at least one.
+	HasMore bool `cbor:"HasMore,omitempty"`
+}
+
+// ConditionKind selects the test of a TableCondition.
+type ConditionKind uint8
+
+// The values are part of the wire format.
+const (
+	RowExists ConditionKind = iota
+	RowIsAbsent
+	TagEquals
+	// TagIsBelow compares bytes. An absent row has the empty tag.
+	TagIsBelow
+	// HasObjectID holds if the row's ObjectIDs include Tag.
+	HasObjectID
+)
+
+// TableCondition is a test of the row with Key.
+type TableCondition struct {
+	Kind ConditionKind `cbor:"Kind"`
+	Key  []byte        `cbor:"Key"`
+	Tag  string        `cbor:"Tag,omitempty"`
+}
+
+// WriteID identifies a write and its repetitions. The group refuses one whose receipt it may have lost or trimmed.
+type WriteID struct {
+	Base  WriteBase `cbor:"Base"`
+	Nonce [16]byte  `cbor:"Nonce"`
+}
+
+// WriteBase is a position of the home group from before the first attempt of a write.
+type WriteBase struct {
+	Incarnation uint64 `cbor:"Incarnation"`
+	// Sequence is that of the next outbox entry.
+	Sequence uint64 `cbor:"Sequence"`
+}
+
+// TableWrite is a transaction. Every write of a key must have the same Hash.
+type TableWrite struct {
+	ID   WriteID   `cbor:"ID"`
+	Hash TableHash `cbor:"Hash"`
+	// IsExclusive orders the write against all others of its group, whose conditions may therefore read its rows.
+	IsExclusive bool             `cbor:"IsExclusive,omitempty"`
+	Conditions  []TableCondition `cbor:"Conditions,omitempty"`
+	// DeletePrefix, unless empty, deletes the rows whose keys start with it. Rows must have other, distinct keys.
+	DeletePrefix []byte     `cbor:"DeletePrefix,omitempty"`
+	Rows         []TableRow `cbor:"Rows"`
+	// GuardKey names the only row that could bind the replaced IDs, if a rollback loses this write and a disk later brings
+	// it back. The IDs that this row has are not collected.
+	GuardKey []byte `cbor:"GuardKey,omitempty"`
+	// RequiredVersion is the caller's TableWitness.SharedVersion.
+	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+}
+
+// WriteOutcome is zero if the write has taken effect.
+type WriteOutcome struct {
+	// FailedCondition is the one-based index of the first false condition.
+	FailedCondition int  `cbor:"1,keyasint,omitempty"`
+	IsTableFull     bool `cbor:"2,keyasint,omitempty"`
+}
+
+// TableWriteResponse answers a TableWrite.
+type TableWriteResponse struct {
+	// Base is for the caller's next write.
+	Base WriteBase `cbor:"Base"`
+	// IsBaseStale means that this attempt was not executed, and that the outcome of any other is unknown.
+	IsBaseStale bool         `cbor:"IsBaseStale,omitempty"`
+	Outcome     WriteOutcome `cbor:"Outcome"`
+	// SharedVersion is as in TableWitness, and includes this write.
+	SharedVersion uint64 `cbor:"SharedVersion,omitempty"`
+}

@@ -1,0 +1,131 @@
+package protocol
+
+import "github.com/mipic/haystore/internal/cluster"
+
+// Calls between the members of the name table.
+var (
+	// OpenTableSession makes the peer group accept the pushes of the sender's epoch, and no others.
+	OpenTableSession = NewDirectoryMethod[TableSessionRequest, TableSessionResponse]("OpenTableSession", AllowRemoteDirectory|LeaderOnly)
+	// PushTableRows returns once the peer group has committed the rows.
+	PushTableRows = NewDirectoryMethod[TablePush, TablePushResponse]("PushTableRows", AllowRemoteDirectory|LeaderOnly)
+	// ScanTable returns the rows from a position on, for a backup. The first position is empty.
+	ScanTable = NewDirectoryMethod[[]byte, TableBackupPage]("ScanTable", AllowLocalDirectory|LeaderOnly)
+	// AttestTable presents a member's mark to its leader. It returns true if the member has to discard its state.
+	AttestTable = NewDirectoryMethod[TableAttestation, bool]("AttestTable", AllowLocalDirectory|LeaderOnly)
+)
+
+// TableMark names a position in one history of a group.
+type TableMark struct {
+	// Incarnation is random, and new after each merge of the peer group. It is zero until that has ended.
+	Incarnation uint64 `cbor:"Incarnation"`
+	// Epoch is random, and new under each leader.
+	Epoch uint64 `cbor:"Epoch"`
+	// Index is the Raft index of a command of Epoch.
+	Index uint64 `cbor:"Index"`
+}
+
+// TableWitness is what a process has seen of its site's group.
+type TableWitness struct {
+	Mark      TableMark `cbor:"Mark"`
+	IsWitness bool      `cbor:"IsWitness,omitempty"`
+	// StaleCount is the number of heartbeats that were answered without a new Mark.
+	StaleCount int `cbor:"StaleCount,omitempty"`
+	// SharedVersion is a row version that both groups have reached. Unlike Mark, it stays valid after a merge or a rebuild.
+	SharedVersion uint64 `cbor:"SharedVersion,omitempty"`
+}
+
+// TableAttestation is the TableWitness of the member called Name.
+type TableAttestation struct {
+	Name    string       `cbor:"Name"`
+	Witness TableWitness `cbor:"Witness"`
+}
+
+// TableSessionRequest replaces the receiver's mark of the sender's group by Sender, if it equals Checked.
+type TableSessionRequest struct {
+	Sender TableMark `cbor:"Sender"`
+	// Checked is in the sender's history, or else the sender has begun to merge the receiver's rows.
+	Checked TableMark `cbor:"Checked"`
+	// Directory is that of the sender's site. The group of a replaced directory is refused.
+	Directory cluster.Incarnation `cbor:"Directory"`
+	Ranges    HashRanges          `cbor:"Ranges"`
+	// Origin is the incarnation with which that directory, and so the group, was bootstrapped.
+	Origin cluster.Incarnation `cbor:"Origin,omitempty"`
+}
+
+// TableSessionResponse describes the receiver after the request.
+type TableSessionResponse struct {
+	Receiver TableMark `cbor:"Receiver"`
+	// SenderMark has the sender's epoch if the session is open.
+	SenderMark TableMark `cbor:"SenderMark"`
+	// SenderOrigin is the Origin of the group that SenderMark belongs to.
+	SenderOrigin cluster.Incarnation `cbor:"SenderOrigin,omitempty"`
+	// MergePosition is where the full scan continues, if Receiver has no incarnation.
+	MergePosition []byte `cbor:"MergePosition"`
+}
+
+// TablePush carries outbox entries, a page of a full scan, or nothing.
+type TablePush struct {
+	Sender        TableMark  `cbor:"Sender"`
+	ReceiverEpoch uint64     `cbor:"ReceiverEpoch"`
+	Rows          []TableRow `cbor:"Rows,omitempty"`
+	// HasEntries makes the receiver commit Sender even without rows, so that its mark covers the receipts.
+	HasEntries bool `cbor:"HasEntries,omitempty"`
+	// IsCaughtUp is set once the receiver's epoch has confirmed every entry that an earlier one may have.
+	IsCaughtUp bool       `cbor:"IsCaughtUp,omitempty"`
+	Page       *TablePage `cbor:"Page,omitempty"`
+	// RowVersion is the highest version of the sender's rows, and RequiredVersion the least with which a group may serve.
+	RowVersion      uint64 `cbor:"RowVersion,omitempty"`
+	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+}
+
+// TablePage is an interval of a full scan. Start is empty in the first page, and End in the last.
+type TablePage struct {
+	Start []byte `cbor:"Start"`
+	End   []byte `cbor:"End"`
+	// IsIncomplete is set if the sender is new or rolled back too.
+	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
+}
+
+// TablePushResponse confirms a TablePush.
+type TablePushResponse struct {
+	Receiver TableMark `cbor:"Receiver"`
+	IsFull   bool      `cbor:"IsFull,omitempty"`
+}
+
+// TableBackupPage has no tombstones. End is empty in the last page.
+type TableBackupPage struct {
+	Rows []TableRow `cbor:"Rows"`
+	End  []byte     `cbor:"End"`
+	// IsIncomplete is set until the group has merged its peer, and while it returns ErrNamesLost.
+	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
+}
+
+// TableStatus is one member's view of its group.
+type TableStatus struct {
+	Leader  string            `cbor:"Leader"`
+	Members []DirectoryMember `cbor:"Members"`
+	// Problem says why the member serves no read. It is empty otherwise.
+	Problem string `cbor:"Problem"`
+	// HasLostNames is set while Problem is ErrNamesLost.
+	HasLostNames bool `cbor:"HasLostNames,omitempty"`
+	// WriteProblem says why the group refuses some writes.
+	WriteProblem string `cbor:"WriteProblem"`
+	RowCount     int64  `cbor:"RowCount"`
+	StoredBytes  int64  `cbor:"StoredBytes"`
+	// MaxBytes is the StoredBytes from which new rows are refused, by the settings and the disk's free space.
+	MaxBytes int64 `cbor:"MaxBytes"`
+}
+
+// TableGroup is the directory's record of the group that its members' processes run.
+type TableGroup struct {
+	// Founders lists the first members, until ID is set.
+	Founders []TableFounder `cbor:"Founders,omitempty"`
+	// ID is the Raft group's.
+	ID uint64 `cbor:"ID,omitempty"`
+}
+
+// TableFounder is a member with which a group is bootstrapped.
+type TableFounder struct {
+	Name    string `cbor:"Name"`
+	Address string `cbor:"Address"`
+}

@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+// Calls about needles whose IDs may have reached no client. See docs/design/upload-outcomes.md.
+var (
+	// ReportOutcomes commits a writer's report in its own site.
+	ReportOutcomes = NewDirectoryMethod[OutcomeReport, Empty]("ReportOutcomes", AllowLocalNode|LeaderOnly)
+	// ListUnsettledWriters returns the processes of the site whose volumes have needles that no report covers.
+	// The request has the volumes of the objects whose purge is checked.
+	ListUnsettledWriters = NewDirectoryMethod[VolumeIDList, UnsettledWriters]("ListUnsettledWriters", AllowNodes|LeaderOnly)
+	// ListGroupLinks returns the members of the groups of metadata.NewGroupKey.
+	ListGroupLinks = NewDirectoryMethod[[]cluster.NeedleKey, []metadata.CopyLink]("ListGroupLinks", AllowNodes|LeaderOnly)
+	// ListUnreportedNeedles asks a gateway for the needles of its uploads in progress, and of the failed ones that it has yet to report.
+	ListUnreportedNeedles = NewNodeMethod[Empty, OutcomeReport]("ListUnreportedNeedles", AllowNodes)
+	// FindWinners has a gateway read the needles' idempotency records. The response omits those that are undecided.
+	FindWinners = NewNodeMethod[[]metadata.UnacknowledgedNeedle, []metadata.Duplicate]("FindWinners", AllowLocalDirectory)
+)
+
+// ObjectInUse is the ObjectOutcome.State of an ID that an administrator has found in the application.
+const ObjectInUse = "in_use"
+
+// MaxOutcomeBatch bounds each list of these calls' requests, and of an OutcomeReport.
+const MaxOutcomeBatch = 4096
+
+// OutcomeReport says that each needle below Counts was acknowledged, has lost to a hedge, or is in this or an
+// earlier report's Needles.
+type OutcomeReport struct {
+	Writer  cluster.ProcessID               `cbor:"Writer"`
+	Counts  []metadata.SettledCount         `cbor:"Counts,omitempty"`
+	Needles []metadata.UnacknowledgedNeedle `cbor:"Needles,omitempty"`
+	// Uncertainty is set by the leader, to the objects of Needles whose effect on the usage is unknown.
+	Uncertainty metadata.Usage `cbor:"Uncertainty,omitzero"`
+}
+
+// ListLinks returns the links from the groups to Needles, without those whose IDs are malformed.
+func (r OutcomeReport) ListLinks() (links []metadata.CopyLink) {
+	for _, needle := range r.Needles {
+		if id, err := objectid.Parse(needle.ID); err == nil {
+			links = append(links, metadata.CopyLink{Object: needle.Origin.GetGroupKey(id.Checksum), CopyID: needle.ID})
+		}
+	}
+	return links
+}
+
+// UnsettledWriters answers ListUnsettledWriters.
+type UnsettledWriters struct {
+	Writers []cluster.Node `cbor:"Writers"`
+	// Obstacle, unless empty, describes such a volume whose writer is gone, or one with unrecorded needles beyond its length.
+	Obstacle        string          `cbor:"Obstacle,omitempty"`
+	PossibleRepeats PossibleRepeats `cbor:"PossibleRepeats,omitzero"`
+}
+
+// PossibleRepeats has the requested volumes whose objects may repeat an unfinished append. Obstacle describes its location.
+type PossibleRepeats struct {
+	Volumes  []cluster.VolumeID `cbor:"Volumes"`
+	Obstacle string             `cbor:"Obstacle"`
+}

@@ -1,0 +1,21 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+func TestMarksDoNotEnlargeThePageTable(t *testing.T) {
+	const firstMark = uint32(cluster.FirstEraseMark)
+	var set tombstoneSet
+	set.addBitmap(roaring.BitmapOf(7, firstMark+7))
+	set.addBitmap(roaring.BitmapOf(firstMark))
+	require.Equal(t, []uint32{7, firstMark, firstMark + 7}, set.getBitmap().ToArray())
+	require.True(t, set.contains(cluster.FirstEraseMark+7))
+	require.False(t, set.contains(cluster.FirstEraseMark+1))
+	require.Len(t, *set.pages.Load(), 1)
+}

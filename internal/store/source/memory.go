@@ -1,0 +1,31 @@
+package source
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/format/index"
+)
+
+// UseLowMemory sets Options.HasLowMemory. No read of a record may have begun.
+func (s *Set) UseLowMemory() { s.options.HasLowMemory = true }
+
+// EstimateWindowMemory returns the bytes that ProduceWindows holds for indexes if it has to decode two areas.
+func (s *Set) EstimateWindowMemory(indexes [cluster.DataFragments]*index.Index) (byteCount int64) {
+	const decodeInputCount = (cluster.StripeFragments - cluster.DataFragments) * cluster.DataFragments
+	var batchCount, maxAreaBytes int64 = remoteBatchConcurrency + 1, 0
+	if s.options.HasLowMemory {
+		batchCount = 1
+	}
+	for _, area := range indexes {
+		if area == nil {
+			continue
+		}
+		batchBytes := int64(iosched.MaxRequestBytes)
+		for _, record := range area.IterateFrom(area.GetFirst()) {
+			batchBytes = max(batchBytes, record.Length)
+		}
+		byteCount += min(batchCount*batchBytes, area.GetAreaBytes())
+		maxAreaBytes = max(maxAreaBytes, area.GetAreaBytes())
+	}
+	return byteCount + decodeInputCount*min(int64(s.options.getMaxRequestBytes()), maxAreaBytes) + cluster.StripeFragments*min(WindowBytes, maxAreaBytes)
+}

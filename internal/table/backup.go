@@ -1,0 +1,70 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/state"
+)
+
+// scanRows serves protocol.ScanTable. It needs no verified history, as the directory's backup does not.
+func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.TableBackupPage, err error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return page, err
+	}
+	err = l.viewState(func(view state.View) error {
+		page, err = readBackupPage(view, start)
+		return err
+	})
+	return page, err
+}
+
+func readBackupPage(view state.View, start []byte) (page protocol.TableBackupPage, _ error) {
+	meta, err := view.GetMeta()
+	if err != nil {
+		return page, err
+	}
+	page.IsIncomplete = !meta.IsMerged() || checkRowVersion(meta, 0) != nil
+	page.Rows, page.End, err = view.ReadRowPage(start, sitestream.MaxPageBytes)
+	return page, err
+}
+
+// ReadStoppedMember passes read the equivalent of protocol.ScanTable for a stopped directory member's data directory,
+// if it has a table. The rows include those of the whole log, because any of its writes may have been acknowledged.
+func ReadStoppedMember(parentDirectory string, read func(readPage func(start []byte) (protocol.TableBackupPage, error)) error) error {
+	path, exists := findDataDirectory(parentDirectory)
+	if !exists {
+		return nil
+	}
+	err := consensus.ReadStoppedMember(path, func(member consensus.StoppedMember) error {
+		machine := state.Machine{NotifyCommit: func() {}}
+		if err := machine.Restore(member.State, 0); err != nil {
+			return err
+		}
+		for _, command := range slices.Concat(member.Committed, member.Tail) {
+			if _, err := machine.Apply(member.State, 0, command); err != nil {
+				return err
+			}
+		}
+		err := read(func(start []byte) (protocol.TableBackupPage, error) {
+			return readBackupPage(state.View{Reader: member.State}, start)
+		})
+		if tail := member.UnreadTail; err == nil && tail != nil && !tail.MayBeRecycled {
+			return fmt.Errorf("%s is unreadable from offset %d", tail.Path, tail.Offset)
+		}
+		return err
+	})
+	if errors.Is(err, consensus.ErrNoState) || errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return read(func([]byte) (protocol.TableBackupPage, error) {
+			return protocol.TableBackupPage{IsIncomplete: true}, nil
+		})
+	}
+	return err
+}

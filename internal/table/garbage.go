@@ -1,0 +1,185 @@
+package table
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table/state"
+)
+
+// The home leader hands the due rows of the garbage queue to a gateway, which deletes their objects through the normal
+// path. All state but the rows is soft, and a repeated delete is harmless.
+
+const (
+	garbageInterval = time.Second
+	// Unfinished rows are handed out again after garbageStallTimeout without a batch, and every garbageRetryInterval.
+	garbageStallTimeout  = 10 * time.Second
+	garbageRetryInterval = time.Minute
+	maxGarbageBatchRows  = 1000
+	maxGarbageBatchBytes = 128 << 10
+	// maxGarbageIDsPerSecond leaves most of the directory's rate of deletes to the clients.
+	maxGarbageIDsPerSecond = 5000
+)
+
+// garbageQueue is a leader's progress through the rows of its site.
+type garbageQueue struct {
+	// dueVersion is a version whose rows have been in both sites for Config.GarbageDelay.
+	dueVersion atomic.Uint64
+	// isAnnouncementDue is cleared by the heartbeat whose response asks a gateway to collect.
+	isAnnouncementDue atomic.Bool
+	limiter           *rate.Limiter
+
+	mutex sync.Mutex
+	// cursor follows the rows that have been handed out.
+	cursor []byte
+	// takenAt and resetAt are when cursor last advanced, and last returned to the start.
+	takenAt, resetAt time.Time
+}
+
+func (l *leader) getGarbagePrefix() []byte {
+	return []byte{protocol.GarbageKeyPrefix, byte(l.options.Endpoint.Site)}
+}
+
+// newGarbageRow orders the queue by the wall time, on which only the latency of the collection depends.
+func (l *leader) newGarbageRow(request protocol.TableWrite, ids []string) protocol.TableRow {
+	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), uint64(l.options.Clock.GetWallTime().UnixMilli()))
+	return protocol.TableRow{Key: append(key, request.ID.Nonce[:]...), ObjectIDs: ids, Value: request.GuardKey}
+}
+
+// runGarbageQueue measures the delay within the epoch, from when the peer has confirmed a version.
+func (l *leader) runGarbageQueue() {
+	type confirmation struct {
+		version uint64
+		time    time.Time
+	}
+	var confirmations []confirmation
+	queue, sampled := &l.garbage, l.machine.GetMeta()
+	for ; l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, garbageInterval) {
+		if link := l.stream.GetStatus(); link.ConfirmedBy.History != 0 && link.ConfirmedEnd >= sampled.OutboxEnd {
+			confirmations, sampled = append(confirmations, confirmation{sampled.Version, time.Now()}), l.machine.GetMeta()
+		}
+		for ; len(confirmations) > 0 && time.Since(confirmations[0].time) >= l.options.Config.GarbageDelay.Get(); confirmations = confirmations[1:] {
+			queue.dueVersion.Store(confirmations[0].version)
+		}
+		queue.isAnnouncementDue.Store(l.hasDueGarbage())
+	}
+}
+
+// hasDueGarbage also returns the cursor to the rows that the gateways have not finished in time.
+func (l *leader) hasDueGarbage() bool {
+	queue := &l.garbage
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	cursor := queue.cursor
+	isStalled := queue.takenAt.After(queue.resetAt) && time.Since(queue.takenAt) >= garbageStallTimeout
+	if isStalled || time.Since(queue.resetAt) >= garbageRetryInterval {
+		queue.cursor, queue.resetAt = nil, time.Now()
+	}
+	rows, _ := l.readDueGarbage(1) // empty after an error
+	if len(rows) == 0 {
+		queue.cursor = cursor // later scans skip Pebble's tombstones of the finished rows
+	}
+	return len(rows) > 0
+}
+
+// readDueGarbage needs the queue's mutex.
+func (l *leader) readDueGarbage(limit int) (dueRows []protocol.TableRow, _ error) {
+	if err := l.stream.CheckLink(); err != nil {
+		return nil, err
+	}
+	if err := l.checkHistory(l.machine.GetMeta()); err != nil {
+		return nil, err
+	}
+	err := l.viewState(func(view state.View) error {
+		rows, _, err := view.ScanRows(protocol.TableScan{Prefix: l.getGarbagePrefix(), Start: l.garbage.cursor, Limit: limit}, maxGarbageBatchBytes)
+		for _, row := range rows {
+			if err != nil || row.Version > l.garbage.dueVersion.Load() {
+				break
+			}
+			if row.ObjectIDs, err = omitBoundIDs(view, row); err == nil {
+				dueRows = append(dueRows, protocol.TableRow{Key: row.Key, HashRange: row.HashRange, ObjectIDs: row.ObjectIDs})
+			}
+		}
+		return err
+	})
+	return dueRows, err
+}
+
+// omitBoundIDs returns the IDs of a row of the queue that the row of its protocol.TableWrite.GuardKey lacks.
+func omitBoundIDs(view state.View, row protocol.TableRow) ([]string, error) {
+	if len(row.Value) == 0 {
+		return row.ObjectIDs, nil
+	}
+	guard, err := view.GetRow(row.Value)
+	slices.Sort(guard.ObjectIDs)
+	return slices.DeleteFunc(row.ObjectIDs, func(id string) bool {
+		_, isBound := slices.BinarySearch(guard.ObjectIDs, id)
+		return isBound
+	}), err
+}
+
+// takeGarbage serves protocol.TakeGarbage.
+func (l *leader) takeGarbage(context.Context, protocol.Empty) ([]protocol.TableRow, error) {
+	queue := &l.garbage
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.limiter.Tokens() <= 0 {
+		return nil, nil
+	}
+	rows, err := l.readDueGarbage(maxGarbageBatchRows)
+	for _, row := range rows {
+		queue.cursor, queue.takenAt = row.GetNextStart(), time.Now()
+		queue.limiter.ReserveN(time.Now(), min(len(row.ObjectIDs), queue.limiter.Burst()))
+	}
+	return rows, err
+}
+
+// finishGarbage serves protocol.FinishGarbage.
+func (l *leader) finishGarbage(ctx context.Context, keys [][]byte) (none protocol.Empty, _ error) {
+	if len(keys) > maxGarbageBatchRows || slices.ContainsFunc(keys, func(key []byte) bool { return !bytes.HasPrefix(key, l.getGarbagePrefix()) }) {
+		return none, errcode.Errorf(errcode.Invalid, "the request has %d keys, expected at most %d, all of this site's garbage queue", len(keys), maxGarbageBatchRows)
+	}
+	if err := l.stream.AwaitContact(ctx); err != nil {
+		return none, err
+	}
+	hashes := make([]uint64, len(keys))
+	for index, key := range keys {
+		hashes[index] = uint64(protocol.HashTableKey(key))
+	}
+	unlock, err := l.locks.lockKeys(ctx, hashes...)
+	if err != nil {
+		return none, err
+	}
+	defer unlock()
+	var write state.Write
+	err = l.viewWithPermit(ctx, func(view state.View) error {
+		for _, key := range keys {
+			if row, err := view.GetRow(key); err != nil {
+				return err
+			} else if row.Version != 0 {
+				write.Rows = append(write.Rows, protocol.TableRow{Key: key, HashRange: row.HashRange, IsDeleted: true})
+			}
+		}
+		return l.checkHistory(l.machine.GetMeta())
+	})
+	if write.AddedRowCount = -int64(len(write.Rows)); err == nil && len(write.Rows) > 0 {
+		_, err = l.commitCommand(state.Command{Write: &write})
+	}
+	return none, err
+}
+
+// TakeGarbageAnnouncement returns true about once a second while garbage is due. It does not block.
+func (t *Table) TakeGarbageAnnouncement() bool {
+	l := t.getLeader()
+	return l != nil && l.garbage.isAnnouncementDue.Swap(false)
+}

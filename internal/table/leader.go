@@ -1,0 +1,83 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table/state"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const commitRetryDelay = 100 * time.Millisecond
+
+// leader holds all that lasts for one epoch. An epoch ends with the Raft term, or when a rollback is found.
+type leader struct {
+	*member
+	epoch uint64
+	// branchTerm is constant within a Raft term.
+	branchTerm uint64
+	lifetime   context.Context
+	endEpoch   context.CancelCauseFunc
+	stream     *sitestream.Stream
+	peer       *rpc.DirectoryClient
+	locks      *lockTable
+	evidence   witnessEvidence
+	garbage    garbageQueue
+	// isPeerFull is from the other site's last response.
+	isPeerFull atomic.Bool
+	// hasAwaitedNodes is set once the running nodes have had the time to present their marks.
+	hasAwaitedNodes atomic.Bool
+	// awaitsConfirmation is set while the group needs the other site or an operator.
+	awaitsConfirmation atomic.Bool
+}
+
+func drawNonzeroID() uint64 { return rand.Uint64() | 1 }
+
+// leadEpoch returns whether a rollback has been found and is not committed yet, which the next call has to do.
+func (m *member) leadEpoch(term context.Context, isRolledBack bool) bool {
+	l := &leader{
+		member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm,
+		peer: m.newGroupClient(m.options.PeerMembers), locks: newLockTable(),
+	}
+	l.garbage.limiter = rate.NewLimiter(maxGarbageIDsPerSecond, maxGarbageIDsPerSecond)
+	l.lifetime, l.endEpoch = context.WithCancelCause(term)
+	defer l.endEpoch(nil)
+	begin := state.BeginEpoch{Ranges: m.options.Ranges, MinVersion: uint64(max(m.options.Clock.GetWallTime().UnixMicro(), 0)), IsRolledBack: isRolledBack}
+	if _, err := l.commitCommand(state.Command{BeginEpoch: &begin}); err != nil {
+		wakeup.Sleep(term, commitRetryDelay)
+		return isRolledBack
+	}
+	l.stream = sitestream.NewStream(l, m.options.Logger)
+	m.leader.Store(l)
+	defer m.leader.Store(nil)
+	var loops sync.WaitGroup
+	loops.Go(func() { l.stream.RunSessions(l.lifetime, l.runSession) })
+	loops.Go(l.runMerge)
+	loops.Go(l.runVerification)
+	loops.Go(l.runMaintenance)
+	loops.Go(l.runGarbageQueue)
+	loops.Wait()
+	return errors.Is(context.Cause(l.lifetime), errRolledBack)
+}
+
+// commitCommand returns only once the outcome is known or the epoch has ended, so the caller's locks cover the command.
+func (l *leader) commitCommand(command state.Command) (state.Meta, error) {
+	command.Epoch, command.RequiredVersion = l.epoch, l.getUncommittedRequirement()
+	return l.proposeCommand(l.lifetime, command)
+}
+
+// confirmLeadership returns nil if the member still led at some time after the call began.
+func (l *leader) confirmLeadership(ctx context.Context) error {
+	if err := l.group.AwaitReadBarrier(ctx); err != nil {
+		return err
+	}
+	return context.Cause(l.lifetime)
+}

@@ -1,0 +1,127 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/consensus/witness"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table/state"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+var errAbandonedState = errors.New("the group has abandoned this member's history")
+
+// member holds all that lasts while the database is open.
+type member struct {
+	*Table
+	group   *consensus.Group
+	machine state.Machine
+	witness *witness.Tracker
+	// stop ends runMember with an error.
+	stop context.CancelCauseFunc
+	// storedBytes and maxBytes are as in protocol.TableStatus.
+	storedBytes, maxBytes atomic.Int64
+	// leader is set while this member leads.
+	leader atomic.Pointer[leader]
+}
+
+// runMember returns when ctx ends or the member fails.
+func (t *Table) runMember(ctx context.Context) (err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	options, name := t.options, t.options.Directory.GetGroup().GetStatus().Name
+	if err := t.bootstrapFounder(name); err != nil {
+		return err
+	}
+	m := &member{Table: t, witness: witness.NewTracker(options.Clock), stop: stop}
+	m.machine.NotifyCommit = func() {
+		if l := m.leader.Load(); l != nil {
+			l.stream.Signal.Notify()
+		}
+	}
+	m.group, err = consensus.Open(consensus.Options{
+		Config: options.Consensus, FS: options.FS, DataDirectory: t.dataDirectory, StateMachine: &m.machine,
+		Self: consensus.Member{Name: name, Address: options.Endpoint.Address}, Seeds: t.listDirectoryAddresses(),
+		Methods: consensusMethods, Client: options.Client, Logger: options.Logger, HandleCorruption: func() { stop(consensus.ErrCorrupt) },
+	})
+	if err != nil {
+		return err
+	}
+	m.measureCapacity()
+	t.member.Store(m)
+	var loops sync.WaitGroup
+	loops.Go(func() { m.witness.Run(ctx) })
+	loops.Go(func() { m.runCapacityChecks(ctx) })
+	loops.Go(func() { m.runGuard(ctx) })
+	loops.Go(func() { m.runLeaderTerms(ctx) })
+	err = cmp.Or(m.group.Run(ctx), context.Cause(ctx))
+	stop(nil)
+	loops.Wait()
+	t.member.Store(nil)
+	return errors.Join(err, m.group.Close())
+}
+
+// listDirectoryAddresses returns the addresses at which other members may be.
+func (t *Table) listDirectoryAddresses() []string {
+	addresses := t.options.Members.ListAddresses()
+	for _, member := range t.options.Directory.GetGroup().GetStatus().Members {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}
+
+// runLeaderTerms begins once the directory has recorded this group's ID. Founders that lose their disks before that
+// could form a second group.
+func (m *member) runLeaderTerms(ctx context.Context) {
+	for directory := m.options.Directory; ctx.Err() == nil; wakeup.Sleep(ctx, foundingInterval) {
+		id, recordedID := m.group.GetStatus().GroupID, directory.GetTableGroup().ID
+		if id != 0 && recordedID == 0 {
+			_ = directory.RecordTableGroup(protocol.TableGroup{ID: id}) // repeated until the record is there
+		}
+		if id != 0 && id == directory.GetTableGroup().ID {
+			break
+		}
+	}
+	for {
+		term, err := m.group.AwaitLeadership(ctx)
+		if err != nil {
+			return
+		}
+		for isRolledBack := false; term.Err() == nil; {
+			isRolledBack = m.leadEpoch(term, isRolledBack)
+		}
+	}
+}
+
+func (m *member) viewState(read func(state.View) error) error {
+	return m.group.View(func(reader pebble.Reader) error { return read(state.View{Reader: reader}) })
+}
+
+// newGroupClient returns a client for the table's members at the current addresses of a directory.
+func (m *member) newGroupClient(directory *rpc.DirectoryClient) *rpc.DirectoryClient {
+	return rpc.NewDirectoryClient(m.options.Client, directory.Site, directory.ListAddresses())
+}
+
+// proposeCommand returns a rejection as an error.
+func (m *member) proposeCommand(ctx context.Context, command state.Command) (state.Meta, error) {
+	entry, err := state.EncodeCommand(command)
+	if err != nil {
+		return state.Meta{}, err
+	}
+	result, err := m.group.Propose(ctx, entry)
+	if err != nil {
+		return state.Meta{}, fmt.Errorf("commit to the name table: %w", err)
+	}
+	meta, _ := result.(state.Meta)
+	rejection, _ := result.(error)
+	return meta, rejection
+}

@@ -1,0 +1,85 @@
+package table
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/state"
+)
+
+const (
+	maxReadKeys  = 16
+	maxScanBytes = 1 << 20
+)
+
+var (
+	errNotRunning = errcode.Errorf(errcode.Unavailable, "this member of the name table is not running")
+	errOverloaded = errcode.Errorf(errcode.Overloaded, "too many requests are waiting for the name table")
+)
+
+func newOwnershipError(owned protocol.HashRanges) error {
+	return errcode.Errorf(errcode.NotHeld, "this group owns the hash ranges from %d to %d, and the request names others", owned.Start, owned.End-1)
+}
+
+// readRows serves protocol.ReadTable.
+func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (response protocol.TableReadResponse, _ error) {
+	if len(request.Keys) > maxReadKeys || request.Scan != nil && request.Scan.Limit < 1 {
+		return response, errcode.Errorf(errcode.Invalid, "read has %d keys, expected at most %d, and a positive Limit in a scan", len(request.Keys), maxReadKeys)
+	}
+	err := t.viewCurrentState(ctx, request, func(view state.View) error {
+		for _, key := range request.Keys {
+			row, err := view.GetRow(key)
+			if err != nil {
+				return err
+			}
+			response.Rows = append(response.Rows, row)
+		}
+		if request.Scan == nil {
+			return nil
+		}
+		rows, hasMore, err := view.ScanRows(*request.Scan, maxScanBytes)
+		response.Rows, response.HasMore = append(response.Rows, rows...), hasMore
+		return err
+	})
+	return response, err
+}
+
+// viewCurrentState calls read with a state that has every write of request.Ranges that was acknowledged before the call.
+func (t *Table) viewCurrentState(ctx context.Context, request protocol.TableRead, read func(state.View) error) error {
+	m, pending, active := t.member.Load(), t.limits.pendingReads, t.limits.activeLookups
+	if request.Scan != nil {
+		pending, active = t.limits.pendingScans, t.limits.activeScans
+	}
+	if m == nil {
+		return cmp.Or(t.checkClusterVersion(), errNotRunning)
+	}
+	if m.group.GetStatus().Leader == "" {
+		return errNoLeader
+	}
+	if !pending.TryAcquire(1) {
+		return errOverloaded
+	}
+	defer pending.Release(1)
+	if err := m.group.AwaitReadBarrier(ctx); err != nil {
+		return err
+	}
+	if err := active.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer active.Release(1)
+	return m.viewState(func(view state.View) error {
+		meta, err := view.GetMeta()
+		if err == nil {
+			err = cmp.Or(m.checkHistory(meta), checkRowVersion(meta, request.RequiredVersion))
+		}
+		if err != nil {
+			return err
+		}
+		if meta.Ranges != request.Ranges {
+			return newOwnershipError(meta.Ranges)
+		}
+		return read(view)
+	})
+}

@@ -1,0 +1,141 @@
+package table
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table/state"
+)
+
+const mergePollInterval = 50 * time.Millisecond
+
+// acceptSession serves protocol.OpenTableSession.
+func (l *leader) acceptSession(ctx context.Context, request protocol.TableSessionRequest) (protocol.TableSessionResponse, error) {
+	err := l.confirmLeadership(ctx)
+	meta := l.machine.GetMeta()
+	switch {
+	case err != nil:
+	case request.Ranges != meta.Ranges:
+		err = newOwnershipError(meta.Ranges)
+	case meta.PeerMark.Epoch != request.Sender.Epoch && meta.PeerMark == request.Checked:
+		if err = l.checkPeerDirectory(ctx, request); err == nil {
+			meta, err = l.commitCommand(state.Command{AcceptPeer: &state.AcceptPeer{Checked: request.Checked, Mark: request.Sender, Origin: request.Origin}})
+		}
+	}
+	return protocol.TableSessionResponse{Receiver: meta.Mark, SenderMark: meta.PeerMark, SenderOrigin: meta.PeerOrigin, MergePosition: meta.MergePosition}, err
+}
+
+// checkPeerDirectory leaves it to the directory to choose between a rebuilt site and the one that it has replaced.
+func (l *leader) checkPeerDirectory(ctx context.Context, request protocol.TableSessionRequest) error {
+	if err := l.options.Directory.GetGroup().AwaitReadBarrier(ctx); err != nil {
+		return err
+	}
+	if _, expected := l.options.Directory.GetIncarnations(); request.Directory != expected {
+		return errcode.Errorf(errcode.Conflict, "the sender belongs to directory %#x, expected %#x", request.Directory, expected)
+	}
+	return nil
+}
+
+// importRows serves protocol.PushTableRows.
+func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none protocol.TablePushResponse, err error) {
+	meta := l.machine.GetMeta()
+	if push.ReceiverEpoch != l.epoch || meta.Mark.Epoch != l.epoch || push.Sender.Epoch != meta.PeerMark.Epoch {
+		return none, state.ErrEpochEnded
+	}
+	l.requiredVersion.RaiseTo(max(push.RequiredVersion, min(push.RowVersion, meta.RowVersion)))
+	if push.HasEntries || push.Page != nil {
+		meta, err = l.commitNewerRows(ctx, state.Import{Sender: push.Sender, Page: push.Page}, push.Rows)
+	}
+	if err == nil && push.IsCaughtUp {
+		err = l.commitVerification()
+	}
+	return protocol.TablePushResponse{Receiver: meta.Mark, IsFull: l.isFull()}, err
+}
+
+// commitNewerRows commits command with those of rows that are newer than this group's.
+func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows []protocol.TableRow) (state.Meta, error) {
+	var hashes []uint64
+	var distinctRows []protocol.TableRow
+	indexByDigest := map[string]int{}
+	for _, row := range rows {
+		digest := state.GetKeyDigest(row)
+		if len(digest) != state.KeyDigestBytes {
+			return state.Meta{}, errcode.Errorf(errcode.Invalid, "a row has no key and a digest of %d bytes, expected %d", len(digest), state.KeyDigestBytes)
+		}
+		if index, isRepeated := indexByDigest[string(digest)]; !isRepeated {
+			indexByDigest[string(digest)] = len(distinctRows)
+			distinctRows, hashes = append(distinctRows, row), append(hashes, binary.BigEndian.Uint64(digest))
+		} else if row.Version > distinctRows[index].Version {
+			distinctRows[index] = row
+		}
+	}
+	unlock, err := l.locks.lockKeys(ctx, hashes...)
+	if err != nil {
+		return state.Meta{}, err
+	}
+	defer unlock()
+	err = l.viewWithPermit(ctx, func(view state.View) error {
+		for _, row := range distinctRows {
+			if err := addIfNewer(view, &command, row); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return state.Meta{}, err
+	}
+	return l.commitCommand(state.Command{Import: &command})
+}
+
+func addIfNewer(view state.View, command *state.Import, row protocol.TableRow) error {
+	previous, err := view.GetRow(row.Key)
+	if err != nil || previous.Version >= row.Version {
+		return err
+	}
+	if tombstoneVersion, err := view.GetTombstoneVersion(row); err != nil || tombstoneVersion >= row.Version {
+		return err
+	}
+	command.Rows = append(command.Rows, row)
+	command.AddedRowCount += countAddedRows(previous, row)
+	return nil
+}
+
+// runMerge ends the merge of a new or rolled-back group, once the peer's full scan has arrived.
+func (l *leader) runMerge() {
+	for meta := l.machine.GetMeta(); !meta.IsMerged() && l.lifetime.Err() == nil; meta = l.machine.GetMeta() {
+		if state.IsScanComplete(meta.MergePosition) {
+			err := l.finishMerge()
+			if err == nil {
+				l.options.Logger.Info("merged the other site's names", "row_count", l.machine.GetMeta().RowCount)
+				return
+			}
+			l.options.Logger.Debug("cannot finish the merge", "error", err)
+		}
+		wakeup.Sleep(l.lifetime, mergePollInterval)
+	}
+}
+
+// finishMerge needs no locks, because neither writes nor pushes precede its end.
+func (l *leader) finishMerge() error {
+	for position := []byte{}; position != nil && l.lifetime.Err() == nil; {
+		command := state.Import{Sender: l.machine.GetMeta().PeerMark}
+		err := l.viewState(func(view state.View) (err error) {
+			command.Rows, position, err = view.FindDeletedRows(position, sitestream.MaxPageBytes)
+			return err
+		})
+		if command.AddedRowCount = -int64(len(command.Rows)); err == nil && len(command.Rows) > 0 {
+			_, err = l.commitCommand(state.Command{Import: &command})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := l.commitCommand(state.Command{FinishMerge: &state.FinishMerge{Incarnation: drawNonzeroID()}})
+	return err
+}

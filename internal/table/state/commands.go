@@ -1,0 +1,182 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// Command is one entry of the log. At most one of its pointers is set.
+type Command struct {
+	// Epoch must be the current one, except with BeginEpoch.
+	Epoch       uint64       `cbor:"Epoch"`
+	BeginEpoch  *BeginEpoch  `cbor:"BeginEpoch,omitempty"`
+	AcceptPeer  *AcceptPeer  `cbor:"AcceptPeer,omitempty"`
+	Write       *Write       `cbor:"Write,omitempty"`
+	Import      *Import      `cbor:"Import,omitempty"`
+	FinishMerge *FinishMerge `cbor:"FinishMerge,omitempty"`
+	Verify      *Verify      `cbor:"Verify,omitempty"`
+	Trim        *Trim        `cbor:"Trim,omitempty"`
+	// RequiredVersion raises Meta.RequiredVersion.
+	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	// IsFenced sets Meta.IsFenced.
+	IsFenced bool `cbor:"IsFenced,omitempty"`
+}
+
+// BeginEpoch is a leader's first command.
+type BeginEpoch struct {
+	// Ranges count only in the group's first epoch.
+	Ranges protocol.HashRanges `cbor:"Ranges"`
+	// MinVersion grows with the wall time, so that an unacknowledged write on a disk of an abandoned history loses to
+	// later ones. The order of acknowledged writes does not depend on it.
+	MinVersion uint64 `cbor:"MinVersion"`
+	// IsRolledBack stops all service until the peer's rows have been merged again.
+	IsRolledBack bool `cbor:"IsRolledBack,omitempty"`
+}
+
+// AcceptPeer replaces Meta.PeerMark by Mark, if it equals Checked.
+type AcceptPeer struct {
+	Checked protocol.TableMark  `cbor:"Checked"`
+	Mark    protocol.TableMark  `cbor:"Mark"`
+	Origin  cluster.Incarnation `cbor:"Origin,omitempty"`
+}
+
+// Write stores a receipt and rows of a range whose home is this site, and appends an outbox entry.
+type Write struct {
+	ID            protocol.WriteID      `cbor:"ID"`
+	Outcome       protocol.WriteOutcome `cbor:"Outcome"`
+	Rows          []protocol.TableRow   `cbor:"Rows"`
+	AddedRowCount int64                 `cbor:"AddedRowCount"`
+}
+
+// Import stores rows that the peer had at Sender, and that are newer than this group's.
+type Import struct {
+	Sender        protocol.TableMark  `cbor:"Sender"`
+	Rows          []protocol.TableRow `cbor:"Rows"`
+	AddedRowCount int64               `cbor:"AddedRowCount"`
+	// Page advances Meta.MergePosition.
+	Page *protocol.TablePage `cbor:"Page,omitempty"`
+}
+
+// FinishMerge follows the last page of the peer's full scan, and the removal of the rows that it has deleted.
+type FinishMerge struct {
+	Incarnation uint64 `cbor:"Incarnation"`
+}
+
+// Verify sets Meta.VerifiedBranch.
+type Verify struct {
+	BranchTerm uint64 `cbor:"BranchTerm"`
+}
+
+// Trim removes the outbox entries below OutboxEnd, which the peer had at ConfirmedBy, and old receipts.
+type Trim struct {
+	OutboxEnd          uint64             `cbor:"OutboxEnd"`
+	ConfirmedBy        protocol.TableMark `cbor:"ConfirmedBy"`
+	MinReceiptSequence uint64             `cbor:"MinReceiptSequence"`
+}
+
+// scanEndPosition is the Meta.MergePosition after the last page.
+var scanEndPosition = []byte{0xff}
+
+// IsScanComplete reports whether mergePosition follows the last page of a full scan.
+func IsScanComplete(mergePosition []byte) bool { return bytes.Equal(mergePosition, scanEndPosition) }
+
+// applyCommand returns false, and has written nothing, if the command is outdated.
+func (t *transaction) applyCommand(c Command) bool {
+	t.meta.RequiredVersion = max(t.meta.RequiredVersion, c.RequiredVersion)
+	switch {
+	case c.BeginEpoch != nil:
+		t.beginEpoch(c.Epoch, *c.BeginEpoch)
+	case c.Epoch != t.meta.Mark.Epoch:
+		return false
+	case c.IsFenced:
+		t.meta.IsFenced = true
+	case c.AcceptPeer != nil:
+		if t.meta.PeerMark != c.AcceptPeer.Checked {
+			return false
+		}
+		t.meta.PeerMark, t.meta.PeerOrigin = c.AcceptPeer.Mark, c.AcceptPeer.Origin
+	case c.Write != nil:
+		t.applyWrite(*c.Write)
+	case c.Import != nil:
+		return t.applyImport(*c.Import)
+	case c.FinishMerge != nil:
+		if !IsScanComplete(t.meta.MergePosition) {
+			return false
+		}
+		if t.meta.IsMergeIncomplete && t.meta.RowVersion > 0 { // neither group was current, so later rows may have existed
+			t.meta.RequiredVersion = max(t.meta.RequiredVersion, t.meta.RowVersion+1)
+		}
+		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.IsMergeIncomplete = c.FinishMerge.Incarnation, nil, false
+	case c.Verify != nil:
+		t.meta.VerifiedBranch = &c.Verify.BranchTerm
+	case c.Trim != nil:
+		return t.applyTrim(*c.Trim)
+	}
+	return true
+}
+
+func (t *transaction) beginEpoch(epoch uint64, c BeginEpoch) {
+	if previous := t.meta.Mark; previous.Epoch == 0 {
+		t.meta.Ranges = c.Ranges
+	} else {
+		t.setRecord(makeNumericKey(prefixEpoch, previous.Epoch), previous.Index)
+	}
+	t.meta.Version = max(t.meta.Version, c.MinVersion)
+	if t.meta.Mark.Epoch = epoch; c.IsRolledBack {
+		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.VerifiedBranch = 0, nil, nil
+	}
+}
+
+func (t *transaction) applyWrite(c Write) {
+	t.meta.Version = max(t.meta.Version, t.meta.RequiredVersion) + 1
+	for index := range c.Rows {
+		c.Rows[index].Version = t.meta.Version
+		t.storeRow(c.Rows[index])
+	}
+	t.meta.RowCount += c.AddedRowCount
+	t.setRecord(makeReceiptKey(c.ID), c.Outcome)
+	t.setRecord(makeNumericKey(prefixOutbox, t.meta.OutboxEnd), c.Rows)
+	t.meta.OutboxEnd++
+}
+
+// advancePeerMark refuses another epoch, which has not checked the mark that it would replace.
+func (t *transaction) advancePeerMark(mark protocol.TableMark) bool {
+	if mark.Epoch != t.meta.PeerMark.Epoch {
+		return false
+	}
+	t.meta.PeerMark.Index = max(t.meta.PeerMark.Index, mark.Index)
+	return true
+}
+
+func (t *transaction) applyImport(c Import) bool {
+	if c.Page != nil {
+		if t.meta.IsMerged() || !bytes.Equal(c.Page.Start, t.meta.MergePosition) {
+			return false
+		}
+		t.meta.IsMergeIncomplete = t.meta.IsMergeIncomplete || c.Page.IsIncomplete
+		if t.meta.MergePosition = c.Page.End; len(c.Page.End) == 0 {
+			t.meta.MergePosition = scanEndPosition
+		}
+	}
+	if !t.advancePeerMark(c.Sender) {
+		return false
+	}
+	for _, row := range c.Rows {
+		t.storeRow(row)
+	}
+	t.meta.RowCount += c.AddedRowCount
+	return true
+}
+
+func (t *transaction) applyTrim(c Trim) bool {
+	if !t.advancePeerMark(c.ConfirmedBy) {
+		return false
+	}
+	t.deleteInterval(prefixOutbox, t.meta.OutboxStart, c.OutboxEnd)
+	t.deleteInterval(prefixReceipt, t.meta.MinReceiptSequence, c.MinReceiptSequence)
+	t.meta.OutboxStart = max(t.meta.OutboxStart, c.OutboxEnd)
+	t.meta.MinReceiptSequence = max(t.meta.MinReceiptSequence, c.MinReceiptSequence)
+	return true
+}

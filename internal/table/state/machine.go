@@ -1,0 +1,116 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/codec"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/panics"
+)
+
+// RecordTypes lists the values that a member stores as CBOR, for the tests that pin their format.
+var RecordTypes = map[string]reflect.Type{
+	"Command": reflect.TypeFor[Command](),
+	"Meta":    reflect.TypeFor[Meta](),
+	"Receipt": reflect.TypeFor[protocol.WriteOutcome](),
+	"Row":     reflect.TypeFor[protocol.TableRow](),
+}
+
+// EncodeCommand returns a log entry: the cluster version of the format, and command.
+func EncodeCommand(command Command) ([]byte, error) {
+	encoded, err := cbor.Marshal(command)
+	return append([]byte{byte(cluster.Version4)}, encoded...), err
+}
+
+// Machine implements consensus.StateMachine.
+type Machine struct {
+	// NotifyCommit is called on the Raft goroutine, once GetMeta and views include new commands.
+	NotifyCommit func()
+	// pending includes the commands of the open batch.
+	pending   Meta
+	committed atomic.Pointer[Meta]
+}
+
+// GetMeta returns the applied Meta from memory.
+func (m *Machine) GetMeta() Meta { return *m.committed.Load() }
+
+// Apply returns the Meta after the command, or an error value as the result if the command was rejected.
+func (m *Machine) Apply(batch *pebble.Batch, index uint64, entry []byte) (result any, err error) {
+	defer panics.Recover("table command", &err)
+	var command Command
+	if err := errors.Join(cluster.GetBuild().CheckVersion(cluster.Version(entry[0])), codec.DecodeCommand(entry[1:], &command)); err != nil {
+		return nil, fmt.Errorf("table command at index %d: %w", index, err)
+	}
+	t := transaction{batch: batch, meta: m.pending}
+	if !t.applyCommand(command) {
+		return ErrEpochEnded, nil
+	}
+	t.meta.Mark.Index = index
+	t.setRecord([]byte{prefixMeta}, t.meta)
+	m.pending = t.meta
+	return t.meta, t.err
+}
+
+// HandleCommit implements consensus.StateMachine.
+func (m *Machine) HandleCommit(uint64) {
+	m.committed.Store(new(m.pending))
+	m.NotifyCommit()
+}
+
+// Restore implements consensus.StateMachine.
+func (m *Machine) Restore(reader pebble.Reader, index uint64) (err error) {
+	m.pending, err = View{reader}.GetMeta()
+	m.HandleCommit(index)
+	return err
+}
+
+// ErrEpochEnded rejects a command or a push that was prepared for an earlier state of either group.
+var ErrEpochEnded = errcode.Errorf(errcode.Conflict, "a group of the name table has begun another epoch")
+
+// transaction applies one command. It keeps the first error.
+type transaction struct {
+	batch *pebble.Batch
+	meta  Meta
+	err   error
+}
+
+func (t *transaction) recordError(err error) {
+	if t.err == nil {
+		t.err = err
+	}
+}
+
+func (t *transaction) setRecord(key []byte, record any) {
+	value, err := cbor.Marshal(record)
+	t.recordError(err)
+	t.recordError(t.batch.Set(key, value, nil))
+}
+
+func (t *transaction) deleteInterval(prefix byte, start, end uint64) {
+	if start < end {
+		t.recordError(t.batch.DeleteRange(makeNumericKey(prefix, start), makeNumericKey(prefix, end), nil))
+	}
+}
+
+// storeRow leaves an older tombstone of the key in place.
+func (t *transaction) storeRow(row protocol.TableRow) {
+	t.meta.Version, t.meta.RowVersion = max(t.meta.Version, row.Version), max(t.meta.RowVersion, row.Version)
+	key := makeKey(prefixRow, row.Key)
+	if !row.IsDeleted {
+		row.Key = nil
+		t.setRecord(key, row)
+		return
+	}
+	if len(row.Key) > 0 {
+		t.recordError(t.batch.Delete(key, nil))
+	}
+	t.setRecord(makeKey(prefixTombstone, GetKeyDigest(row)), protocol.TableRow{Version: row.Version, HashRange: row.HashRange})
+}

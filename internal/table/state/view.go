@@ -1,0 +1,244 @@
+// Package state is the state machine of one group of the name table. Its commands read no row: the leader has
+// evaluated conditions and compared versions before it proposes, so a cold cache does not block the Raft loop.
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/codec"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// The first byte of a key. Integers are big-endian, and values are CBOR.
+const (
+	prefixEpoch     = 'e' // epoch: the index of its last command
+	prefixReceipt   = 'i' // sequence number of the base, nonce: protocol.WriteOutcome
+	prefixMeta      = 'm' // Meta
+	prefixOutbox    = 'o' // sequence number: []protocol.TableRow
+	prefixRow       = 'r' // key: protocol.TableRow without Key
+	prefixTombstone = 's' // digest of the key: protocol.TableRow with Version and HashRange
+)
+
+// KeyDigestBytes is the length of protocol.TableRow.KeyDigest.
+const KeyDigestBytes = 16
+
+// Meta is the group's only mutable record besides the rows.
+type Meta struct {
+	Ranges protocol.HashRanges `cbor:"Ranges"`
+	// Mark is that of the last command.
+	Mark protocol.TableMark `cbor:"Mark"`
+	// PeerMark is a position at which the peer group had every row of this one that is not in the outbox.
+	PeerMark protocol.TableMark `cbor:"PeerMark"`
+	// PeerOrigin is the protocol.TableSessionRequest.Origin of the group that PeerMark belongs to.
+	PeerOrigin cluster.Incarnation `cbor:"PeerOrigin,omitempty"`
+	// MergePosition is the start of the next page of the peer's full scan.
+	MergePosition []byte `cbor:"MergePosition,omitempty"`
+	// IsMergeIncomplete is set once a page of the current merge had protocol.TablePage.IsIncomplete.
+	IsMergeIncomplete bool `cbor:"IsMergeIncomplete,omitempty"`
+	// VerifiedBranch is the consensus.Status.BranchTerm under which the group last had every acknowledged write.
+	// Old disks have it too, but a quorum of them always starts another branch.
+	VerifiedBranch *uint64 `cbor:"VerifiedBranch,omitempty"`
+	// IsFenced is set for good once a substitute has replaced the site.
+	IsFenced bool `cbor:"IsFenced,omitempty"`
+	// Version is at least that of every row, from either site.
+	Version uint64 `cbor:"Version"`
+	// RowVersion is the highest version of a row or tombstone. The group serves nothing while it is below RequiredVersion.
+	RowVersion      uint64 `cbor:"RowVersion,omitempty"`
+	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	// MinReceiptSequence is the least protocol.WriteBase.Sequence whose receipts are kept.
+	MinReceiptSequence uint64 `cbor:"MinReceiptSequence"`
+	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
+	OutboxStart uint64 `cbor:"OutboxStart"`
+	OutboxEnd   uint64 `cbor:"OutboxEnd"`
+	RowCount    int64  `cbor:"RowCount"`
+}
+
+// IsMerged reports whether the group has merged the peer's rows since its creation or last rollback.
+func (m Meta) IsMerged() bool { return m.Mark.Incarnation != 0 }
+
+// IsVerified reports whether the group has every acknowledged write, if its Raft history is at branchTerm.
+func (m Meta) IsVerified(branchTerm uint64) bool {
+	return m.IsMerged() && m.VerifiedBranch != nil && *m.VerifiedBranch == branchTerm
+}
+
+func makeNumericKey(prefix byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, number)
+}
+
+func makeKey(prefix byte, suffix []byte) []byte { return slices.Concat([]byte{prefix}, suffix) }
+
+func makeReceiptKey(id protocol.WriteID) []byte {
+	return append(makeNumericKey(prefixReceipt, id.Base.Sequence), id.Nonce[:]...)
+}
+
+// GetKeyDigest returns the digest under which the tombstone of row is stored, so that a delete erases the name.
+func GetKeyDigest(row protocol.TableRow) []byte {
+	if len(row.Key) == 0 {
+		return row.KeyDigest
+	}
+	digest := sha256.Sum256(row.Key)
+	return digest[:KeyDigestBytes]
+}
+
+// View reads a snapshot of the state.
+type View struct{ Reader pebble.Reader }
+
+func getRecord[Record any](v View, key []byte) (record Record, exists bool, _ error) {
+	value, closer, err := v.Reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return record, false, nil
+	} else if err != nil {
+		return record, false, fmt.Errorf("read a key with prefix %q: %w", key[0], err)
+	}
+	err = errors.Join(codec.DecodeRecord(value, &record), closer.Close())
+	return record, true, err
+}
+
+// GetMeta returns the zero value before the first command.
+func (v View) GetMeta() (Meta, error) {
+	meta, _, err := getRecord[Meta](v, []byte{prefixMeta})
+	return meta, err
+}
+
+// GetRow returns the row without its key, or the zero value if there is none.
+func (v View) GetRow(key []byte) (protocol.TableRow, error) {
+	row, _, err := getRecord[protocol.TableRow](v, makeKey(prefixRow, key))
+	return row, err
+}
+
+// GetTombstoneVersion returns zero if the key of row has no tombstone.
+func (v View) GetTombstoneVersion(row protocol.TableRow) (uint64, error) {
+	tombstone, _, err := getRecord[protocol.TableRow](v, makeKey(prefixTombstone, GetKeyDigest(row)))
+	return tombstone.Version, err
+}
+
+// GetReceipt returns the outcome of a write that has committed.
+func (v View) GetReceipt(id protocol.WriteID) (outcome protocol.WriteOutcome, exists bool, _ error) {
+	return getRecord[protocol.WriteOutcome](v, makeReceiptKey(id))
+}
+
+// ContainsMark reports whether the history includes mark. Every history includes the zero value.
+func (v View) ContainsMark(mark protocol.TableMark) (bool, error) {
+	meta, err := v.GetMeta()
+	lastIndex := meta.Mark.Index
+	if err == nil && mark.Epoch != meta.Mark.Epoch {
+		lastIndex, _, err = getRecord[uint64](v, makeNumericKey(prefixEpoch, mark.Epoch))
+	}
+	return mark.Index <= lastIndex, err
+}
+
+// readPage calls visit for the records from start to end, until they exceed maxBytes. It returns the next key, or nil
+// at the end.
+func readPage[Record any](v View, start, end []byte, maxBytes int, visit func(key []byte, record Record)) (next []byte, err error) {
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if maxBytes <= 0 {
+			return bytes.Clone(iterator.Key()), nil
+		}
+		var record Record
+		if err := codec.DecodeRecord(iterator.Value(), &record); err != nil {
+			return nil, err
+		}
+		maxBytes -= len(iterator.Key()) + len(iterator.Value())
+		visit(iterator.Key(), record)
+	}
+	return nil, nil
+}
+
+// ReadOutbox returns the rows of about maxBytes of entries from start on, and the sequence number after them.
+func (v View) ReadOutbox(start uint64, maxBytes int) (rows []protocol.TableRow, end uint64, err error) {
+	meta, err := v.GetMeta()
+	if err != nil {
+		return nil, 0, err
+	}
+	start = max(start, meta.OutboxStart)
+	end = start
+	_, err = readPage(v, makeNumericKey(prefixOutbox, start), []byte{prefixOutbox + 1}, maxBytes, func(key []byte, entry []protocol.TableRow) {
+		rows, end = append(rows, entry...), binary.BigEndian.Uint64(key[1:])+1
+	})
+	return rows, end, err
+}
+
+// ReadFullScanPage returns about maxBytes of all rows, followed by all tombstones. Positions are as in protocol.TablePage.
+func (v View) ReadFullScanPage(start []byte, maxBytes int) (rows []protocol.TableRow, end []byte, err error) {
+	return v.readRows(start, prefixTombstone, maxBytes)
+}
+
+// ReadRowPage is ReadFullScanPage without the tombstones.
+func (v View) ReadRowPage(start []byte, maxBytes int) (rows []protocol.TableRow, end []byte, err error) {
+	return v.readRows(start, prefixRow, maxBytes)
+}
+
+func (v View) readRows(start []byte, lastPrefix byte, maxBytes int) (rows []protocol.TableRow, end []byte, err error) {
+	if len(start) == 0 {
+		start = []byte{prefixRow}
+	} else if start[0] < prefixRow || start[0] > lastPrefix {
+		return nil, nil, fmt.Errorf("scan position starts with %q, expected %q to %q", start[0], prefixRow, lastPrefix)
+	}
+	end, err = readPage(v, start, []byte{lastPrefix + 1}, maxBytes, func(key []byte, row protocol.TableRow) {
+		if row.IsDeleted = key[0] == prefixTombstone; row.IsDeleted {
+			row.KeyDigest = bytes.Clone(key[1:])
+		} else {
+			row.Key = bytes.Clone(key[1:])
+		}
+		rows = append(rows, row)
+	})
+	return rows, end, err
+}
+
+// FindDeletedRows returns deletions for the rows of one page that have a newer tombstone. A full scan leaves such rows,
+// because its tombstones have no keys.
+func (v View) FindDeletedRows(start []byte, maxBytes int) (deletions []protocol.TableRow, end []byte, _ error) {
+	rows, end, err := v.ReadRowPage(start, maxBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, row := range rows {
+		if version, err := v.GetTombstoneVersion(row); err != nil {
+			return nil, nil, err
+		} else if version > row.Version {
+			deletions = append(deletions, protocol.TableRow{Key: row.Key, Version: version, HashRange: row.HashRange, IsDeleted: true})
+		}
+	}
+	return deletions, end, nil
+}
+
+// ScanRows ends early once it has read maxBytes.
+func (v View) ScanRows(scan protocol.TableScan, maxBytes int) (rows []protocol.TableRow, hasMore bool, err error) {
+	prefix := makeKey(prefixRow, scan.Prefix)
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: protocol.GetPrefixEnd(prefix)})
+	if err != nil {
+		return nil, false, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for iterator.SeekGE(makeKey(prefixRow, scan.Start)); iterator.Valid() && len(rows) < scan.Limit && maxBytes > 0; {
+		row := protocol.TableRow{Key: bytes.Clone(iterator.Key()[1:])}
+		maxBytes -= len(row.Key)
+		if commonPrefix := scan.FindCommonPrefix(row.Key[:max(len(row.Key)-int(scan.SuffixLength), 0)]); commonPrefix != nil {
+			row.Key, row.IsCommonPrefix = commonPrefix, true
+			iterator.SeekGE(protocol.GetPrefixEnd(makeKey(prefixRow, commonPrefix)))
+		} else {
+			if err := codec.DecodeRecord(iterator.Value(), &row); err != nil {
+				return nil, false, err
+			}
+			if maxBytes -= len(iterator.Value()); scan.OmitObjectIDs {
+				row.ObjectIDs = nil
+			}
+			iterator.Next()
+		}
+		rows = append(rows, row)
+	}
+	return rows, iterator.Valid(), nil
+}

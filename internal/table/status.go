@@ -1,0 +1,100 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+const (
+	// maxReservedBytes of the disk, or a twentieth if that is less, are left to the directory's log.
+	maxReservedBytes = 4 << 30
+	capacityInterval = 2 * time.Second
+)
+
+// measureCapacity leaves both groups of the process the space to stage a snapshot, because a full disk ends the process.
+func (m *member) measureCapacity() {
+	storedBytes, maxBytes := m.group.GetStoredBytes(), int64(m.options.Config.MaxSize)
+	if usage, err := m.options.FS.GetDiskUsage(m.dataDirectory); err == nil {
+		reservedBytes := min(maxReservedBytes, int64(usage.TotalBytes/20)) + m.options.Directory.GetGroup().GetStoredBytes()
+		maxBytes = min(maxBytes, max(storedBytes+int64(usage.AvailBytes)-reservedBytes, 0)/2)
+	}
+	m.storedBytes.Store(storedBytes)
+	m.maxBytes.Store(maxBytes)
+}
+
+// runCapacityChecks has its own goroutine, because it blocks on a hung disk.
+func (m *member) runCapacityChecks(ctx context.Context) {
+	for wakeup.Sleep(ctx, capacityInterval); ctx.Err() == nil; wakeup.Sleep(ctx, capacityInterval) {
+		m.measureCapacity()
+	}
+}
+
+func (m *member) isFull() bool { return m.storedBytes.Load() >= m.maxBytes.Load() }
+
+// GetStatus returns nil until the directory has recorded the group's ID.
+func (t *Table) GetStatus() *protocol.TableStatus {
+	m := t.member.Load()
+	switch failure := t.failure.Load(); {
+	case m == nil && failure != nil:
+		return &protocol.TableStatus{Problem: fmt.Sprintf("the name table's member has stopped: %v", *failure)}
+	case m == nil || t.options.Directory.GetTableGroup().ID == 0:
+		return nil
+	}
+	group, meta := m.group.GetStatus(), m.machine.GetMeta()
+	status := &protocol.TableStatus{Leader: group.Leader, RowCount: meta.RowCount}
+	status.StoredBytes, status.MaxBytes = m.storedBytes.Load(), m.maxBytes.Load()
+	for _, member := range group.Members {
+		status.Members = append(status.Members, protocol.DirectoryMember{
+			Name: member.Name, Address: member.Address, Voter: member.Voter, Live: member.Live, Stuck: member.Stuck, AppliedIndex: member.AppliedIndex,
+		})
+	}
+	l := t.getLeader()
+	switch err := m.checkHistory(meta); {
+	case group.Leader == "" && group.StuckIndex == 0:
+		status.Problem = errNoLeader.Error()
+	case l != nil && l.awaitsConfirmation.Load():
+		status.Problem = protocol.DescribeUnconfirmedDisks(t.options.Endpoint.Site)
+	case err != nil:
+		status.Problem, status.HasLostNames = err.Error(), errors.Is(err, protocol.ErrNamesLost)
+	}
+	if l != nil {
+		if link := l.stream.GetStatus(); !link.IsUp() {
+			status.WriteProblem = "the other site's name table confirms no write: " + link.Problem
+		}
+	}
+	return status
+}
+
+func (t *Table) registerMetrics() {
+	addGauge := func(name, help string, read func(protocol.TableStatus) int64) {
+		promauto.With(t.options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if status := t.GetStatus(); status != nil {
+				return float64(read(*status))
+			}
+			return 0
+		})
+	}
+	addGauge("haystore_table_rows", "Rows of the name table.", func(status protocol.TableStatus) int64 { return status.RowCount })
+	addGauge("haystore_table_stored_bytes", "Size of the name table on disk.", func(status protocol.TableStatus) int64 { return status.StoredBytes })
+	addGauge("haystore_table_max_bytes", "Size from which the name table refuses new names.", func(status protocol.TableStatus) int64 { return status.MaxBytes })
+	addGauge("haystore_table_names_lost", "1 while the name table needs the other site or \"admin accept-name-loss\".", func(status protocol.TableStatus) int64 {
+		if status.HasLostNames {
+			return 1
+		}
+		return 0
+	})
+	addGauge("haystore_table_unavailable", "1 while this member reads no name, or leads and cannot write.", func(status protocol.TableStatus) int64 {
+		if status.Problem != "" || status.WriteProblem != "" {
+			return 1
+		}
+		return 0
+	})
+}

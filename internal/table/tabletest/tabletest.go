@@ -1,0 +1,188 @@
+// Package tabletest runs a pair of the name table's groups, with their directories, in the test's process.
+package tabletest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/protocol"
+	sysvfs "github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/table"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
+)
+
+// Pair is one group in each site.
+type Pair struct {
+	// Members is indexed by site.
+	Members [2][]*Member
+	// Config applies to the members that start later.
+	Config table.Config
+
+	t       testing.TB
+	network *rpctest.Cluster
+	ranges  protocol.HashRanges
+}
+
+// Member is one process.
+type Member struct {
+	Name, Address string
+	// Disk holds DataDirectory. It may be replaced while the member is stopped.
+	Disk          *vfs.MemFS
+	DataDirectory string
+	// Table belongs to the latest Start.
+	Table *table.Table
+	// Stop ends the process, if it is running.
+	Stop func()
+
+	pair *Pair
+	site cluster.Site
+}
+
+// Start returns a client in each site of a table with one member per group, once it serves.
+func Start(t testing.TB) [2]*names.Client {
+	return NewClients(StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1))
+}
+
+// StartPair returns once both groups serve. network must be in memory.
+func StartPair(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int) *Pair {
+	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges}
+	for site := range cluster.Site(2) {
+		for range memberCount {
+			p.AddMember(site)
+		}
+	}
+	for site := range cluster.Site(2) {
+		p.BootstrapSite(site)
+	}
+	p.AwaitService()
+	return p
+}
+
+// NewClients returns a client in each site for pairs, which share a network.
+func NewClients(pairs ...*Pair) (clients [2]*names.Client) {
+	for site := range cluster.Site(2) {
+		var located []names.Pair
+		for _, p := range pairs {
+			located = append(located, names.Pair{Ranges: p.ranges, Members: p.NewDirectoryClients(site)})
+		}
+		clients[site] = names.NewClientForPairs(site, located)
+	}
+	return clients
+}
+
+// NewDirectoryClients returns the clients, by site, of a node in callerSite.
+func (p *Pair) NewDirectoryClients(callerSite cluster.Site) (directories [2]*rpc.DirectoryClient) {
+	client := p.network.NewClient(callerSite, cluster.NodeRole)
+	for site := range cluster.Site(2) {
+		directories[site] = rpc.NewDirectoryClient(client, site, p.listAddresses(site))
+	}
+	return directories
+}
+
+func (p *Pair) listAddresses(site cluster.Site) (addresses []string) {
+	for _, m := range p.Members[site] {
+		addresses = append(addresses, m.Address)
+	}
+	return addresses
+}
+
+// AddMember returns a stopped process with an empty disk, which the directory does not know.
+func (p *Pair) AddMember(site cluster.Site) *Member {
+	name := fmt.Sprintf("%s%d", site, len(p.Members[site]))
+	m := &Member{
+		Name: name, Address: fmt.Sprintf("%s:%d", name, p.ranges.End), Disk: vfs.NewCrashableMem(), DataDirectory: p.t.TempDir(),
+		Stop: func() {}, pair: p, site: site,
+	}
+	p.Members[site] = append(p.Members[site], m)
+	return m
+}
+
+// BootstrapSite replaces the site's directory and table by new ones.
+func (p *Pair) BootstrapSite(site cluster.Site) {
+	p.StopSite(site)
+	for _, m := range p.Members[site] {
+		m.Disk = vfs.NewCrashableMem()
+		require.NoError(p.t, directory.Bootstrap(m.newOptions()))
+		m.Start()
+	}
+}
+
+// StopSite stops all members of site.
+func (p *Pair) StopSite(site cluster.Site) {
+	for _, m := range p.Members[site] {
+		m.Stop()
+	}
+}
+
+// StartSite starts all members of site.
+func (p *Pair) StartSite(site cluster.Site) {
+	for _, m := range p.Members[site] {
+		m.Start()
+	}
+}
+
+// AwaitService returns once both groups follow their directory's leader, read and write.
+func (p *Pair) AwaitService() {
+	for _, members := range p.NewDirectoryClients(cluster.SiteA) {
+		waittest.WaitUntil(p.t, "the name table serves", func() bool {
+			ctx, cancel := context.WithTimeout(context.Background(), protocol.HeartbeatInterval)
+			defer cancel()
+			site, err := rpc.CallDirectory(ctx, members, protocol.GetSiteStatus, protocol.SiteStatusRequest{})
+			if status := site.Directory.Table; err != nil || status == nil || status.Problem != "" || status.Leader != site.Directory.Leader {
+				return false
+			}
+			_, err = rpc.CallDirectory(ctx, members, protocol.WriteTable, protocol.TableWrite{Hash: protocol.TableHash(p.ranges.Start) + protocol.TableHash(members.Site)})
+			return err == nil
+		})
+	}
+}
+
+func (m *Member) newOptions() directory.Options {
+	config := directory.DefaultConfig()
+	for _, other := range m.pair.Members[m.site] {
+		config.MemberNames = append(config.MemberNames, other.Name)
+	}
+	return directory.Options{
+		Config: config, FS: m.Disk, FileSystem: sysvfs.OS{}, DataDirectory: m.DataDirectory, Name: m.Name,
+		Endpoint: cluster.Endpoint{Site: m.site, Address: m.Address}, Members: m.pair.listAddresses(m.site), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// Start runs a stopped member until Stop is called or the test ends.
+func (m *Member) Start() {
+	p, options := m.pair, m.newOptions()
+	options.Client = p.network.NewClient(m.site, cluster.DirectoryRole)
+	options.Directory = rpc.NewDirectoryClient(options.Client, m.site, options.Members)
+	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, m.site.GetPeer(), p.listAddresses(m.site.GetPeer()))
+	directoryMember, err := directory.Open(options)
+	require.NoError(p.t, err)
+	tableMember := node.AttachTable(directoryMember, options, p.Config, p.ranges, p.network.NewClient(m.site, cluster.DirectoryRole))
+	stopServer := p.network.ServeListener(p.network.Network.Listen(m.Address), m.site, cluster.DirectoryRole, func(server *rpc.Server) {
+		directoryMember.RegisterHandlers(server)
+		tableMember.RegisterHandlers(server)
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(p.t, directoryMember.Run(ctx)) })
+	running.Go(func() { tableMember.Run(ctx) })
+	m.Table, m.Stop = tableMember, sync.OnceFunc(func() {
+		cancel()
+		running.Wait()
+		stopServer()
+		assert.NoError(p.t, directoryMember.Close())
+	})
+	p.t.Cleanup(m.Stop)
+}

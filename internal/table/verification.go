@@ -1,0 +1,257 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/consensus/witness"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table/state"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// After each recovery in which it may have lost entries, a group reads nothing until its leader has verified the history:
+// by the peer's pushes, or by a witness (package witness). A mark that the history lacks starts a merge instead.
+
+const (
+	stepInterval = time.Second
+	// maxStaleHeartbeats is for how many heartbeats without a new mark a node stays a witness. They outlast a forced recovery.
+	maxStaleHeartbeats = 60
+)
+
+var (
+	errNoLeader   = errcode.Errorf(errcode.Unavailable, "the name table has no leader")
+	errNotMerged  = errcode.Errorf(errcode.Unavailable, "the name table is new or was rolled back, and has not merged the other site's names yet")
+	errUnverified = errcode.Errorf(errcode.Unavailable, "the name table is checking whether it was rolled back")
+	errRolledBack = errors.New("the name table was rolled back")
+)
+
+// checkHistory returns nil if a state with meta has every acknowledged write, given a read barrier before it.
+func (m *member) checkHistory(meta state.Meta) error {
+	return cmp.Or(m.checkVerification(meta), checkRowVersion(meta, 0))
+}
+
+// checkVerification is checkHistory without a loss in both sites, during which the group still needs its witnesses.
+func (m *member) checkVerification(meta state.Meta) error {
+	switch status := m.group.GetStatus(); {
+	case status.StuckIndex != 0: // its read barriers do not cover all committed commands
+		return errcode.Errorf(errcode.Unavailable, "this member cannot apply command %d of the name table", status.StuckIndex)
+	case meta.IsFenced:
+		return errFenced
+	case !meta.IsMerged():
+		return errNotMerged
+	case !meta.IsVerified(status.BranchTerm):
+		return errUnverified
+	}
+	return nil
+}
+
+// runGuard runs on every member.
+func (m *member) runGuard(ctx context.Context) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, stepInterval) {
+		stepCtx, cancel := context.WithTimeout(ctx, stepInterval)
+		if err := m.runGuardStep(stepCtx); errors.Is(err, errAbandonedState) {
+			m.stop(err)
+		} else if err != nil {
+			m.options.Logger.Debug("check for a rollback is incomplete", "error", err)
+		}
+		cancel()
+	}
+}
+
+func (m *member) runGuardStep(ctx context.Context) error {
+	status, directory, pauseCount := m.group.GetStatus(), m.options.Directory, m.witness.CountPauses()
+	isOtherGroup := func() bool {
+		id := directory.GetTableGroup().ID
+		return id != 0 && status.GroupID != 0 && id != status.GroupID
+	}
+	switch {
+	case isOtherGroup():
+		if err := directory.GetGroup().AwaitReadBarrier(ctx); err != nil || !isOtherGroup() {
+			return err
+		}
+		return errAbandonedState
+	case status.Leader == "":
+		return m.assistRecovery(ctx, status)
+	case m.checkVerification(m.machine.GetMeta()) != nil:
+		if m.options.IsUnattended || m.witness.IsWitness() {
+			return m.sendAttestation(ctx, true)
+		}
+	case !m.witness.IsWitness():
+		if err := m.group.AwaitReadBarrier(ctx); err != nil {
+			return err
+		}
+		if m.checkVerification(m.machine.GetMeta()) == nil {
+			m.witness.RecordEvidence(pauseCount)
+		}
+	}
+	return nil
+}
+
+// assistRecovery runs the steps that can let a leaderless member find or elect a leader.
+func (m *member) assistRecovery(ctx context.Context, status consensus.Status) error {
+	if status.Recovering && m.options.Directory.GetGroup().GetStatus().Leader != "" {
+		return m.group.PermitQuorumRecovery(ctx) // the directory has recovered with the same processes
+	}
+	if slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Diverged }) {
+		return m.sendAttestation(ctx, false)
+	}
+	return nil
+}
+
+func (m *member) sendAttestation(ctx context.Context, isWitness bool) error {
+	attestation := protocol.TableAttestation{Name: m.group.GetStatus().Name, Witness: protocol.TableWitness{Mark: m.machine.GetMeta().Mark, IsWitness: isWitness}}
+	isAbandoned, err := rpc.CallDirectory(ctx, m.newGroupClient(m.options.Members), protocol.AttestTable, attestation)
+	if isAbandoned && m.group.GetStatus().Leader == "" {
+		return errAbandonedState
+	}
+	return err
+}
+
+// checkAttestation serves protocol.AttestTable. A diverged member keeps its state until the other site has supplied
+// whatever the group lost.
+func (l *leader) checkAttestation(ctx context.Context, attestation protocol.TableAttestation) (bool, error) {
+	l.evidence.addWitness(attestation.Witness)
+	if err := l.confirmLeadership(ctx); err != nil {
+		return false, err
+	}
+	isDiverged := slices.ContainsFunc(l.group.GetStatus().Members, func(member consensus.MemberStatus) bool {
+		return member.Name == attestation.Name && member.Diverged
+	})
+	return isDiverged && l.stream.GetStatus().ConfirmedBy.History != 0 && l.checkHistory(l.machine.GetMeta()) == nil, nil
+}
+
+// witnessEvidence collects the marks that runVerification has not checked yet.
+type witnessEvidence struct {
+	mutex sync.Mutex
+	// byEpoch has the latest mark of each epoch, and whether any of its holders is a witness.
+	byEpoch map[uint64]protocol.TableWitness
+}
+
+func (e *witnessEvidence) addWitness(added protocol.TableWitness) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.byEpoch == nil {
+		e.byEpoch = map[uint64]protocol.TableWitness{}
+	}
+	latest := e.byEpoch[added.Mark.Epoch]
+	if latest.IsWitness = latest.IsWitness || added.IsWitness; added.Mark.Index > latest.Mark.Index {
+		latest.Mark = added.Mark
+	}
+	e.byEpoch[added.Mark.Epoch] = latest
+}
+
+func (e *witnessEvidence) takeWitnesses() (byEpoch map[uint64]protocol.TableWitness) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	byEpoch, e.byEpoch = e.byEpoch, nil
+	return byEpoch
+}
+
+// runVerification trusts a witness only after all nodes have had the time to present their marks. Their heartbeats go
+// to the directory's leader.
+func (l *leader) runVerification() {
+	hasWitness := false
+	for leadsDirectorySince := time.Now(); l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, stepInterval/2) {
+		if !l.options.Directory.GetGroup().GetStatus().IsLeader {
+			leadsDirectorySince = time.Now()
+		}
+		waited, meta := time.Since(leadsDirectorySince), l.machine.GetMeta()
+		for _, presented := range l.evidence.takeWitnesses() {
+			// A merge has replaced the marks of earlier incarnations.
+			if presented.Mark.Incarnation == meta.Mark.Incarnation && meta.IsMerged() {
+				if err := l.checkWitnessMark(presented.Mark, meta); err != nil {
+					l.endEpoch(err)
+					return
+				}
+				hasWitness = hasWitness || presented.IsWitness
+			}
+		}
+		if l.commitRequirement() == nil && waited >= witness.MarkTimeout {
+			l.hasAwaitedNodes.Store(true)
+		}
+		isUnverified := errors.Is(l.checkHistory(meta), errUnverified)
+		if isUnverified && hasWitness && waited >= witness.MarkTimeout {
+			_ = l.commitVerification() // repeated in the next step
+		}
+		needsOperator := isUnverified && !hasWitness && waited >= witness.MarkTimeout+witness.ConfirmationDelay
+		if l.awaitsConfirmation.Swap(needsOperator) != needsOperator && needsOperator {
+			l.options.Logger.Error("the name table serves no read", "reason", protocol.DescribeUnconfirmedDisks(l.options.Endpoint.Site))
+		}
+	}
+}
+
+// awaitsNodeMarks reports whether the group has restarted, and neither its peer nor its nodes could have revealed a
+// rollback yet. It sends nothing meanwhile, because two groups with old disks would verify each other.
+func (l *leader) awaitsNodeMarks() bool {
+	branch := l.machine.GetMeta().VerifiedBranch
+	return branch != nil && *branch != l.branchTerm && !l.hasAwaitedNodes.Load()
+}
+
+// checkWitnessMark saves the read barrier of checkMark for the usual mark.
+func (l *leader) checkWitnessMark(mark protocol.TableMark, meta state.Meta) error {
+	if mark.Epoch == l.epoch && meta.Mark.Epoch == l.epoch {
+		return nil
+	}
+	return l.checkMark(l.lifetime, mark, "a process of this site")
+}
+
+// checkMark ends the epoch with errRolledBack if the history lacks a mark that holder has seen, unless a whole merge
+// is still to come.
+func (l *leader) checkMark(ctx context.Context, mark protocol.TableMark, holder string) error {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return err
+	}
+	meta := l.machine.GetMeta()
+	if !meta.IsMerged() && len(meta.MergePosition) == 0 {
+		return nil
+	}
+	return l.viewState(func(view state.View) error {
+		if isContained, err := view.ContainsMark(mark); err != nil || isContained {
+			return err
+		}
+		l.options.Logger.Warn("the name table has lost committed state, and merges the other site's names", "holder", holder, "epoch", mark.Epoch, "index", mark.Index)
+		l.endEpoch(errRolledBack)
+		return errRolledBack
+	})
+}
+
+func (l *leader) commitVerification() (err error) {
+	if meta := l.machine.GetMeta(); meta.IsMerged() && !meta.IsVerified(l.branchTerm) {
+		_, err = l.commitCommand(state.Command{Verify: &state.Verify{BranchTerm: l.branchTerm}})
+	}
+	return err
+}
+
+// ExchangeWitness takes what a node has seen of the group, and returns what it has to present with its next heartbeat.
+// It does not block.
+func (t *Table) ExchangeWitness(presented protocol.TableWitness) protocol.TableWitness {
+	t.requiredVersion.RaiseTo(presented.SharedVersion)
+	if l := t.getLeader(); l != nil && presented.Mark.Incarnation != 0 {
+		l.evidence.addWitness(presented)
+	}
+	if m := t.member.Load(); m != nil && m.witness.IsWitness() && m.group.GetStatus().Leader != "" {
+		if meta := m.machine.GetMeta(); m.checkVerification(meta) == nil {
+			return protocol.TableWitness{Mark: meta.Mark, IsWitness: true, SharedVersion: t.requiredVersion.Load()}
+		}
+	}
+	if presented.IsWitness {
+		presented.StaleCount++
+		presented.IsWitness = presented.StaleCount <= maxStaleHeartbeats
+	}
+	return presented
+}
+
+// ConfirmDisks takes an operator's statement that the site's disks are current, which makes this member a witness.
+func (t *Table) ConfirmDisks() {
+	if m := t.member.Load(); m != nil {
+		m.witness.RecordEvidence(m.witness.CountPauses())
+	}
+}

@@ -1,0 +1,184 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/state"
+)
+
+// maxDeletedRows bounds the rows under a DeletePrefix.
+const maxDeletedRows = 16384
+
+var errStaleBase = errors.New("the receipts of the write's base are gone")
+
+// writeRows serves protocol.WriteTable. A refusal commits too: its receipt keeps a delayed repetition from taking
+// effect, and its confirmation shows that the other site has the rows on which it depends.
+func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (response protocol.TableWriteResponse, _ error) {
+	if slices.ContainsFunc(request.Rows, func(row protocol.TableRow) bool { return len(row.Key) == 0 }) {
+		return response, errcode.Errorf(errcode.Invalid, "a row of the write has an empty key")
+	}
+	if ranges := l.machine.GetMeta().Ranges; !ranges.ContainsHash(request.Hash) || request.Hash.GetHomeSite() != l.options.Endpoint.Site {
+		return response, newOwnershipError(ranges)
+	}
+	if !l.limits.pendingWrites.TryAcquire(1) {
+		return response, errOverloaded
+	}
+	defer l.limits.pendingWrites.Release(1)
+	if l.awaitsNodeMarks() {
+		return response, errUnverified
+	}
+	// The first contact of the epoch would have revealed that this group lacks one of its own writes.
+	if err := l.stream.AwaitContact(ctx); err != nil {
+		return response, err
+	}
+	if err := cmp.Or(l.stream.CheckLink(), l.options.Directory.CheckFence()); err != nil {
+		return response, err
+	}
+	outcome, meta, err := l.commitWrite(ctx, request)
+	response = protocol.TableWriteResponse{Outcome: outcome, Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}}
+	if response.IsBaseStale = errors.Is(err, errStaleBase); response.IsBaseStale {
+		return response, nil
+	} else if err != nil {
+		return response, err
+	}
+	response.SharedVersion = meta.RowVersion
+	return response, cmp.Or(l.stream.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.options.Directory.CheckFence())
+}
+
+// commitWrite returns the outcome of the write or of its earlier execution, and a Meta that includes it.
+func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (_ protocol.WriteOutcome, meta state.Meta, err error) {
+	var unlock func()
+	if request.IsExclusive {
+		unlock, err = l.locks.lockGroup(ctx)
+	} else {
+		unlock, err = l.locks.lockKeys(ctx, uint64(request.Hash))
+	}
+	if err != nil {
+		return protocol.WriteOutcome{}, meta, err
+	}
+	defer unlock()
+	requiredVersion := max(request.RequiredVersion, l.requiredVersion.Load()) // loaded first, so that a current view has reached it
+	write, hasReceipt := state.Write{ID: request.ID}, false
+	err = l.viewWithPermit(ctx, func(view state.View) (err error) {
+		switch meta, err = view.GetMeta(); {
+		case err != nil:
+			return err
+		case !meta.IsMerged():
+			return errNotMerged
+		case request.ID.Base.Incarnation != meta.Mark.Incarnation || request.ID.Base.Sequence < meta.MinReceiptSequence:
+			return errStaleBase
+		}
+		if err := checkRowVersion(meta, requiredVersion); err != nil {
+			return err
+		}
+		if write.Outcome, hasReceipt, err = view.GetReceipt(request.ID); err != nil || hasReceipt {
+			return err
+		}
+		write, err = l.planWrite(view, request)
+		return err
+	})
+	if err == nil && !hasReceipt {
+		meta, err = l.commitCommand(state.Command{Write: &write})
+	}
+	return write.Outcome, meta, err
+}
+
+func (l *leader) viewWithPermit(ctx context.Context, read func(state.View) error) error {
+	if err := l.limits.activeLookups.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.limits.activeLookups.Release(1)
+	return l.viewState(read)
+}
+
+// planWrite turns a transaction into a command that reads nothing.
+func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write state.Write, err error) {
+	write.ID = request.ID
+	if write.Outcome.FailedCondition, err = findFailedCondition(view, request.Conditions); err != nil || write.Outcome.FailedCondition != 0 {
+		return write, err
+	}
+	var replacedIDs []string
+	isBound := map[string]bool{}
+	replaceRow := func(previous, next protocol.TableRow) {
+		if previous.Version != 0 || !next.IsDeleted {
+			next.HashRange = request.Hash.GetRange()
+			write.Rows, replacedIDs = append(write.Rows, next), append(replacedIDs, previous.ObjectIDs...)
+			write.AddedRowCount += countAddedRows(previous, next)
+		}
+	}
+	if len(request.DeletePrefix) > 0 {
+		rows, hasMore, err := view.ScanRows(protocol.TableScan{Prefix: request.DeletePrefix, Limit: maxDeletedRows}, math.MaxInt)
+		if err != nil {
+			return write, err
+		} else if hasMore {
+			return write, errcode.Errorf(errcode.Invalid, "DeletePrefix covers more than %d rows", maxDeletedRows)
+		}
+		for _, previous := range rows {
+			replaceRow(previous, protocol.TableRow{Key: previous.Key, IsDeleted: true})
+		}
+	}
+	for _, row := range request.Rows {
+		previous, err := view.GetRow(row.Key)
+		if err != nil {
+			return write, err
+		}
+		replaceRow(previous, row)
+		for _, id := range row.ObjectIDs {
+			isBound[id] = true
+		}
+	}
+	// An overwrite adds to the garbage queue. An exclusive write is part of the deletion of a bucket.
+	isGrowing := write.AddedRowCount > 0 || write.AddedRowCount == 0 && len(isBound) > 0
+	if isGrowing && !request.IsExclusive && (l.isFull() || l.isPeerFull.Load()) {
+		return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{IsTableFull: true}}, nil
+	}
+	if replacedIDs = slices.DeleteFunc(replacedIDs, func(id string) bool { return isBound[id] }); len(replacedIDs) > 0 {
+		replaceRow(protocol.TableRow{}, l.newGarbageRow(request, replacedIDs))
+	}
+	return write, nil
+}
+
+// countAddedRows returns -1, 0 or 1.
+func countAddedRows(previous, next protocol.TableRow) (count int64) {
+	if previous.Version != 0 {
+		count--
+	}
+	if !next.IsDeleted {
+		count++
+	}
+	return count
+}
+
+// findFailedCondition returns a protocol.WriteOutcome.FailedCondition.
+func findFailedCondition(view state.View, conditions []protocol.TableCondition) (int, error) {
+	for index, condition := range conditions {
+		row, err := view.GetRow(condition.Key)
+		if err != nil {
+			return 0, err
+		}
+		isTrue := row.Version != 0
+		switch condition.Kind {
+		case protocol.RowExists:
+		case protocol.RowIsAbsent:
+			isTrue = !isTrue
+		case protocol.TagEquals:
+			isTrue = isTrue && row.Tag == condition.Tag
+		case protocol.TagIsBelow:
+			isTrue = row.Tag < condition.Tag
+		case protocol.HasObjectID:
+			isTrue = slices.Contains(row.ObjectIDs, condition.Tag)
+		default:
+			return 0, errcode.Errorf(errcode.Invalid, "condition %d has the unknown kind %d", index, condition.Kind)
+		}
+		if !isTrue {
+			return index + 1, nil
+		}
+	}
+	return 0, nil
+}

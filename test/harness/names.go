@@ -1,0 +1,52 @@
+package harness
+
+import (
+	"errors"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/config"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// NewNameClient returns a client of the name table with the settings of a node of site.
+func (c *Cluster) NewNameClient(site cluster.Site) *names.Client {
+	settings := node.DefaultConfig()
+	require.NoError(c.T, config.Load(&settings, config.Sources{File: c.GetConfigPath(c.Sites[site].Nodes[0].Name)}))
+	options, err := settings.LoadRPCOptions()
+	require.NoError(c.T, err)
+	client := rpc.NewClient(options)
+	c.T.Cleanup(client.Close)
+	return names.NewClient(names.Options{
+		Directory: rpc.NewDirectoryClient(client, site, settings.DirectoryMembers), PeerDirectory: rpc.NewDirectoryClient(client, site.GetPeer(), settings.PeerDirectoryMembers),
+	})
+}
+
+// CreateBucket repeats the write until the name table has started.
+func (c *Cluster) CreateBucket(client names.Table, name string) (bucket names.Bucket) {
+	WaitUntil(c.T, "the bucket exists", func() (err error) {
+		if bucket, err = client.CreateBucket(c.T.Context(), names.Bucket{Name: name}); errors.Is(err, names.ErrBucketExists) {
+			return nil
+		}
+		return err
+	})
+	return bucket
+}
+
+// AcceptNameLoss waits until both sites report a loss of names, and accepts it.
+func (c *Cluster) AcceptNameLoss() {
+	for site := range c.Sites {
+		c.GetShell().WaitForStatus("the status reports a loss of names", func(status admin.Status) bool {
+			table := status.Sites[site].Directory.Names
+			return table != nil && table.Lost
+		})
+	}
+	WaitUntil(c.T, "the loss of names is accepted", func() error {
+		_, err := c.GetShell().TryCommand("admin", "accept-name-loss")
+		return err
+	})
+}

@@ -1,0 +1,196 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/lab/namehistory"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/identity"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// namesKind adds a load on the name table to the whole run.
+const namesKind = "names"
+
+// nameLoad calls the name table as the gateways do, from one further host in each site.
+type nameLoad struct {
+	namehistory.Load
+	directories [2]*rpc.DirectoryClient
+}
+
+func (s *simulation) newNodeClient(site cluster.Site) *rpc.Client {
+	readSecret := func(name string) []byte {
+		content, err := vfs.ReadFile(s.secrets, "/"+name)
+		s.requireNoError(err)
+		return content
+	}
+	name, host := fmt.Sprintf("%s-%s", formatSite(site, s.listMembers(site)[0].generation), cluster.NodeRole), s.network.AddHost(int(site))
+	credentials, err := identity.NewCredentials(readSecret("authority"), identity.KeyPair{Certificate: readSecret(name + ".crt"), PrivateKey: readSecret(name + ".key")})
+	s.requireNoError(err)
+	credentials.RaisePeerGeneration(&s.listMembers(site.GetPeer())[0].generation)
+	return rpc.NewClient(rpc.Options{Credentials: credentials, Dial: func(ctx context.Context, target rpc.DialTarget) (net.Conn, error) {
+		return host.Dial(ctx, "tcp", target.Address)
+	}})
+}
+
+func (s *simulation) startNameLoad() (stop func()) {
+	if !slices.Contains(s.kinds, namesKind) {
+		return func() {}
+	}
+	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt}}
+	for _, site := range bothSites {
+		s.connectNameLoad(load, site)
+	}
+	s.waitForCondition("a bucket is created", func() (err error) {
+		if load.Bucket, err = load.Tables[0].CreateBucket(context.Background(), names.Bucket{Name: "bucket"}); errors.Is(err, names.ErrBucketExists) {
+			return nil
+		}
+		return err
+	})
+	s.names = load
+	isStopped := false
+	var requests sync.WaitGroup
+	requests.Go(func() {
+		for ; !isStopped; time.Sleep(drawDuration(time.Millisecond, 400*time.Millisecond)) {
+			runRequest := pickElement([]func(context.Context, cluster.Site) error{load.WriteName, load.ReadName})
+			requests.Go(func() { _ = runRequest(context.Background(), pickElement(bothSites)) }) // the history has the outcome
+		}
+	})
+	return func() {
+		isStopped = true
+		requests.Wait()
+		_, err := load.CheckHistory()
+		s.requireNoError(err)
+	}
+}
+
+// connectNameLoad gives load, unless it is nil, a client in the current generation of site.
+func (s *simulation) connectNameLoad(load *nameLoad, site cluster.Site) {
+	if load == nil {
+		return
+	}
+	client := s.newNodeClient(site)
+	newDirectory := func(site cluster.Site) *rpc.DirectoryClient {
+		return rpc.NewDirectoryClient(client, site, mapMachines(s.listMembers(site), (*machine).getRPCAddress))
+	}
+	load.directories[site] = newDirectory(site)
+	load.Tables[site] = names.NewClient(names.Options{Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer())})
+}
+
+// getNameSession exempts a read that may have gone to the other site, or to a group that loses an unacknowledged write.
+func (s *simulation) getNameSession(site cluster.Site, duration time.Duration) string {
+	if duration >= names.RemoteReadDelay || s.isDirectoryDamaged {
+		return ""
+	}
+	return fmt.Sprintf("site %s after %d losses", site, s.directoryDamageCount)
+}
+
+// rollBackNames gives all members of a site old disks. If the link is cut then, only the nodes can reveal it.
+func rollBackNames(f *fault) {
+	rollBack := func(beforeRollback func()) {
+		f.damageDirectory(func() {
+			members, snapshots := f.addTargets(f.listMembers(pickElement(bothSites))...), map[*machine]*database{}
+			for _, m := range members {
+				snapshots[m] = m.database.cloneFiles(false)
+			}
+			time.Sleep(drawDuration(50*time.Millisecond, 15*time.Second))
+			beforeRollback()
+			f.recordChange("rolls back %v", members)
+			defer stopMachines(members)()
+			for _, m := range members {
+				m.database = snapshots[m]
+			}
+		})
+	}
+	f.runExclusively(func() {
+		heal := func() {}
+		rollBack(func() {
+			if drawChance(0.3) {
+				heal = f.isolateSites()
+				time.Sleep(3 * protocol.HeartbeatInterval)
+			}
+		})
+		time.Sleep(15 * time.Second)
+		heal()
+	})
+}
+
+// probeNames requires reads and writes in both sites, until a fault does something.
+func (s *simulation) probeNames() {
+	for _, site := range bothSites {
+		var err error
+		if s.names != nil && !waitUntil(probeTimeout, time.Second, func() bool {
+			err = cmp.Or(s.names.WriteName(context.Background(), site), s.names.ReadName(context.Background(), site))
+			return err == nil || !s.isSettled()
+		}) {
+			s.failf("names are unavailable for %s in site %s: %v", probeTimeout, site, err)
+		}
+	}
+}
+
+// requireNameReads fails unless site reads names exactly if isExpected.
+func (s *simulation) requireNameReads(site cluster.Site, isExpected bool) {
+	if s.names != nil && waitUntil(probeTimeout, time.Second, func() bool { return s.names.ReadName(context.Background(), site) == nil }) != isExpected {
+		s.failf("after an isolated restart, site %s reads names: %t, expected %t", site, !isExpected, isExpected)
+	}
+}
+
+// requireConvergedNames requires equal names and garbage queues in both sites, and each acknowledged ID in exactly one of them.
+func (s *simulation) requireConvergedNames() {
+	if s.names == nil {
+		return
+	}
+	var referenceCounts [2]map[string]int
+	s.waitForCondition("both sites have the same names", func() (err error) {
+		for _, site := range bothSites {
+			if referenceCounts[site], err = s.names.countReferences(site); err != nil {
+				return err
+			}
+		}
+		if !maps.Equal(referenceCounts[0], referenceCounts[1]) {
+			return fmt.Errorf("the sites refer to %d and %d IDs", len(referenceCounts[0]), len(referenceCounts[1]))
+		}
+		return nil
+	})
+	acknowledgedIDs, err := s.names.CheckHistory()
+	s.requireNoError(err)
+	s.logf("%d puts of names were acknowledged", len(acknowledgedIDs))
+	for _, id := range slices.AppendSeq(acknowledgedIDs, maps.Keys(referenceCounts[0])) {
+		if count := referenceCounts[0][id]; count != 1 {
+			s.failf("the names and the garbage queue have ID %s %d times, expected once", id, count)
+		}
+	}
+}
+
+func (l *nameLoad) countReferences(site cluster.Site) (map[string]int, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	etags, err := l.ReadAllNames(ctx, site)
+	counts := map[string]int{}
+	for _, id := range etags {
+		counts[id]++
+	}
+	var response protocol.TableReadResponse
+	for start, hasMore := []byte{}, true; hasMore && err == nil; hasMore = response.HasMore {
+		scan := protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix}, Start: start, Limit: names.MaxPageSize}
+		response, err = rpc.CallDirectory(ctx, l.directories[site], protocol.ReadTable, protocol.TableRead{Ranges: protocol.AllHashRanges, Scan: &scan})
+		for _, row := range response.Rows {
+			start = row.GetNextStart()
+			for _, id := range row.ObjectIDs {
+				counts[id]++
+			}
+		}
+	}
+	return counts, err
+}
