@@ -34,6 +34,10 @@ func TestIdleWaitLetsReadersOfReadyDescriptorsRun(t *testing.T) {
 		if readCount.Load() <= int64(index) {
 			lateCount++
 		}
+		// The kernel can suspend the reader's thread for hundreds of rounds. That counts as one preemption.
+		for deadline := time.Now().Add(time.Minute); readCount.Load() <= int64(index); time.Sleep(time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "the reader never read byte %d", index)
+		}
 	}
 	require.Less(t, lateCount, 100, "only preemptions may delay the reader")
 }
