@@ -157,7 +157,7 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 		if c.awaitsEarlierNodesLocked(nodes) {
 			return nil, nil
 		}
-		RecordSiteLoss(next, meta.RebuiltUnix)
+		next = recordRebuild(next, meta.RebuiltUnix, c.clock.GetWallTime())
 	}
 	return c.layout, next
 }

@@ -81,7 +81,7 @@ func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnix
 	return next
 }
 
-// RecordSiteLoss marks the first layout of a directory that was rebuilt at rebuiltUnix, since no node has kept a log.
+// RecordSiteLoss marks the first layout of a directory that was rebuilt before rebuiltUnix, since no node has kept a log.
 func RecordSiteLoss(first *metadata.RegisterLayout, rebuiltUnix int64) {
 	unixMilli := uint64(time.Unix(rebuiltUnix, 0).UnixMilli())
 	first.Members = append(first.Members, metadata.RegisterMember{FirstEpoch: unixMilli, EndEpoch: unixMilli, IsLost: true})

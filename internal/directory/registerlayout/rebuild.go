@@ -1,6 +1,10 @@
 package registerlayout
 
-import "time"
+import (
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
+)
 
 // minUploadNodeCount is how many nodes a site needs to take uploads.
 const minUploadNodeCount = 2
@@ -30,4 +34,14 @@ func (c *Coordinator) awaitsEarlierNodesLocked(nodes map[string]Node) bool {
 	}
 	hasTimedOut := len(c.reports) >= minUploadNodeCount && time.Since(c.usableAt) >= absenceTimeout
 	return !c.hasEarlierNodes || missingCount >= len(c.reports) && !hasTimedOut
+}
+
+// recordRebuild returns first with a site loss at the end of the second rebuiltUnix, in which a lost register may have
+// been used. It returns nil during that second, so that no path signed after the first layout predates the loss.
+func recordRebuild(first *metadata.RegisterLayout, rebuiltUnix int64, now time.Time) *metadata.RegisterLayout {
+	if now.Unix() == rebuiltUnix {
+		return nil
+	}
+	RecordSiteLoss(first, rebuiltUnix+1)
+	return first
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // isFirstLayoutDelayed decides for a site that had the nodes "0" to "4", at age after the reports of the named empty nodes.
@@ -28,4 +30,14 @@ func TestRebuiltDirectoryWaitsForMostOfItsEarlierNodes(t *testing.T) {
 func TestRebuiltDirectoryRecordsALossAfterAMinuteWithTwoEmptyNodes(t *testing.T) {
 	require.True(t, isFirstLayoutDelayed(absenceTimeout/2, "0", "new-0"))
 	require.False(t, isFirstLayoutDelayed(2*absenceTimeout, "0", "new-0"))
+}
+
+func TestSiteLossCoversTheSecondOfTheRebuild(t *testing.T) {
+	const rebuiltUnix = 1000
+	require.Nil(t, recordRebuild(&metadata.RegisterLayout{}, rebuiltUnix, time.UnixMilli(1_000_999)))
+	for _, nowUnix := range []int64{rebuiltUnix + 1, rebuiltUnix - 100} {
+		loss := recordRebuild(&metadata.RegisterLayout{}, rebuiltUnix, time.Unix(nowUnix, 0)).Members[0]
+		require.True(t, loss.IsSiteLoss())
+		require.EqualValues(t, 1_001_000, loss.EndEpoch)
+	}
 }
