@@ -21,7 +21,10 @@ import (
 var updateFlag = flag.Bool("update", false, "rewrite testdata/golden")
 
 // releasedPaths has, for the cluster version of each release, the file that lists its stored types.
-var releasedPaths = map[cluster.Version]string{cluster.Version1: "testdata/released.txt", cluster.Version2: "testdata/released-2.txt", cluster.Version3: "testdata/released-3.txt"}
+var releasedPaths = map[cluster.Version]string{
+	cluster.Version1: "testdata/released.txt", cluster.Version2: "testdata/released-2.txt",
+	cluster.Version3: "testdata/released-3.txt", cluster.Version4: "testdata/released-4.txt",
+}
 
 // flattenSample also checks that the encoded sample decodes to a value with the same encoding.
 func flattenSample(t *testing.T, name string, serialized reflect.Type, version cluster.Version) []string {
@@ -83,7 +86,7 @@ func TestCommandsHaveNoNewFieldsUntilTheNewVersionIsCommitted(t *testing.T) {
 	for releasedVersion, path := range releasedPaths {
 		for kind, serialized := range state.CommandTypes {
 			if name := "command/" + kind; state.GetKindVersion(kind) <= releasedVersion && kind != "RaiseClusterVersion" {
-				assert.Equal(t, readReleasedLines(t, path, name+"."), flattenSample(t, name, serialized, releasedVersion),
+				assert.Equal(t, strings.Join(readReleasedLines(t, path, name+"."), "\n"), strings.Join(flattenSample(t, name, serialized, releasedVersion), "\n"),
 					"%s under version %d: a new field needs omitempty and a since tag, and a new command an entry in kindVersions", kind, releasedVersion)
 			}
 		}

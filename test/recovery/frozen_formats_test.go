@@ -53,6 +53,8 @@ var frozenOptions = harness.Options{NodesPerSite: 7, Settings: []string{
 type frozenIndex struct {
 	Cluster string
 	Objects []frozenObject
+	// Tenant is nil before cluster version 4.
+	Tenant *frozenTenant `json:",omitempty"`
 }
 
 type frozenObject struct {
@@ -95,6 +97,9 @@ func TestFrozenFormatsOpen(t *testing.T) {
 			for _, site := range c.Sites {
 				for position, object := range index.Objects {
 					requireFrozenObject(c, site.Nodes[position%len(site.Nodes)].URL, object)
+				}
+				if index.Tenant != nil {
+					requireFrozenTenant(c, site.Nodes[0].URL, index.Tenant)
 				}
 			}
 
@@ -225,6 +230,9 @@ func TestFreezeFormats(t *testing.T) {
 	shell := f.GetShell()
 
 	f.addObjects("converted")
+	if !*freezeVersion2Flag {
+		f.addTenant()
+	}
 	shell.ConvertAll()
 	f.deleteFrozenObject(1) // its bytes stay in the stripe
 
@@ -258,6 +266,7 @@ func TestFreezeFormats(t *testing.T) {
 type freezer struct {
 	*harness.Cluster
 	objects []frozenObject
+	tenant  *frozenTenant
 }
 
 // addObjects uploads through both sites, deletes an object of each, and returns the volumes that it wrote to.
@@ -322,7 +331,7 @@ func (f *freezer) writeArchive(archive string) {
 		_, err := writer.Write(content)
 		require.NoError(f.T, err)
 	}
-	index := frozenIndex{Objects: f.objects}
+	index := frozenIndex{Objects: f.objects, Tenant: f.tenant}
 	paths := []string{f.GetFilePath("layout.json")}
 	for _, process := range f.ListProcesses() {
 		files, err := harness.ListFiles(process)
