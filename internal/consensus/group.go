@@ -228,12 +228,18 @@ func (g *Group) Close() error {
 // errcode.Overloaded or errcode.Invalid the command is not applied; after any other error it may be. A command
 // whose ctx derives from AwaitLeadership's commits in that term or not at all. The caller must not modify command.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	return g.ProposeWithCallback(ctx, command, func() {})
+}
+
+// ProposeWithCallback is Propose, and calls onQueued once no later proposal can precede command in the log.
+func (g *Group) ProposeWithCallback(ctx context.Context, command []byte, onQueued func()) (any, error) {
 	if len(command) == 0 || len(command) > MaxCommandBytes {
 		return nil, errcode.Errorf(errcode.Invalid, "command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
 	}
 	start, reply := time.Now(), make(outcomeChannel, 1)
 	select {
 	case g.proposals <- queuedProposal{ctx, proposal{command, reply.sendOutcome}}:
+		onQueued()
 	default:
 		return nil, errOverloaded
 	}

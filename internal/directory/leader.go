@@ -66,6 +66,8 @@ type leader struct {
 	countReportLimiter *rate.Limiter
 	registers          *registerlayout.Coordinator
 	substitution       *substitution.Coordinator
+
+	pushSequencer sitesync.PushSequencer
 }
 
 func (d *Directory) leadTerm(term context.Context) {

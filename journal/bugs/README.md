@@ -4,7 +4,6 @@ Models found, fixed and checked all of these.
 
 ## Open
 
-- [The feed of deletes answers 410 after concurrent deletes in the other site](deletes/reordered-pushes-break-feed.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503](transport/window-exceeds-slow-link.md)
@@ -36,6 +35,7 @@ Models found, fixed and checked all of these.
 ## Fixed
 
 - [After a restore, `erasure-status` said `erased` while an unacknowledged duplicate was live](deletes/erased-despite-restore.md)
+- [The feed of deletes answered 410 after concurrent deletes in the other site](deletes/reordered-pushes-break-feed.md)
 - [The S3 key of a taken-down object answered 503 for ever](deletes/takedown-leaves-name.md)
 - [After both sites lost writes of names, the table served what was left](directory/both-sites-lose-names-silently.md)
 - [The refill of a restarted node ended without the only holder of a value](uploads/refill-skips-last-holder.md)

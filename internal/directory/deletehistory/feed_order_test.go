@@ -4,11 +4,14 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestFeedHasNoGapAfterReorderedPushes(t *testing.T) {
@@ -24,12 +27,23 @@ func TestFeedHasNoGapAfterReorderedPushes(t *testing.T) {
 		require.Len(t, records.DeleteRecords, 1)
 		pushes = append(pushes, state.ImportSyncRecords{Sender: f.sites[1].MustGetMeta().GetIdentity(), SyncRecords: records})
 	}
-	for _, push := range slices.Backward(pushes) {
+	proposals := make(chan state.ImportSyncRecords, len(pushes))
+	synctest.Test(t, func(t *testing.T) {
+		var sequencer sitesync.PushSequencer
+		for _, push := range slices.Backward(pushes) {
+			go func() {
+				assert.NoError(t, sequencer.CommitPush(t.Context(), metadata.SyncBatch(push), 0, func(onQueued func()) error {
+					proposals <- push
+					onQueued()
+					return nil
+				}))
+			}()
+			synctest.Wait()
+		}
+	})
+	close(proposals)
+	for push := range proposals {
 		f.sites[0].MustApply(push)
 	}
-	ids, hasGap := f.readFeed(0)
-	knownbug.ExpectFailure(t, "reordered-pushes-break-feed", func(t require.TestingT) {
-		require.False(t, hasGap)
-		require.Equal(t, expected, ids)
-	})
+	f.requireFeed(0, expected...)
 }

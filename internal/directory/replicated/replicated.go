@@ -160,11 +160,16 @@ func (s *State) AddObserver(observer Observer) (remove func()) {
 
 // Propose commits a command. It returns a rejection as an error.
 func (s *State) Propose(ctx context.Context, command state.Command) (state.Result, error) {
+	return s.ProposeWithCallback(ctx, command, func() {})
+}
+
+// ProposeWithCallback is Propose, and calls onQueued once no later proposal can precede command in the log.
+func (s *State) ProposeWithCallback(ctx context.Context, command state.Command, onQueued func()) (state.Result, error) {
 	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, s.getCommandTime(command))
 	if err != nil {
 		return state.Result{}, err
 	}
-	applied, err := s.Group.Propose(ctx, entry)
+	applied, err := s.Group.ProposeWithCallback(ctx, entry, onQueued)
 	if err != nil {
 		return state.Result{}, fmt.Errorf("commit %T: %w", command, err)
 	}

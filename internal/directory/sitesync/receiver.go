@@ -17,7 +17,7 @@ import (
 )
 
 // ImportSyncRecords serves protocol.PushSyncRecords, and returns the sync records that it committed. A request without new sync records causes no commit.
-func ImportSyncRecords(ctx context.Context, local *replicated.State, request metadata.SyncBatch) (response protocol.PushSyncRecordsResponse, added metadata.SyncRecords, err error) {
+func ImportSyncRecords(ctx context.Context, local *replicated.State, sequencer *PushSequencer, request metadata.SyncBatch) (response protocol.PushSyncRecordsResponse, added metadata.SyncRecords, err error) {
 	isChanged, err := local.GetMeta().CheckPeer(request.Sender)
 	if err == nil {
 		err = local.CheckPeerMarks(ctx, request.Sender)
@@ -33,7 +33,7 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, request met
 		request.SyncRecords, err = local.SelectNewSyncRecords(request.SyncRecords)
 	}
 	if err == nil && (isChanged || request.Page != nil || !request.SyncRecords.IsEmpty()) {
-		if _, err = local.Propose(ctx, state.ImportSyncRecords(request)); err == nil {
+		if err = commitBatch(ctx, local, sequencer, request); err == nil {
 			err = local.Group.AwaitAppliedQuorum(ctx)
 		}
 	}
@@ -42,6 +42,21 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, request met
 	}
 	meta := local.GetMeta()
 	return protocol.PushSyncRecordsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.SyncRecords, nil
+}
+
+func commitBatch(ctx context.Context, local *replicated.State, sequencer *PushSequencer, request metadata.SyncBatch) error {
+	var summary state.HistorySummary
+	err := local.View(func(view state.View) (err error) {
+		summary, err = view.GetHistorySummary()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return sequencer.CommitPush(ctx, request, summary.FeedHeads[request.Sender.Incarnation.GetSite()].Sequence, func(onQueued func()) error {
+		_, err := local.ProposeWithCallback(ctx, state.ImportSyncRecords(request), onQueued)
+		return err
+	})
 }
 
 // reconcileExpiredSummaries edits the records of expiring volumes that one site has dropped. A summary has neither the

@@ -67,7 +67,7 @@ func (s *Sender) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, _, err := ImportSyncRecords(ctx, s.local, metadata.SyncBatch{Sender: response.Receiver}); err != nil {
+	if _, _, err := ImportSyncRecords(ctx, s.local, &PushSequencer{}, metadata.SyncBatch{Sender: response.Receiver}); err != nil {
 		return fmt.Errorf("accept the other site's directory: %w", err)
 	}
 	peer := response.Receiver

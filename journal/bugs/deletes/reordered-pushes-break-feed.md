@@ -1,9 +1,10 @@
-# The feed of deletes answers 410 after concurrent deletes in the other site.
+# The feed of deletes answered 410 after concurrent deletes in the other site.
 
-Status: open
+Status: fixed
 
 - **Found by:** a model's [recorded check](../../reviews/tenants-recorded-check.md), in both runs, within a second of overlapping deletes in site b.
-- **Cause:** pushes of the outbox are concurrent, so the receiver can apply them out of order. `indexHistoryRecord` takes the late record for one of another branch: it raises `LossUnixMilli`, and does not index the record.
-- **Effect:** that site refuses every earlier cursor, and those that began in the other site. No delete is skipped silently.
-- **Possible fix, not built:** index a record whose position is free, and advance the head only over consecutive positions. Scans, trims and abandoned branches need their own rule.
-- **Test:** `TestFeedHasNoGapAfterReorderedPushes`.
+- **Cause:** pushes of the outbox are concurrent, so the receiver could apply them out of order. `indexHistoryRecord` takes the late record for one of another branch: it raises `LossUnixMilli`, and does not index the record.
+- **Effect:** that site refused every earlier cursor, and those that began in the other site. No delete was skipped silently.
+- **Fix:** the receiving leader's `PushSequencer` proposes a push only after the preceding delete record is queued, so commits still overlap. After 1 s it refuses the push, and the sender repeats its unconfirmed entries. If the same record times out again, the push commits, and the feed answers 410. So two losses of one push in a row, or a proposal that is dropped after it was queued, can still cause a needless 410.
+- **Not chosen:** advancing the head only over consecutive positions. A record that a rollback has lost would stop the feed without an error.
+- **Test:** `TestFeedHasNoGapAfterReorderedPushes`, which now passes the pushes through the sequencer, and `TestPushWithoutPredecessorIsRefusedOnce`.
