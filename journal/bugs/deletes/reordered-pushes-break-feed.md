@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** the receiving leader's `PushSequencer` proposes a push only after the preceding delete record is queued, so commits still overlap. After 1 s it refuses the push, and the sender repeats its unconfirmed entries. If the same record times out again, the push commits, and the feed answers 410. So two losses of one push in a row, or a proposal that is dropped after it was queued, can still cause a needless 410.
 - **Not chosen:** advancing the head only over consecutive positions. A record that a rollback has lost would stop the feed without an error.
 - **Test:** `TestFeedHasNoGapAfterReorderedPushes`, which now passes the pushes through the sequencer, and `TestPushWithoutPredecessorIsRefusedOnce`.
+- **On a cluster:** 64 clients uploaded and deleted in both sites for 15 s. Without the fix, the feeds answered 410 41 times in 14,761 deletes (one run). With it, they never did, and both had all 9,276 and 12,943 deletes of two runs. The load of the machine differed, so the runs do not compare speed.
