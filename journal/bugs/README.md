@@ -4,6 +4,8 @@ Models found, fixed and checked all of these.
 
 ## Open
 
+- [After two gateways crashed, a keyed or signed upload's duplicate outlasts its delete](uploads/unreported-winner-keeps-duplicate.md)
+- [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503](transport/window-exceeds-slow-link.md)
@@ -34,6 +36,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [`substitute-site --check` gave no warning although only the replaced site had the old objects](operations/substitution-check-ignores-resync.md)
 - [After a restore, `erasure-status` said `erased` while an unacknowledged duplicate was live](deletes/erased-despite-restore.md)
 - [The feed of deletes answered 410 after concurrent deletes in the other site](deletes/reordered-pushes-break-feed.md)
 - [The S3 key of a taken-down object answered 503 for ever](deletes/takedown-leaves-name.md)

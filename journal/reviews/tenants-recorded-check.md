@@ -33,8 +33,8 @@ All 41 S3 calls were refused too, including copies and multipart IDs. `/metrics`
 
 - In both runs site a's feed began to answer `410 feed_gap`, after 323 and 290 s, without a restore, rollback or rebuild. Site b's did not. [Reordered pushes](../bugs/deletes/reordered-pushes-break-feed.md) reproduce it.
   In run 1 the reader, which ignored the 410, ended without 14 deletes.
-- About 80 s after run 1's load, usage was marked accurate with 174 objects for a tenant that had 183. Its bytes were within 0.6%. Later values were not recorded.
-- Four keyed or signed uploads had a live duplicate at the end.
+- About 80 s after run 1's load, usage was marked accurate with 174 objects for a tenant that had 183. Its bytes were within 0.6%. Later values were not recorded. [Repeats of failed uploads](../bugs/directory/small-tenant-usage-is-wrong.md) reproduce it.
+- Four keyed or signed uploads had a live duplicate at the end. [Two crashes](../bugs/uploads/unreported-winner-keeps-duplicate.md) have that effect.
 
 ## Not covered
 

@@ -6,8 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // Needle 1 was revoked and discarded, needle 0 was acknowledged, and holders with old logs name needle 1 again.
@@ -67,4 +70,23 @@ func TestWinnerWhoseRecordMayBeMissingDeletesNoDuplicate(t *testing.T) {
 			require.Empty(t, undecided)
 		})
 	}
+}
+
+// Needle 1 was acknowledged, and its writer crashed before it reported that.
+func TestDeleteOfAnUnreportedWinnerDiscardsItsDuplicate(t *testing.T) {
+	f := newFixture(t)
+	f.sendReport(1, keyedOrigin, 0)
+	f.gateway.Process++
+	f.sealVolume(2, 0)
+	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
+	require.NoError(t, f.recorder.findWinners(t.Context()))
+	clientDelete := state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)})
+	clientDelete.Requests = []metadata.DeleteRequest{{IDs: objectid.AppendUnsigned(nil, objectid.FromHeader(f.getHeader(1)))}}
+	f.local.MustApply(clientDelete)
+	require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+	tombstones, err := f.local.GetTombstones(f.volume, 0)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "unreported-winner-keeps-duplicate", func(t require.TestingT) {
+		require.Equal(t, []uint32{0, 1}, tombstones.ToArray())
+	})
 }

@@ -106,6 +106,10 @@ func (c *Coordinator) checkStandby(ctx context.Context, standby protocol.Standby
 	case standby.CallbackProblem != "":
 		return report, fmt.Errorf("it cannot call site %s: %s", c.Directory.Site, standby.CallbackProblem)
 	}
+	if resync := c.DescribeSite().Resync; resync != nil {
+		report.Warnings = append(report.Warnings, fmt.Sprintf("site %s has yet to copy %d volumes from site %s; after the switch they are unreadable until that site's old disks are reused",
+			c.Directory.Site, resync.VolumeCount, c.Directory.Site.GetPeer()))
+	}
 	for _, member := range standby.Status.Directory.Members {
 		if err := c.checkBuild(member.Build); !member.Live {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("directory member %s is down", member.Name))
