@@ -17,6 +17,7 @@ const (
 	Version2 Version = 2
 	Version3 Version = 3
 	Version4 Version = 4
+	Version5 Version = 5
 )
 
 // The versions that this build supports.
@@ -25,7 +26,7 @@ const (
 	OldestVersion = Version1
 	// OldestWritableVersion is the first whose builds may run beside this one. A new directory starts at it.
 	OldestWritableVersion = Version3
-	NewestVersion         = Version4
+	NewestVersion         = Version5
 )
 
 // Build describes the program that a process runs.

@@ -12,9 +12,9 @@ import (
 )
 
 // The releases of the cluster versions.
-const version1Commit, version2Commit, version3Commit = "973e8bc", "4475eda", "0bd3ce0"
+const version1Commit, version2Commit, version3Commit, version4Commit = "973e8bc", "4475eda", "0bd3ce0", "45d35b1d"
 
-var version1Build, version2Build, version3Build Build
+var version1Build, version2Build, version3Build, version4Build Build
 
 // NewMutatedBuild returns the released binary with changed sources.
 func NewMutatedBuild(mutations ...Mutation) *Build { return &Build{mutations: mutations} }
@@ -27,6 +27,9 @@ func GetVersion2Build(t testing.TB) *Build { return compileRelease(t, &version2B
 
 // GetVersion3Build returns the release of cluster version 3.
 func GetVersion3Build(t testing.TB) *Build { return compileRelease(t, &version3Build, version3Commit) }
+
+// GetVersion4Build returns the release of cluster version 4.
+func GetVersion4Build(t testing.TB) *Build { return compileRelease(t, &version4Build, version4Commit) }
 
 // WaitForNewestVersion waits until the gateways know of its commit, which follows the start of a cluster by about a second.
 func (c *Cluster) WaitForNewestVersion(gateways ...clusterfile.Process) {

@@ -39,13 +39,22 @@ func startReleasedCluster(t *testing.T, build *harness.Build) (c *harness.Cluste
 }
 
 func TestRollingUpgradeFromVersion3AndItsRollbackFailNoRequest(t *testing.T) {
-	c, requireIntact := startReleasedCluster(t, harness.GetVersion3Build(t))
+	requireRollingUpgrade(t, harness.GetVersion3Build(t), cluster.Version3)
+}
+
+func TestRollingUpgradeFromVersion4AndItsRollbackFailNoRequest(t *testing.T) {
+	requireRollingUpgrade(t, harness.GetVersion4Build(t), cluster.Version4)
+}
+
+// requireRollingUpgrade upgrades a cluster of the released build under load, with a partial rollback before the commit.
+func requireRollingUpgrade(t *testing.T, released *harness.Build, releasedVersion cluster.Version) {
+	c, requireIntact := startReleasedCluster(t, released)
 	c.SetExecutable(harness.ReleaseBuild.GetExecutable(t))
 	c.WaitUntilRecovered()
 	firstIndex := len(c.GetEvents())
 	c.RestartAllUnderLoad(func() {
-		waitForObstacle(c, cluster.SiteB, cluster.Version3, "node b-node-0 runs build")
-		for _, build := range []*harness.Build{harness.GetVersion3Build(t), harness.ReleaseBuild} {
+		waitForObstacle(c, cluster.SiteB, releasedVersion, "node b-node-0 runs build")
+		for _, build := range []*harness.Build{released, harness.ReleaseBuild} {
 			c.SetExecutable(build.GetExecutable(t))
 			c.RestartSafely(slices.Concat(c.Sites[0].Directory, c.Sites[0].Nodes[1:], c.Sites[1].Nodes[1:2])...)
 		}
@@ -75,7 +84,9 @@ func TestClusterOfVersion2TakesNoUploadUntilItsLastNodeIsUpgraded(t *testing.T) 
 
 func TestBackupOfAReleaseIsRestored(t *testing.T) {
 	t.Parallel()
-	for name, getBuild := range map[string]func(testing.TB) *harness.Build{"version 2": harness.GetVersion2Build, "version 3": harness.GetVersion3Build} {
+	for name, getBuild := range map[string]func(testing.TB) *harness.Build{
+		"version 2": harness.GetVersion2Build, "version 3": harness.GetVersion3Build, "version 4": harness.GetVersion4Build,
+	} {
 		t.Run(name, func(t *testing.T) {
 			c, requireIntact := startReleasedCluster(t, getBuild(t))
 			restoreBackupOf(c, getBuild(t))
