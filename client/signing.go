@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -22,7 +23,8 @@ type UploadLimits struct {
 	// Site, "a" or "b", is where the upload will probably arrive, which saves it two round trips between the sites.
 	// It may be empty. CreateUploadURL ignores it, and takes the site of its gateway.
 	Site string
-	// Tenant is the owner of SignUploadURL's secret, or empty for the default tenant. CreateUploadURL takes that of its token.
+	// Tenant is the owner of SignUploadURL's secret, or empty for the default tenant. CreateUploadURL takes that of its token,
+	// and fails if Tenant names another.
 	Tenant string
 }
 
@@ -82,7 +84,18 @@ func (c *Client) CreateUploadURL(ctx context.Context, limits UploadLimits, ttl t
 	if limits.ObjectTTL != 0 {
 		path += fmt.Sprint("&object_ttl=", roundUpToSeconds(limits.ObjectTTL))
 	}
-	return c.fetchSignedURL(ctx, path)
+	signedPath, err := c.fetchSignedURL(ctx, path)
+	if err != nil || limits.Tenant == "" {
+		return signedPath, err
+	}
+	parsed, err := url.Parse(signedPath)
+	if err != nil {
+		return "", err
+	}
+	if tenant := cmp.Or(parsed.Query().Get("tenant"), cluster.DefaultTenantName); tenant != limits.Tenant {
+		return "", fmt.Errorf("haystore: the token belongs to tenant %q, expected %q", tenant, limits.Tenant)
+	}
+	return signedPath, nil
 }
 
 func (c *Client) fetchSignedURL(ctx context.Context, path string) (string, error) {

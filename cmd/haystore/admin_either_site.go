@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
 )
+
+// errPartialChange comes with the result of the one site that has committed a change.
+var errPartialChange = errors.New("only one site has the change")
 
 // readFromEitherSite returns the first answer, so that a dark site does not delay it.
 func readFromEitherSite[Result any](ctx context.Context, session *adminSession, read func(context.Context, cluster.Site) (Result, error)) (Result, error) {
@@ -32,8 +36,10 @@ func readFromEitherSite[Result any](ctx context.Context, session *adminSession, 
 	return <-results, err
 }
 
-// changeInEitherSite sends a repeatable change to each site, since the link may be cut, and succeeds once one has committed it.
+// changeInEitherSite sends a repeatable change to each site, since the link may be cut, and returns once one has committed it.
+// The error wraps errPartialChange if the other may lack it.
 func changeInEitherSite[Result any](ctx context.Context, session *adminSession, change func(cluster.Site) (_ Result, isInBothSites bool, _ error)) (result Result, _ error) {
+	var partialErr error
 	err := admin.PollUntil(ctx, func() (bool, error) {
 		var outcomes [2]struct {
 			result        Result
@@ -49,12 +55,12 @@ func changeInEitherSite[Result any](ctx context.Context, session *adminSession, 
 		for _, site := range session.sites {
 			if own, peer := outcomes[site], outcomes[site.GetPeer()]; own.err == nil {
 				if result = own.result; !own.isInBothSites && peer.err != nil {
-					fmt.Fprintf(session.progress, "warning: site %s gets the change only once site %s reaches it: %v\n", site.GetPeer(), site, peer.err)
+					partialErr = fmt.Errorf("%w: site %s gets it only once site %s reaches it: %w", errPartialChange, site.GetPeer(), site, peer.err)
 				}
 				return true, nil
 			}
 		}
 		return false, err
 	})
-	return result, err
+	return result, cmp.Or(err, partialErr)
 }

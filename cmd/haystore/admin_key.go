@@ -37,6 +37,10 @@ func newCreateKeyCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 			change, err := session.client.CreateKey(ctx, site, request)
 			return change, change.IsInBothSites, err
 		})
+		if errors.Is(err, errPartialChange) { // a repeat would create another key
+			fmt.Fprintln(session.progress, "warning:", err)
+			err = nil
+		}
 		if err == nil && *printsJSON {
 			return writeIndentedJSON(session.output, change)
 		}
@@ -80,8 +84,8 @@ func newRevokeKeyCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 			change, err := session.client.RevokeKey(ctx, site, accessKey)
 			return change, change.IsInBothSites, err
 		})
-		if err == nil && *printsJSON {
-			return writeIndentedJSON(session.output, change)
+		if (err == nil || errors.Is(err, errPartialChange)) && *printsJSON {
+			return errors.Join(err, writeIndentedJSON(session.output, change))
 		}
 		return session.reportResult(err, "revoked key %s of tenant %s; gateways refuse it within 60 s", change.AccessKey, change.Tenant)
 	})

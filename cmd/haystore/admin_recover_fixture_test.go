@@ -38,12 +38,13 @@ type loggedDelete struct {
 
 // recoveryFixture serves the admin API of two sites. Each has a real directory state, and the log of one gateway, a-0 or b-0.
 type recoveryFixture struct {
-	t           *testing.T
-	client      clientFixture
-	url         string
-	directories [2]*statetest.Machine
-	key         cluster.Key
-	logs        [2][]loggedDelete
+	t                 *testing.T
+	client            clientFixture
+	url               string
+	directories       [2]*statetest.Machine
+	key               cluster.Key
+	tenantsBySequence map[int]cluster.TenantID
+	logs              [2][]loggedDelete
 	// checkpoints has the times of each log's entries that the other gateway knows. Only a build of cluster version 3 asks for them.
 	checkpoints [2][]time.Time
 	downGateway string
@@ -64,6 +65,9 @@ func newRecoveryFixture(t *testing.T, version cluster.Version) *recoveryFixture 
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/admin/sites/{site}/nodes/{name}/delete-searches", f.serveLogSearch)
 	mux.HandleFunc("/v1/admin/sites/{site}/delete-searches", f.serveHistorySearch)
+	mux.HandleFunc("/v1/admin/sites/{site}/tenants", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `[{"name": "default"}, {"name": "chat", "id": 7}]`)
+	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		const format = `{"name": %q, "cluster_version": {"committed": %d}, "rebuilt_unix": %d, "nodes": [{"name": "%[1]s-0", "url": "url"}]}`
 		metaA, metaB := f.directories[0].MustGetMeta(), f.directories[1].MustGetMeta()
@@ -77,7 +81,7 @@ func newRecoveryFixture(t *testing.T, version cluster.Version) *recoveryFixture 
 
 func (f *recoveryFixture) getID(sequence int) objectid.ID {
 	key := cluster.NeedleKey{Volume: cluster.NewVolumeID(f.key.GetIncarnation(), 1), Sequence: cluster.Sequence(sequence)}
-	return objectid.NewSigner(f.key).Sign(objectid.ID{Needle: key, MediaCode: 1, ExpiresUnix: uint32(sequence%2) * math.MaxUint32})
+	return objectid.NewSigner(f.key).Sign(objectid.ID{Needle: key, Tenant: f.tenantsBySequence[sequence], MediaCode: 1, ExpiresUnix: uint32(sequence%2) * math.MaxUint32})
 }
 
 // importBatch does what sitesync.ImportSyncRecords does.

@@ -93,10 +93,10 @@ func newSetTenantCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 			change, err := session.client.UpdateTenant(ctx, site, arguments[0], settings)
 			return change, change.IsInBothSites, err
 		})
-		if err != nil {
+		if err != nil && !errors.Is(err, errPartialChange) {
 			return err
 		}
-		return session.printTenantChange(change, *printsJSON)
+		return errors.Join(err, session.printTenantChange(change, *printsJSON))
 	})
 }
 

@@ -129,6 +129,7 @@ func newRecoverObjectsCommand(flags *adminFlags) *cobra.Command {
 	var (
 		since, before time.Time
 		tokenName     string
+		tenantName    string
 		isDryRun      bool
 	)
 	command := &cobra.Command{
@@ -140,10 +141,14 @@ output: each run makes new copies.`,
 	command.Flags().Var(&timeFlag{Time: &since}, "since", "the objects deleted at or after this time (RFC 3339), UTC date or age (such as 2h)")
 	command.Flags().Var(&timeFlag{Time: &before}, "before", "with --since: only objects deleted before this time, date or age")
 	command.Flags().StringVar(&tokenName, "deleted-by", "", "with --since: only objects deleted by the token of this `name`")
+	command.Flags().StringVar(&tenantName, "tenant", "", "with --since: only objects of the tenant of this `name`")
 	command.Flags().BoolVarP(&isDryRun, "dry-run", "n", false, "print the old IDs, and store nothing")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {
-		if since.IsZero() == (len(arguments) == 0) || since.IsZero() && (!before.IsZero() || tokenName != "") {
+		if since.IsZero() == (len(arguments) == 0) || since.IsZero() && (!before.IsZero() || tokenName != "" || tenantName != "") {
 			return errors.New("name either objects, or a time range with --since")
+		}
+		if command.Flags().Changed("tenant") && tenantName == "" {
+			return errors.New("--tenant is empty")
 		}
 		ids, err := readIDs(command, arguments)
 		if err != nil {
@@ -157,6 +162,10 @@ output: each run makes new copies.`,
 				return errors.New("--before must be later than --since")
 			}
 			ids, err = session.selectDeleted(ctx, protocol.HistorySearch{SinceUnixMilli: since.UnixMilli(), BeforeUnixMilli: before.UnixMilli(), TokenName: tokenName})
+			var tenantErr error
+			if ids, tenantErr = session.selectTenantObjects(ctx, ids, tenantName, tokenName); tenantErr != nil {
+				return tenantErr
+			}
 		}
 		slices.Sort(ids)
 		if ids = slices.Compact(ids); !isDryRun {

@@ -46,7 +46,7 @@ func newSignCommand() *cobra.Command {
 	flags.TextVar(&options.maxSize, "max-size", units.Bytes(0), "for an upload: the largest `size`; required")
 	flags.StringVar(&options.limits.ContentType, "content-type", "", "for an upload: the only permitted media `type`")
 	flags.DurationVar(&options.limits.ObjectTTL, "object-ttl", 0, "for an upload: let the object expire after this `duration`")
-	flags.StringVar(&options.limits.Tenant, "tenant", "", "for an upload with --secret-file: the `name` of the tenant whose URL secret that is")
+	flags.StringVar(&options.limits.Tenant, "tenant", "", "for an upload: the `name` of the tenant that owns the token or --secret-file")
 	return command
 }
 
@@ -54,6 +54,12 @@ func (o *signOptions) signPath(command *cobra.Command, subject string) (string, 
 	isUpload := subject == "upload"
 	if isUpload != command.Flags().Changed("max-size") || o.ttl <= 0 {
 		return "", errors.New(`--max-size is required for "upload" and only there, and --ttl must be positive`)
+	}
+	if !isUpload && o.limits != (client.UploadLimits{}) {
+		return "", errors.New(`--tenant, --content-type and --object-ttl apply only to "upload"`)
+	}
+	if command.Flags().Changed("tenant") && o.limits.Tenant == "" {
+		return "", errors.New("--tenant is empty")
 	}
 	o.limits.MaxSize = int64(o.maxSize)
 	if o.secretPath == "" {

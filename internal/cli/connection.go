@@ -19,6 +19,7 @@ import (
 type ConnectionFlags struct {
 	urls, fallbackURLs []string
 	token              string
+	isTokenFlagSet     func() bool
 	clusterPath, site  string
 	authorityPath      string
 }
@@ -29,13 +30,14 @@ func (f *ConnectionFlags) RegisterFlags(command *cobra.Command) {
 	flags.StringSliceVar(&f.urls, "url", nil, "gateway `URLs` of the nearest site, comma-separated ($HAYSTORE_URL)")
 	flags.StringSliceVar(&f.fallbackURLs, "fallback-url", nil, "gateway `URLs` of the other site")
 	flags.StringVar(&f.token, "token", "", "bearer token ($HAYSTORE_TOKEN)")
+	f.isTokenFlagSet = func() bool { return flags.Changed("token") }
 	flags.StringVar(&f.clusterPath, "cluster", "", "`path` of a cluster.json, instead of --url and --token ($HAYSTORE_CLUSTER)")
 	flags.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` of a private certificate authority to trust ($HAYSTORE_CA_FILE)")
 	flags.StringVar(&f.site, "site", "", "with --cluster: the nearest site (default: the first)")
 }
 
 // LoadCluster returns the cluster that the flags describe. The nearest site is first and has at least one node.
-// With --url, nodes have only a URL and a name (its host). An explicit token replaces both tokens.
+// With --url, nodes have only a URL and a name (its host). --token, or else $HAYSTORE_TOKEN, replaces both tokens.
 func (f *ConnectionFlags) LoadCluster() (cluster *clusterfile.Cluster, err error) {
 	if err := trustAuthority(cmp.Or(f.authorityPath, os.Getenv("HAYSTORE_CA_FILE"))); err != nil {
 		return nil, fmt.Errorf("--ca-file: %w", err)
@@ -45,13 +47,17 @@ func (f *ConnectionFlags) LoadCluster() (cluster *clusterfile.Cluster, err error
 		urls = strings.FieldsFunc(os.Getenv("HAYSTORE_URL"), func(r rune) bool { return r == ',' })
 		clusterPath = os.Getenv("HAYSTORE_CLUSTER")
 	}
-	token := f.token
+	token, hasToken := os.LookupEnv("HAYSTORE_TOKEN")
+	if f.isTokenFlagSet() {
+		token, hasToken = f.token, true
+	}
 	switch {
 	case len(urls) > 0 && clusterPath != "":
 		return nil, errors.New("set either --url or --cluster, not both")
 	case len(urls) > 0:
-		token = cmp.Or(token, os.Getenv("HAYSTORE_TOKEN"))
 		cluster, err = describeCluster(urls, f.fallbackURLs)
+	case clusterPath != "" && hasToken && token == "": // an unset variable must not select the default tenant
+		return nil, errors.New("--token or HAYSTORE_TOKEN is empty; omit it to use the cluster file's token")
 	case clusterPath != "":
 		cluster, err = loadClusterFile(clusterPath, f.site)
 	default:

@@ -271,7 +271,7 @@ func checkRevocationSurvivesCutAndRestore(t *testing.T, f *tenantFixture) {
 	f.SaveBackup()
 	f.uploadText(f.GetDescription().Token, "after the backup")
 	f.SetLinkCut([2]bool{true, true})
-	require.False(t, runAdminJSON[admin.KeyChange](f, "key", "revoke", leaked.AccessKey, "--only-site", "a").IsInBothSites)
+	f.GetShell().RequireRefusal("only one site has the change", "admin", "key", "revoke", leaked.AccessKey, "--only-site", "a")
 	f.waitForStatus(http.StatusUnauthorized, leaked.Secret, http.MethodGet, object, "")
 	_, err := f.newS3Client(leaked).ListBuckets(t.Context(), nil)
 	require.ErrorContains(t, err, "InvalidAccessKeyId")

@@ -20,10 +20,14 @@ const (
 // mistypedToken matches a token in quotes or brackets, after a name, before a separator, or in a list on one line.
 var mistypedToken = regexp.MustCompile(`^["'` + "`" + `<\[].*["'` + "`" + `>\]]$|^(?i:\w*(token|secret)s?[=:])|[,;]$|^[^,;]{16,}[,;][^,;]{16}`)
 
+// attributePattern matches a word that belongs after a token, even if its key is misspelled, as in "scope=read".
+var attributePattern = regexp.MustCompile(`^(?i:name|tenant|scope|priorit|rate)\pL{0,3}[=:]`)
+
 // ParseTokenFile returns the tokens in a file of lines "TOKEN [name=NAME] [tenant=NAME] [scopes=A,B] [priority=batch] [rate=N]".
 // Blank lines and comments that start with "#" are ignored. With an error, which never quotes a line,
-// it still returns the valid lines.
+// it still returns the valid lines, apart from one that precedes a line of attributes, which may be its own.
 func ParseTokenFile(content []byte) (tokens []Token, firstError error) {
+	var previousSecret string
 	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
 		words := strings.Fields(line)
 		if comment := slices.IndexFunc(words, func(word string) bool { return word[0] == '#' }); comment >= 0 {
@@ -32,6 +36,12 @@ func ParseTokenFile(content []byte) (tokens []Token, firstError error) {
 		if len(words) == 0 {
 			continue
 		}
+		if attributePattern.MatchString(words[0]) {
+			firstError = cmp.Or(firstError, fmt.Errorf("line %d: it starts with an attribute; write the token first, and its attributes on the same line", index+1))
+			tokens = slices.DeleteFunc(tokens, func(other Token) bool { return other.Secret == previousSecret })
+			continue
+		}
+		previousSecret = words[0]
 		token, err := parseToken(words[0], words[1:])
 		if slices.ContainsFunc(tokens, func(other Token) bool { return other.Secret == token.Secret && other != token }) {
 			err = cmp.Or(err, errors.New("an earlier line has the same token with other attributes"))

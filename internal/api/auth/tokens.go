@@ -23,7 +23,7 @@ type Scope uint8
 const (
 	ScopeUpload Scope = 1 << iota
 	ScopeDelete
-	// ScopeSign permits signed read URLs, and together with ScopeUpload signed upload URLs.
+	// ScopeSign permits signed read and upload URLs. A presigned S3 URL also needs the scope of its operation.
 	ScopeSign
 	// ScopeRead permits reads where they need a signature.
 	ScopeRead

@@ -48,6 +48,17 @@ func TestTokenAttributes(t *testing.T) {
 	}
 }
 
+func TestAttributeAtTheStartOfALineIsNoToken(t *testing.T) {
+	intact, wrapped := GenerateToken(), GenerateToken()
+	for _, line := range []string{"scopes=upload,read", " name=thumbnail-resizer rate=5", "\tTenant=photo-library", "scope=upload,delete", "rate=1000000.000000", "priority=batch"} {
+		tokens, err := ParseTokenFile([]byte(intact + "\n" + wrapped + "\n" + line))
+		require.ErrorContains(t, err, "line 3: it starts with an attribute")
+		require.Equal(t, []Token{newToken(intact)}, tokens, "the wrapped line must not leave its token every scope")
+	}
+	_, err := ParseTokenFile([]byte("cGFkZGVkIGJhc2U2NCB0b2tlbg=="))
+	require.NoError(t, err)
+}
+
 func FuzzParseTokenFile(f *testing.F) {
 	f.Add("0123456789abcdef name=a scopes=read\n")
 	f.Fuzz(func(t *testing.T, content string) {

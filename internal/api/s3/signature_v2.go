@@ -15,8 +15,40 @@ import (
 
 const parameterV2AccessKey = "AWSAccessKeyId"
 
-// verifyV2URL checks a URL with Signature Version 2, which boto3 presigns unless it is configured otherwise. That
-// version signs only known parameters. Here all count as signed, so none can be added to a URL.
+// isV2Parameter reports whether name is one that Signature Version 2 signs. The signed text joins decoded names and
+// values, so only a closed set of names makes it unambiguous.
+func isV2Parameter(name string) bool {
+	return slices.Contains([]string{
+		"acl", "partNumber", "tagging", "uploadId", "uploads", "versionId",
+		overridePrefix + "cache-control", overridePrefix + "content-disposition", overridePrefix + "content-encoding",
+		overridePrefix + "content-language", overridePrefix + "content-type", overridePrefix + "expires",
+	}, name)
+}
+
+// hidesV2Parameter reports whether value has the same signed text as a shorter value followed by another parameter.
+func hidesV2Parameter(value string) bool {
+	return slices.ContainsFunc(strings.Split(value, "&")[1:], func(pair string) bool {
+		name, _, _ := strings.Cut(pair, "=")
+		return isV2Parameter(name)
+	})
+}
+
+// formatV2Resource returns the last line of the signed text.
+func (r *request) formatV2Resource() (string, error) {
+	resource, separator := escapePath(r.path), "?"
+	for _, name := range slices.Sorted(maps.Keys(r.query)) {
+		value := r.query[name]
+		if !isV2Parameter(name) || hidesV2Parameter(value) {
+			return "", newAccessDenied("Signature Version 2 cannot sign query parameter %q with this value; use version 4", name)
+		}
+		if resource, separator = resource+separator+name, "&"; value != "" {
+			resource += "=" + value
+		}
+	}
+	return resource, nil
+}
+
+// verifyV2URL checks a URL with Signature Version 2, which boto3 presigns unless it is configured otherwise.
 func (r *request) verifyV2URL() (auth.Credential, error) {
 	credential, err := r.findCredential(r.query[parameterV2AccessKey])
 	if err != nil {
@@ -40,16 +72,9 @@ func (r *request) verifyV2URL() (auth.Credential, error) {
 			lines = append(lines, name+":"+r.header[name])
 		}
 	}
-	var pairs []string
-	for _, name := range slices.Sorted(maps.Keys(r.query)) {
-		if value := r.query[name]; value != "" {
-			name += "=" + value
-		}
-		pairs = append(pairs, name)
-	}
-	signedResource := escapePath(r.path)
-	if len(pairs) > 0 {
-		signedResource += "?" + strings.Join(pairs, "&")
+	signedResource, err := r.formatV2Resource()
+	if err != nil {
+		return credential, err
 	}
 	expected := computeHMAC(sha1.New, []byte(credential.Secret), strings.Join(append(lines, signedResource), "\n"))
 	if !hmac.Equal([]byte(signature), base64.StdEncoding.AppendEncode(nil, expected)) {

@@ -38,7 +38,7 @@ func (s *Service) ConfirmInUse(ctx context.Context, texts []string) ([]protocol.
 }
 
 // checkUnacknowledged covers the needles whose IDs may have reached no client, for the objects that are erased so far:
-// objects with the same size and checksum, the parts of uploads with the same size, and the chunks of the groups that links name.
+// objects with the same tenant, size and checksum, the parts of uploads with the same size, and the chunks of the groups that links name.
 func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) error {
 	erased := slices.DeleteFunc(slices.Clone(verified), func(id verifiedID) bool { return id.outcome.State != protocol.ObjectErased })
 	if len(erased) == 0 {
@@ -62,7 +62,7 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 	var candidates, owners []verifiedID
 	for _, owner := range erased {
 		matches := slices.DeleteFunc(slices.Clone(members[getContentGroup(owner.ID)]), func(id objectid.ID) bool {
-			return id.Needle == owner.Needle || id.Size != owner.Size || slices.Contains(members[newInUseLink(id).Object], id)
+			return id.Needle == owner.Needle || id.Size != owner.Size || id.Tenant != owner.Tenant || slices.Contains(members[newInUseLink(id).Object], id)
 		})
 		for _, group := range chunkGroups[owner.Needle] {
 			matches = append(matches, members[group]...)

@@ -36,6 +36,8 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 	}
 	owner, live, chunkGroup := newID(erasedVolume, 10), newID(liveVolume, 10), objects.NewChunkGroupID(7)
 	owner.Needle.Sequence = 0
+	foreign := live
+	foreign.Tenant = 7
 	newLinks := func(group cluster.NeedleKey, id objectid.ID) []metadata.CopyLink {
 		return []metadata.CopyLink{{Object: group, CopyID: id.FormatUnsigned()}}
 	}
@@ -59,6 +61,7 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 		"erased match":     {fakeOutcomes{links: newLinks(contentGroup, newID(erasedVolume, 10))}, ""},
 		"deleted match":    {fakeOutcomes{links: newLinks(contentGroup, newID(blockedVolume, 10))}, "injected obstacle"},
 		"other size":       {fakeOutcomes{links: newLinks(contentGroup, newID(liveVolume, 11))}, ""},
+		"other tenant":     {fakeOutcomes{links: newLinks(contentGroup, foreign)}, ""},
 		"live chunk":       {fakeOutcomes{links: newLinks(chunkGroup.Needle, newID(liveVolume, 5))}, "left a chunk"},
 		"erased chunk":     {fakeOutcomes{links: newLinks(chunkGroup.Needle, newID(erasedVolume, 5))}, ""},
 		"unread volume":    {fakeOutcomes{unsettled: protocol.UnsettledWriters{Obstacle: "still unread"}}, "still unread"},
