@@ -15,7 +15,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cli/backup"
 	"github.com/mipic/haystore/internal/cli/transfer"
-	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/protocol"
@@ -31,7 +31,9 @@ func newBackupCommand() *cobra.Command {
 		Long: `Save a directory's keys, volumes, tombstones and names. Whoever reads the file can forge object IDs.
 
 The other site need not be reachable. If this site's directory has no leader, the backup is read from the data_dir of
-this member, which must be stopped. That disk may be old, so such a backup never replaces an existing file.`,
+this member, which must be stopped. That disk may be old, so such a backup never replaces an existing file.
+
+The exit status is 1 if the backup may lack anything. The file then records that.`,
 	}
 	path := command.Flags().String("output", "", "`path` of the backup, which is replaced atomically")
 	_ = command.MarkFlagRequired("output")
@@ -52,56 +54,39 @@ this member, which must be stopped. That disk may be old, so such a backup never
 				appendNames = func(output io.Writer) (int, error) { return backup.AppendNamesFromDisk(settings.DataDirectory, output) }
 			}
 			var totals backup.Totals
-			var namesErr error
 			err := writeSecretFile(*path, func(output io.Writer) (err error) {
 				if totals, err = save(output); err != nil {
 					return err
 				}
 				// The table must not prevent a backup of the keys. Flush repeats any error of a write.
 				buffered := bufio.NewWriter(output)
-				totals.TableRowCount, namesErr = appendNames(buffered)
-				if _, err := os.Lstat(*path); err == nil && namesErr != nil {
-					return fmt.Errorf("%s is kept, because the new backup would lack names; choose another --output: %w", *path, namesErr)
+				var namesErr error
+				if totals.ClusterVersion >= cluster.Version4 {
+					totals.TableRowCount, namesErr = appendNames(buffered)
 				}
-				return buffered.Flush()
+				if namesErr != nil {
+					if _, err := os.Lstat(*path); err == nil {
+						return fmt.Errorf("%s is kept, because the new backup would lack names; choose another --output: %w", *path, namesErr)
+					}
+					totals.Omissions = append(totals.Omissions, fmt.Sprintf("it may lack names: %v", namesErr))
+				}
+				return errors.Join(backup.AppendEnd(buffered, totals.Omissions), buffered.Flush())
 			})
 			if err != nil {
 				return fmt.Errorf("back up %s: %w", source, err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Saved %d keys and %d volumes in %s, from %s.\n", totals.KeyCount, totals.VolumeCount, *path, source)
 			printTableRowCount(command.OutOrStdout(), totals)
-			if isRunning && namesErr == nil && !isAnswering(ctx, own, protocol.RecordBackup, protocol.Empty{}) {
+			printUnlistedSite(command.OutOrStdout(), totals)
+			if err := backup.CheckComplete(totals.Omissions); err != nil {
+				return fmt.Errorf("%w\nrepeat it, on another member if it is from a disk; \"restore\" takes this file only with --accept-incomplete", err)
+			}
+			if isRunning && !isAnswering(ctx, own, protocol.RecordBackup, protocol.Empty{}) {
 				fmt.Fprintln(command.OutOrStdout(), "The directory has not recorded this backup's time for its metrics, which needs a leader and cluster version 4.")
 			}
-			if totals.OmittedCommandCount > 0 {
-				fmt.Fprintf(command.OutOrStdout(), "Warning: the last %d commands of its log cannot be applied. Unless the other members are stuck too, back up one of them.\n", totals.OmittedCommandCount)
-			}
-			printUnlistedSite(command.OutOrStdout(), totals)
-			return errors.Join(reportUnreadTail(command.OutOrStdout(), totals.UnreadTail), reportMissingNames(command.OutOrStdout(), namesErr))
+			return nil
 		})
 	})
-}
-
-// reportMissingNames gives only a warning for a table that was read completely.
-func reportMissingNames(output io.Writer, cause error) error {
-	if errors.Is(cause, backup.ErrTableMerging) {
-		fmt.Fprintf(output, "Warning: the backup may lack names: %v.\n", cause)
-	} else if cause != nil {
-		return fmt.Errorf("the backup may lack names; repeat it, on another member if it is from a disk: %w", cause)
-	}
-	return nil
-}
-
-// reportUnreadTail returns an error unless tail is nil or is the normal result of a kill, which gives a warning.
-func reportUnreadTail(output io.Writer, tail *consensus.UnreadTail) error {
-	if tail == nil {
-		return nil
-	}
-	if !tail.MayBeRecycled {
-		return fmt.Errorf("the backup may lack committed entries: %s is unreadable from offset %d, because of corruption or a torn last write; back up another member, and use this file only if none succeeds", tail.Path, tail.Offset)
-	}
-	fmt.Fprintf(output, "Warning: the member did not close %s, and the bytes from offset %d cannot be verified. They resemble the file's earlier content; if they are corrupt records, the backup lacks those. Prefer a member that was stopped with SIGTERM.\n", tail.Path, tail.Offset)
-	return nil
 }
 
 func printTableRowCount(output io.Writer, totals backup.Totals) {
@@ -151,6 +136,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 	added := flags.StringSlice("add-store", nil, "`SITE=HOST:PORT`, the rpc_address of a store of this site that was added or moved after the backup")
 	skipped := flags.StringSlice("skip-store", nil, "`[SITE=]NAME` of a node that is down, has moved or lacks a disk")
 	omitsKeyless := flags.Bool("skip-keyless-volumes", false, "give up the volumes whose key neither the backup nor a gateway has")
+	acceptsIncomplete := flags.Bool("accept-incomplete", false, "restore a backup that may lack names or other records")
 	_, _ = command.MarkFlagRequired("input"), command.MarkFlagRequired("deleted")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		file, err := os.Open(*path)
@@ -158,7 +144,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 			return err
 		}
 		defer file.Close()
-		options := backup.RestoreOptions{File: file, SkippedStores: *skipped, OmitsKeylessVolumes: *omitsKeyless}
+		options := backup.RestoreOptions{File: file, SkippedStores: *skipped, OmitsKeylessVolumes: *omitsKeyless, AcceptsIncomplete: *acceptsIncomplete}
 		if options.Deleted, err = readObjectIDs(*deletedPath); err != nil {
 			return fmt.Errorf("--deleted: %w", err)
 		}

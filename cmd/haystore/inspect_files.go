@@ -46,7 +46,7 @@ func describeBackup(output io.Writer, path string) (sizeBytes int64, _ error) {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", store.Name, store.Endpoint.Site, store.Endpoint.Address)
 	}
 	sizeBytes, err = file.Seek(0, io.SeekCurrent)
-	return sizeBytes, errors.Join(err, table.Flush())
+	return sizeBytes, errors.Join(err, table.Flush(), backup.CheckComplete(header.Omissions))
 }
 
 // readTombstoneFile accepts a torn last frame, which a crash or a running store leaves.

@@ -29,6 +29,9 @@ func TestUnreadTailOfTheWriteAheadLogIsReported(t *testing.T) {
 	closed, earlier := encodeLogs(t)
 	end := len(closed) - walTrailerSize
 	directory := t.TempDir()
+	missing, err := findUnreadTail(directory)
+	require.NoError(t, err)
+	require.NotNil(t, missing, "no log")
 	findTail := func(content []byte) *UnreadTail {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "000007.log"), content, 0o600))
 		tail, err := findUnreadTail(directory)
@@ -36,14 +39,19 @@ func TestUnreadTailOfTheWriteAheadLogIsReported(t *testing.T) {
 		return tail
 	}
 	killed, closedRecycled, killedRecycled := closed[:end], slices.Concat(closed, earlier[len(closed):]), slices.Concat(closed[:end], earlier[end:])
-	for _, content := range [][]byte{nil, closed, killed, closedRecycled} {
+	for _, content := range [][]byte{closed, closedRecycled} {
 		require.Nil(t, findTail(content))
 	}
-	require.Equal(t, &UnreadTail{Path: filepath.Join(directory, "000007.log"), Offset: end, MayBeRecycled: true}, findTail(killedRecycled))
-	require.True(t, findTail(earlier).MayBeRecycled)
-	require.False(t, findTail(killed[:end-100]).MayBeRecycled, "truncated record")
+	for _, content := range [][]byte{killed, killedRecycled} {
+		require.Equal(t, &UnreadTail{Path: filepath.Join(directory, "000007.log"), Offset: end}, findTail(content))
+	}
+	require.NotNil(t, findTail(earlier))
+	require.NotNil(t, findTail(nil))
+	require.NotNil(t, findTail(killed[:end-100]), "truncated record")
 
+	const walBlockSize, walChunkHeaderSize = 32 << 10, 19
 	lastHeaderOffset := end - 600 - walChunkHeaderSize
+	require.NotNil(t, findTail(closed[:lastHeaderOffset]), "truncated between two records")
 	for _, content := range [][]byte{closed, killed, closedRecycled, killedRecycled} {
 		for name, corrupt := range map[string]func([]byte){
 			"bit flip 28 KB before the end":    func(log []byte) { log[end-28000] ^= 1 },
@@ -55,9 +63,7 @@ func TestUnreadTailOfTheWriteAheadLogIsReported(t *testing.T) {
 		} {
 			corrupted := slices.Clone(content)
 			corrupt(corrupted)
-			tail := findTail(corrupted)
-			require.NotNil(t, tail, name)
-			require.False(t, tail.MayBeRecycled, name)
+			require.NotNil(t, findTail(corrupted), name)
 		}
 	}
 }

@@ -64,12 +64,14 @@ func (l *leader) listVolumes(ctx context.Context, request protocol.ListVolumesRe
 	return response, err
 }
 
-func (l *leader) scanSyncRecords(ctx context.Context, start metadata.ScanPosition) (response protocol.ScanSyncRecordsResponse, err error) {
-	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
+func (l *leader) scanSyncRecords(ctx context.Context, request protocol.ScanSyncRecordsRequest) (response protocol.ScanSyncRecordsResponse, err error) {
+	if meta, err := l.state.AwaitImportedBarrier(ctx); err != nil {
+		return response, err
+	} else if err := request.CheckBuild(meta.ClusterVersion); err != nil {
 		return response, err
 	}
 	err = l.state.View(func(view state.View) error {
-		response.SyncRecords, response.End, err = view.ReadScanPage(start, scanPageBytes)
+		response.SyncRecords, response.End, err = view.ReadScanPage(request.ScanPosition, scanPageBytes)
 		return err
 	})
 	return response, err

@@ -2,18 +2,34 @@ package protocol
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Calls of backups and restores, since cluster version 3.
 var (
 	// ScanSyncRecords returns a page of a full scan, from a linearizable read.
-	ScanSyncRecords = NewDirectoryMethod[metadata.ScanPosition, ScanSyncRecordsResponse]("ScanSyncRecords", AllowLocalDirectory|LeaderOnly)
+	ScanSyncRecords = NewDirectoryMethod[ScanSyncRecordsRequest, ScanSyncRecordsResponse]("ScanSyncRecords", AllowLocalDirectory|LeaderOnly)
 	// ListGatewayRecords returns a gateway's keys and a page of its acknowledged deletes. It needs no directory.
 	ListGatewayRecords = NewNodeMethod[ListGatewayRecordsRequest, GatewayRecords]("ListGatewayRecords", AllowDirectories)
 	// CheckVolumesKnown succeeds if no store of the receiver's site may hold a volume that the caller lacks.
 	CheckVolumesKnown = NewDirectoryMethod[Empty, Empty]("CheckVolumesKnown", AllowRemoteDirectory|LeaderOnly)
 )
+
+// ScanSyncRecordsRequest selects a page.
+type ScanSyncRecordsRequest struct {
+	metadata.ScanPosition
+	// NewestVersion is the newest cluster version that the caller's build supports. It is zero before version 5.
+	NewestVersion cluster.Version `cbor:"NewestVersion,omitempty"`
+}
+
+// CheckBuild refuses a caller that would drop records of the committed version from its backup.
+func (r ScanSyncRecordsRequest) CheckBuild(committed cluster.Version) error {
+	if committed > max(r.NewestVersion, cluster.Version4) {
+		return errcode.Errorf(errcode.Invalid, "this haystore binary does not support cluster version %d, so its backup would be incomplete: run the upgraded one", committed)
+	}
+	return nil
+}
 
 // ScanSyncRecordsResponse has the sync records up to End.
 type ScanSyncRecordsResponse struct {

@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +12,8 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
 )
+
+var errNoTable = errors.New("this member has no copy of the name table")
 
 // scanRows serves protocol.ScanTable. It needs no verified history, as the directory's backup does not.
 func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.TableBackupPage, err error) {
@@ -36,12 +37,12 @@ func readBackupPage(view state.View, start []byte) (page protocol.TableBackupPag
 	return page, err
 }
 
-// ReadStoppedMember passes read the equivalent of protocol.ScanTable for a stopped directory member's data directory,
-// if it has a table. The rows include those of the whole log, because any of its writes may have been acknowledged.
+// ReadStoppedMember passes read the equivalent of protocol.ScanTable for a stopped directory member's data directory.
+// The rows include those of the whole log, because any of its writes may have been acknowledged.
 func ReadStoppedMember(parentDirectory string, read func(readPage func(start []byte) (protocol.TableBackupPage, error)) error) error {
 	path, exists := findDataDirectory(parentDirectory)
 	if !exists {
-		return nil
+		return errNoTable
 	}
 	err := consensus.ReadStoppedMember(path, func(member consensus.StoppedMember) error {
 		machine := state.Machine{NotifyCommit: func() {}}
@@ -56,15 +57,13 @@ func ReadStoppedMember(parentDirectory string, read func(readPage func(start []b
 		err := read(func(start []byte) (protocol.TableBackupPage, error) {
 			return readBackupPage(state.View{Reader: member.State}, start)
 		})
-		if tail := member.UnreadTail; err == nil && tail != nil && !tail.MayBeRecycled {
-			return fmt.Errorf("%s is unreadable from offset %d", tail.Path, tail.Offset)
+		if err == nil && member.UnreadTail != nil {
+			return member.UnreadTail
 		}
 		return err
 	})
 	if errors.Is(err, consensus.ErrNoState) || errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return read(func([]byte) (protocol.TableBackupPage, error) {
-			return protocol.TableBackupPage{IsIncomplete: true}, nil
-		})
+		return errNoTable
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func TestRunbookRecoverDirectory(t *testing.T) {
 	configPath, backupPath := c.GetConfigPath(members[0].Name), c.GetFilePath("backup.gz")
 	recoverCommand := []string{"directory", "recover", "--config", configPath, "--force"}
 	c.PopulateCluster(6)
-	c.KillProcesses(members[0])
+	c.StopProcess(members[0].Name, syscall.SIGTERM)
 	shell.RequireRefusal("needs no recovery", recoverCommand...)
 	c.PopulateCluster(6) // only the other survivors get these
 
@@ -32,6 +33,9 @@ func TestRunbookRecoverDirectory(t *testing.T) {
 	require.Contains(t, shell.RunCommand(backupCommand...), "stopped member's disk")
 	shell.RunCommand("verify", backupPath)
 	shell.RequireRefusal("may be newer", backupCommand...)
+	killedPath := c.GetFilePath("killed.gz")
+	shell.RequireRefusal("may lack committed entries", "directory", "backup", "--config", c.GetConfigPath(members[1].Name), "--output", killedPath)
+	shell.RequireRefusal("the backup is incomplete", "verify", killedPath)
 
 	shell.RequireRefusal("--force", recoverCommand[:4]...)
 	shell.RunCommand(recoverCommand...)
@@ -105,11 +109,12 @@ func TestRunbookRestoreWritesAfterAFailedCommand(t *testing.T) {
 	c.RequireNoViolations()
 	c.StartProcesses(c.ListSiteProcesses(cluster.SiteB)...)
 
-	c.KillProcesses(site.Directory...)
+	c.StopProcess(site.Directory[0].Name, syscall.SIGTERM)
+	c.KillProcesses(site.Directory[1:]...)
 	shell.RunCommand("directory", "backup", "--config", c.GetConfigPath(site.Directory[0].Name), "--output", c.GetFilePath("backup.gz"), "--from-disk")
 	corruptLogTail(t, site.Directory[0].DataDirectory)
 	shell.RequireRefusal("may lack committed entries", "directory", "backup", "--config", c.GetConfigPath(site.Directory[0].Name), "--output", c.GetFilePath("partial.gz"), "--from-disk")
-	shell.RunCommand("verify", c.GetFilePath("partial.gz"))
+	shell.RequireRefusal("incomplete: it may lack committed entries", "verify", c.GetFilePath("partial.gz"))
 	c.DestroyProcesses(site.Directory...)
 	c.BootstrapDirectory(cluster.SiteA)
 	c.PopulateCluster(6)

@@ -72,7 +72,9 @@ func TestNamesSurviveARestoreAndAForcedRecovery(t *testing.T) {
 	c.DestroyProcesses(c.Sites[cluster.SiteB].Directory...)
 	c.KillProcesses(members[:2]...)
 	configPath := c.GetConfigPath(members[0].Name)
-	require.Contains(t, shell.RunCommand("directory", "backup", "--config", configPath, "--output", c.GetFilePath("disk.gz"), "--from-disk"), "Rows of the name table: 9.")
+	output, err := shell.TryCommand("directory", "backup", "--config", configPath, "--output", c.GetFilePath("disk.gz"), "--from-disk")
+	require.Contains(t, output, "Rows of the name table: 9.")
+	require.ErrorContains(t, err, "the member was killed")
 	harness.WaitUntil(t, "the leader has stepped down", func() error {
 		_, err := shell.TryCommand("directory", "recover", "--config", configPath, "--force")
 		return err

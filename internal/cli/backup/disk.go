@@ -35,7 +35,10 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		if err != nil {
 			return err
 		}
-		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite, UnreadTail: member.UnreadTail}
+		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite, ClusterVersion: header.ClusterVersion}
+		if member.UnreadTail != nil {
+			totals.Omissions = append(totals.Omissions, fmt.Sprintf("it may lack committed entries: %v", member.UnreadTail))
+		}
 		return writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
 			totals.VolumeCount, err = copyScan(writePage, func(start metadata.ScanPosition) (metadata.SyncRecords, metadata.ScanPosition, error) {
 				return view.ReadScanPage(start, diskPageBytes)
@@ -46,7 +49,9 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 			// A delete in the tail may have been acknowledged, and may take effect if it was not. A volume there is
 			// left to the stores' reports, because its ID may have been issued again.
 			tombstones, omittedTailCount, err := applyCommands(member, member.Tail)
-			totals.OmittedCommandCount = omittedCount + omittedTailCount
+			if omittedCount += omittedTailCount; omittedCount > 0 {
+				totals.Omissions = append(totals.Omissions, fmt.Sprintf("the last %d commands of the log cannot be applied, which loses nothing only if all members are stuck", omittedCount))
+			}
 			return errors.Join(err, writePage(metadata.SyncRecords{Tombstones: tombstones}))
 		})
 	})
@@ -78,6 +83,9 @@ func readHeader(view state.View, owner identity.Identity, modifiedAt time.Time) 
 		return Header{}, state.ErrNotImported
 	}
 	header := Header{Cluster: owner.Cluster, StartedAt: modifiedAt.UTC(), Keys: meta.Keys, ClusterVersion: meta.ClusterVersion, UnlistedSite: new(owner.Site.GetPeer())}
+	if meta.Time.Count.UnixMilli != 0 {
+		header.limitStartTime(time.UnixMilli(meta.Time.Count.UnixMilli).Add(meta.Time.OpenGap))
+	}
 	nodes, err := view.ListNodes()
 	for _, node := range nodes {
 		if !node.Removed {

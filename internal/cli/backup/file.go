@@ -2,15 +2,17 @@
 // and restores it after both directories are lost. docs/operate/operations.md has the runbook.
 //
 // A backup is a gzip stream, whose checksum and length reveal damage and truncation, of JSON values: one Header,
-// then any number of metadata.SyncRecords and of tablePage. Placement is not in it, because the stores report their shards.
+// then any number of metadata.SyncRecords and of tablePage, then an endPage. Placement is not in it, because the stores report their shards.
 package backup
 
 import (
+	"bufio"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -19,7 +21,12 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-const formatVersion = 1
+// Format version 2 is written from cluster version 5 on. It requires the endPage, and builds that would ignore the
+// names or the omissions refuse it.
+const formatVersion1, formatVersion = 1, 2
+
+// omittedNames describes a file of format version 1 that ends before its names.
+const omittedNames = "it lacks names, because it was taken by an earlier release or from a member without a name table"
 
 // Header describes a backup.
 type Header struct {
@@ -35,6 +42,23 @@ type Header struct {
 	Gateways []Store `json:"Gateways,omitempty"`
 	// ClusterVersion is the committed one, which a restore commits too.
 	ClusterVersion cluster.Version `json:"ClusterVersion,omitempty"`
+	// Omissions says what the backup may lack. Reading the file sets it, from the endPage.
+	Omissions []string `json:"-"`
+}
+
+// CheckComplete fails if a backup has omissions.
+func CheckComplete(omissions []string) error {
+	if len(omissions) > 0 {
+		return fmt.Errorf("the backup is incomplete: %s", strings.Join(omissions, "; "))
+	}
+	return nil
+}
+
+// limitStartTime keeps a fast clock, or the time of a copied file, from postdating the backup.
+func (h *Header) limitStartTime(siteTime time.Time) {
+	if siteTime.Before(h.StartedAt) {
+		h.StartedAt = siteTime.UTC()
+	}
 }
 
 // addNodes lists each node under its roles.
@@ -60,7 +84,9 @@ type Store struct {
 func writeFile(output io.Writer, header Header, produce func(writePage func(metadata.SyncRecords) error) error) error {
 	compressor := gzip.NewWriter(output)
 	encoder := json.NewEncoder(compressor)
-	header.Version = formatVersion
+	if header.Version = formatVersion; header.ClusterVersion < cluster.Version5 {
+		header.Version = formatVersion1
+	}
 	if err := encoder.Encode(header); err != nil {
 		return err
 	}
@@ -69,6 +95,18 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(meta
 		return err
 	}
 	return compressor.Close()
+}
+
+// endPage is the last value of a backup.
+type endPage struct {
+	IsEnd     bool     `json:"IsEnd"`
+	Omissions []string `json:"Omissions,omitempty"`
+}
+
+// AppendEnd completes a backup with the descriptions of what it may lack.
+func AppendEnd(output io.Writer, omissions []string) error {
+	compressor := gzip.NewWriter(output)
+	return errors.Join(json.NewEncoder(compressor).Encode(endPage{IsEnd: true, Omissions: omissions}), compressor.Close())
 }
 
 // Describe verifies a backup and counts its contents.
@@ -97,35 +135,71 @@ func readFile(input io.Reader, handle func(metadata.SyncRecords) error) (Header,
 
 // readAllPages passes each page to its handler. The pages are verified only once it has returned nil.
 func readAllPages(input io.Reader, handleRecords func(metadata.SyncRecords) error, handleRows func([]protocol.TableRow) error) (header Header, err error) {
-	decompressor, err := gzip.NewReader(input)
-	if err != nil {
+	members := memberReader{input: bufio.NewReader(input)}
+	if err := members.openMember(); err != nil {
 		return header, fmt.Errorf("file is not a backup: %w", err)
 	}
-	decoder := json.NewDecoder(decompressor)
+	decoder := json.NewDecoder(&members)
 	if err := decoder.Decode(&header); err != nil {
 		return header, fmt.Errorf("backup is damaged: %w", err)
 	}
-	if header.Version != formatVersion {
-		return header, fmt.Errorf("backup has format version %d, this build reads version %d", header.Version, formatVersion)
+	if header.Version < formatVersion1 || header.Version > formatVersion {
+		return header, fmt.Errorf("backup has format version %d, this build reads versions %d to %d", header.Version, formatVersion1, formatVersion)
 	}
+	var hasEnd, hasRows bool
 	for {
 		var page struct {
 			metadata.SyncRecords
 			tablePage
+			endPage
 		}
 		if err := decoder.Decode(&page); errors.Is(err, io.EOF) {
-			return header, nil
+			break
 		} else if err != nil {
 			return header, fmt.Errorf("backup is damaged: %w", err)
 		}
 		var rows []protocol.TableRow
-		if page.TableRows == nil {
+		if page.IsEnd {
+			hasEnd, header.Omissions = true, page.Omissions
+		} else if page.TableRows == nil {
 			err = handleRecords(page.SyncRecords)
 		} else if rows, err = page.decodeRows(); err == nil {
-			err = handleRows(rows)
+			hasRows, err = true, handleRows(rows)
 		}
 		if err != nil {
 			return header, err
 		}
 	}
+	switch {
+	case hasEnd:
+	case header.Version != formatVersion1:
+		return header, errors.New("backup is damaged: it is truncated")
+	case header.ClusterVersion >= cluster.Version4 && members.memberCount == 1 && !hasRows: // an empty table has a member too
+		header.Omissions = []string{omittedNames}
+	}
+	return header, nil
+}
+
+// memberReader decompresses a gzip stream, and counts its members.
+type memberReader struct {
+	input        *bufio.Reader
+	decompressor gzip.Reader
+	memberCount  int
+}
+
+func (r *memberReader) openMember() error {
+	if err := r.decompressor.Reset(r.input); err != nil {
+		return err
+	}
+	r.decompressor.Multistream(false)
+	r.memberCount++
+	return nil
+}
+
+func (r *memberReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.decompressor.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		err = r.openMember()
+	}
+	return byteCount, err
 }

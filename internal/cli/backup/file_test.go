@@ -13,6 +13,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // version1 is a backup as the first release wrote it. Every later build must read it alike.
@@ -55,8 +56,8 @@ func TestVersion1IsPinned(t *testing.T) {
 	require.Equal(t, []Store{{Name: "n", Endpoint: cluster.Endpoint{Site: cluster.SiteB, Address: "n:1"}}}, header.Stores)
 	require.Equal(t, []metadata.SyncRecords{samplePage}, pages)
 
-	_, _, err = readPages(compressText(strings.Replace(version1, `"Version":1`, `"Version":2`, 1)))
-	require.ErrorContains(t, err, "format version 2")
+	_, _, err = readPages(compressText(strings.Replace(version1, `"Version":1`, `"Version":3`, 1)))
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestDamageIsNeverMistakenForAnotherBackup(t *testing.T) {
@@ -81,11 +82,60 @@ func TestDamageIsNeverMistakenForAnotherBackup(t *testing.T) {
 	}
 }
 
+// encodeMembers returns a backup without rows, and its lengths after the records and after the names.
+func encodeMembers(t *testing.T, version cluster.Version, omissions ...string) (file []byte, recordsEnd, namesEnd int) {
+	var output bytes.Buffer
+	require.NoError(t, writeFile(&output, Header{ClusterVersion: version}, func(func(metadata.SyncRecords) error) error { return nil }))
+	recordsEnd = output.Len()
+	_, err := copyNames(&output, func([]byte) (protocol.TableBackupPage, error) { return protocol.TableBackupPage{}, nil })
+	namesEnd = output.Len()
+	require.NoError(t, errors.Join(err, AppendEnd(&output, omissions)))
+	return output.Bytes(), recordsEnd, namesEnd
+}
+
+func TestEarlierBuildsReadABackupOnlyUntilClusterVersion5(t *testing.T) {
+	for version, expected := range map[cluster.Version]int{cluster.Version4: 1, cluster.Version5: 2} {
+		file, _, _ := encodeMembers(t, version)
+		header, _, err := Describe(bytes.NewReader(file))
+		require.NoError(t, errors.Join(err, CheckComplete(header.Omissions)))
+		require.Equal(t, expected, header.Version)
+	}
+}
+
+func TestIncompleteBackupIsNotRestoredWithoutTheFlag(t *testing.T) {
+	for _, version := range []cluster.Version{cluster.Version4, cluster.Version5} {
+		file, _, _ := encodeMembers(t, version, "it may lack names")
+		_, err := Restore(t.Context(), RestoreOptions{File: bytes.NewReader(file)})
+		require.ErrorContains(t, err, "incomplete: it may lack names")
+	}
+}
+
+func TestBackupThatEndsAfterAGzipMemberIsIncomplete(t *testing.T) {
+	checkFile := func(file []byte) error {
+		header, _, err := Describe(bytes.NewReader(file))
+		return errors.Join(err, CheckComplete(header.Omissions))
+	}
+	file, _, _ := encodeMembers(t, cluster.Version5)
+	for length := range file {
+		require.Error(t, checkFile(file[:length]), "truncated to %d bytes", length)
+	}
+	file, recordsEnd, namesEnd := encodeMembers(t, cluster.Version4)
+	require.ErrorContains(t, checkFile(file[:recordsEnd]), "lacks names", "as a build for cluster version 3 writes it")
+	require.NoError(t, checkFile(file[:namesEnd]), "as a build for cluster version 4 writes it")
+	file, recordsEnd, _ = encodeMembers(t, cluster.Version3)
+	require.NoError(t, checkFile(file[:recordsEnd]))
+}
+
+func TestDiskWithoutANameTableGivesAnError(t *testing.T) {
+	_, err := AppendNamesFromDisk(t.TempDir(), io.Discard)
+	require.ErrorContains(t, err, "no copy of the name table")
+}
+
 func FuzzReadFile(f *testing.F) {
 	f.Add(version1)
 	f.Fuzz(func(t *testing.T, text string) {
 		if header, _, err := readPages(compressText(text)); err == nil {
-			require.Equal(t, formatVersion, header.Version)
+			require.Contains(t, []int{formatVersion1, formatVersion}, header.Version)
 		}
 	})
 }

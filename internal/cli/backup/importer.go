@@ -17,11 +17,13 @@ import (
 const maxPushTombstoneBytes = 1 << 20
 
 // importer plays the other site's directory, and sends a new directory the full scan without which that serves
-// nothing. An interrupted import therefore has no effect, and the next one starts from the beginning.
+// nothing. The next import after an interrupted one starts from the beginning.
 type importer struct {
 	target  *rpc.DirectoryClient
 	sender  metadata.PeerIdentity
 	version cluster.Version
+	// tableMark identifies the backup to the name table.
+	tableMark protocol.TableMark
 
 	mutex sync.Mutex
 	// page is the last one that was imported.

@@ -6,14 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/codec"
 	"github.com/mipic/haystore/internal/gateway/names"
@@ -37,10 +36,6 @@ var ErrTableMerging = errors.New("this copy of the name table is new or was roll
 
 // AppendNames continues the output of Save with the rows of the running name table.
 func AppendNames(ctx context.Context, own *rpc.DirectoryClient, output io.Writer) (rowCount int, _ error) {
-	site, err := callDirectory(ctx, protocol.GetSiteStatus, own, protocol.SiteStatusRequest{OmitHealthyDisks: true})
-	if err != nil || site.Versions.Committed < cluster.Version4 {
-		return 0, err
-	}
 	deadline := time.Now().Add(mergeTimeout)
 	return copyNames(output, func(start []byte) (protocol.TableBackupPage, error) {
 		for ; ; wakeup.Sleep(ctx, mergePollInterval) {
@@ -114,10 +109,21 @@ func (i *importer) openTableSession(ctx context.Context) (err error) {
 	if err := i.pushPage(ctx, metadata.SyncRecords{}, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
 		return err
 	}
-	request := protocol.TableSessionRequest{Sender: protocol.TableMark{Epoch: rand.Uint64() | 1, Index: 1}, Directory: i.sender.Incarnation, Ranges: protocol.AllHashRanges}
+	request := protocol.TableSessionRequest{Sender: i.tableMark, Directory: i.sender.Incarnation, Ranges: protocol.AllHashRanges}
 	for err == nil && i.tableSession.SenderMark != request.Sender {
 		request.Checked = i.tableSession.SenderMark
 		i.tableSession, err = callDirectory(ctx, protocol.OpenTableSession, i.target, request)
+	}
+	return err
+}
+
+// checkTableUnused refuses a target that may hold the names of another backup. A backup has no tombstones of names, so
+// the union of two would have deleted ones.
+func checkTableUnused(ctx context.Context, target *rpc.DirectoryClient, mark protocol.TableMark) error {
+	// A request whose Checked equals its Sender opens no session.
+	session, err := callDirectory(ctx, protocol.OpenTableSession, target, protocol.TableSessionRequest{Sender: mark, Checked: mark, Ranges: protocol.AllHashRanges})
+	if err == nil && session.SenderMark.Epoch != 0 && session.SenderMark != mark {
+		return fmt.Errorf("an interrupted restore has left the names of another backup in site %s: stop its members, move their data_dir aside, and bootstrap them again", target.Site)
 	}
 	return err
 }

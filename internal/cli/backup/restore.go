@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
 	"maps"
 	"slices"
@@ -43,6 +44,8 @@ type RestoreOptions struct {
 	SkippedStores []string
 	// OmitsKeylessVolumes permits volumes whose key neither the backup nor a gateway has.
 	OmitsKeylessVolumes bool
+	// AcceptsIncomplete permits a backup that has Header.Omissions.
+	AcceptsIncomplete bool
 }
 
 // restore is one run of Restore.
@@ -71,8 +74,12 @@ type restore struct {
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
 func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
 	r := &restore{RestoreOptions: options, listed: map[cluster.VolumeID]protocol.ListedVolume{}, loggedDeletes: map[cluster.VolumeID]*roaring.Bitmap{}, logProblems: map[string]string{}}
-	if r.header, totals, err = Describe(r.File); err != nil {
+	fileHash := fnv.New64a()
+	if r.header, totals, err = Describe(io.TeeReader(r.File, fileHash)); err != nil {
 		return totals, err
+	}
+	if err := CheckComplete(r.header.Omissions); err != nil && !r.AcceptsIncomplete {
+		return totals, fmt.Errorf("%w\nrestore another backup, or pass --accept-incomplete", err)
 	}
 	r.latestRecordUnix = totals.latestRecordUnix
 	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
@@ -88,6 +95,12 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	}
 	if status := target.Directory; status.Imported {
 		return totals, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
+	}
+	tableMark := protocol.TableMark{Epoch: fileHash.Sum64() | 1, Index: 1}
+	if target.Versions.Committed >= cluster.Version4 { // only after an earlier import
+		if err := checkTableUnused(ctx, r.Target, tableMark); err != nil {
+			return totals, err
+		}
 	}
 	var registered Header
 	registered.addNodes(target.Nodes...)
@@ -105,6 +118,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		return totals, errors.Join(gatewayErr, err)
 	}
 	r.importer = newImporter(r.Target, target.Directory, r.header)
+	r.importer.tableMark = tableMark
 	readStores := selectStores(stores, r.skipped)
 	storeErr := readNodes("store", readStores, func(store Store) error { return r.listStoreVolumes(ctx, store) })
 	if err := errors.Join(storeErr, gatewayErr); err != nil {
@@ -240,7 +254,9 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
 		return 0, err
 	}
+	restoreUnix := r.getRestoreUnix(ctx)
 	_, err = readFile(r.File, func(syncRecords metadata.SyncRecords) error {
+		shiftDeleteTimes(syncRecords.DeleteTimes, r.header.StartedAt.Unix(), restoreUnix)
 		for index, syncRecord := range syncRecords.Volumes {
 			syncRecords.Volumes[index] = r.sealVolume(syncRecord)
 			delete(r.listed, syncRecord.Volume.ID)

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -73,6 +74,7 @@ func tryRestore(t *testing.T, page metadata.SyncRecords, listing protocol.ListSt
 		rpc.Handle(server, protocol.GetSiteStatus, func(context.Context, protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
 			return protocol.SiteStatus{}, nil
 		})
+		rpc.Handle(server, protocol.ExchangeTime, func(context.Context, sitetime.Count) (sitetime.Reading, error) { return sitetime.Reading{}, nil })
 		rpc.Handle(server, protocol.PushSyncRecords, func(_ context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -8,8 +8,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -22,11 +22,11 @@ const (
 
 // Totals counts what was saved or restored.
 type Totals struct {
-	// OmittedCommandCount counts the commands in the log of a stopped member from the first that cannot be applied.
-	OmittedCommandCount                  int
 	KeyCount, VolumeCount, TableRowCount int
-	// UnreadTail is set if a stopped member may have had later commands than the backup.
-	UnreadTail *consensus.UnreadTail
+	// Omissions says what the backup may lack.
+	Omissions []string
+	// ClusterVersion is that of a saved backup's Header.
+	ClusterVersion cluster.Version
 	// UnlistedSite is that of the backup's Header.
 	UnlistedSite *cluster.Site
 	// The other counts describe a restore. KeylessCount is that of the volumes which it has omitted.
@@ -56,6 +56,9 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 		return totals, err
 	}
 	header.Keys, totals.KeyCount = keys.Keys, len(keys.Keys)
+	if reading, _ := own.ExchangeTime(ctx, cluster.Version4, sitetime.Count{}); reading.SiteUnixMilli != 0 {
+		header.limitStartTime(time.UnixMilli(reading.SiteUnixMilli))
+	}
 	request := protocol.SiteStatusRequest{OmitHealthyDisks: true}
 	ownSite, err := callDirectory(ctx, protocol.GetSiteStatus, own, request)
 	if err != nil {
@@ -69,12 +72,13 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 	}
 	header.addNodes(append(ownSite.Nodes, peerSite.Nodes...)...)
 	header.ClusterVersion, totals.UnlistedSite = ownSite.Versions.Committed, header.UnlistedSite
+	totals.ClusterVersion = header.ClusterVersion
 	err = writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
 		totals.VolumeCount, err = copyScan(writePage, func(start metadata.ScanPosition) (metadata.SyncRecords, metadata.ScanPosition, error) {
 			if header.ClusterVersion < cluster.Version3 {
 				return readVolumePage(ctx, own, start)
 			}
-			page, err := callDirectory(ctx, protocol.ScanSyncRecords, own, start)
+			page, err := callDirectory(ctx, protocol.ScanSyncRecords, own, protocol.ScanSyncRecordsRequest{ScanPosition: start, NewestVersion: cluster.NewestVersion})
 			return page.SyncRecords, page.End, err
 		})
 		return err
