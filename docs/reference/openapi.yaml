@@ -55,6 +55,7 @@ paths:
         "401": *error
         "403": *error
         "408": {description: The body arrived too slowly., content: *errorContent}
+        "410": *error
         "413": *error
         "415": *error
         "422": *error
@@ -267,6 +268,7 @@ paths:
         "400": *error
         "401": *error
         "403": *error
+        "412": *error
         "413": *error
         "429": *retryable
         "503": *retryable
@@ -311,6 +313,7 @@ paths:
         "401": *error
         "403": *error
         "409": *error
+        "410": *error
         "412": *error
         "413": *error
         "429": *retryable
@@ -332,6 +335,7 @@ paths:
             Haystore-Object-Id: {description: Set once the upload is complete., schema: {type: string}}
             Haystore-Completion: {description: Changes every second while a gateway completes the upload., schema: {type: string}}
         "404": {description: "The upload is unknown, expired or terminated."}
+        "410": {description: The upload's object has expired.}
         "412": {description: Tus-Resumable is missing or has another version.}
         "429": {description: The request may be repeated.}
         "503": {description: The request may be repeated.}
@@ -343,7 +347,7 @@ paths:
       requestBody:
         content:
           application/offset+octet-stream: {}
-      responses: &appended {"204": *progress, "400": *error, "403": *error, "404": *error, "409": *error, "412": *error, "413": *error, "415": *error, "429": *retryable, "503": *retryable}
+      responses: &appended {"204": *progress, "400": *error, "403": *error, "404": *error, "409": *error, "410": *error, "412": *error, "413": *error, "415": *error, "429": *retryable, "503": *retryable}
     post:
       operationId: overrideUploadMethod
       summary: Act as the method in X-HTTP-Method-Override

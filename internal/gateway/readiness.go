@@ -47,7 +47,7 @@ func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol
 	s.readiness.RecordHeartbeat(response.Site)
 	s.collector.HandleHeartbeat(response)
 	s.awaitsDiskConfirmation.Store(response.AwaitsDiskConfirmation)
-	s.Objects.StoresOrigins.Store(response.ClusterVersion >= cluster.Version4)
+	s.Objects.RecordClusterVersion(response.ClusterVersion)
 	s.Objects.ExpiryClock.FollowLeader(response.Time)
 	s.clusterVersion.Set(float64(response.ClusterVersion))
 }
@@ -111,7 +111,7 @@ func (s *Service) FindUploadProblem() string {
 	if s.Tokens.LacksUploadSecrets.Load() {
 		return "security.token_file hangs, or gives I/O errors"
 	}
-	if err := s.CheckLinkReadiness(); err != nil {
+	if err := cmp.Or(s.CheckLinkReadiness(), s.Objects.Ledger.CheckCapacity()); err != nil {
 		return s.completeReadinessCheck(err.Error())
 	}
 	if s.Objects.Spool.IsStalled() {

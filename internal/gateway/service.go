@@ -181,4 +181,7 @@ func (s *Service) CheckLink() error { return uploadLink{s.Link, s.sender}.CheckL
 func (s *Service) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	s.Trash.FillHeartbeat(request)
 	s.reportLoad(request)
+	if err := s.Objects.Ledger.CheckCapacity(); err != nil {
+		request.Warnings = append(request.Warnings, protocol.Warning{Text: "uploads are refused: " + err.Error()})
+	}
 }

@@ -57,6 +57,11 @@ func HasDateCondition(header *fasthttp.RequestHeader) bool {
 	return parseDateConditions(header) != dateConditions{}
 }
 
+// HasUnmodifiedSinceCondition reports whether a request has an If-Unmodified-Since that no If-Match overrides.
+func HasUnmodifiedSinceCondition(header *fasthttp.RequestHeader) bool {
+	return len(header.Peek(fasthttp.HeaderIfUnmodifiedSince)) > 0 && len(header.Peek(fasthttp.HeaderIfMatch)) == 0
+}
+
 // matchETag reports whether one of the lists names etag, which contains no comma.
 func matchETag(lists [][]byte, etag []byte, allowWeak bool) bool {
 	for _, list := range lists {

@@ -1,20 +1,27 @@
 package httpserver
 
-import "github.com/valyala/fasthttp"
+import (
+	"bytes"
+
+	"github.com/valyala/fasthttp"
+)
 
 // fasthttp waits for the first byte of a body with a length before it calls the handler, unless the request has
 // "Expect: 100-continue". A client that sends only its headers would not be refused until it timed out. So such
 // requests are all given that header, and the "100 Continue" that they did not ask for is dropped.
 
-const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
+const continueExpectation, continueResponse = "100-continue", "HTTP/1.1 100 Continue\r\n\r\n"
 
-// addedExpectation marks a request whose Expect header is the server's. No client can send this field name.
+// addedExpectation marks a request whose Expect header is the server's, and has the request's protocol: fasthttp
+// honours Expect only in HTTP/1.1. No client can send this field name.
 var addedExpectation = []byte(":added-expectation")
 
 func addExpectation(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
-	if header.ContentLength() > 0 && header.IsHTTP11() && len(header.Peek(fasthttp.HeaderExpect)) == 0 {
-		header.Set(fasthttp.HeaderExpect, "100-continue")
-		header.SetCanonical(addedExpectation, addedExpectation)
+	isClientWaiting := header.IsHTTP11() && bytes.EqualFold(header.Peek(fasthttp.HeaderExpect), []byte(continueExpectation))
+	if header.ContentLength() > 0 && !isClientWaiting {
+		header.Set(fasthttp.HeaderExpect, continueExpectation)
+		header.SetCanonical(addedExpectation, header.Protocol())
+		header.SetProtocol("HTTP/1.1")
 	}
 	return fasthttp.RequestConfig{}
 }
@@ -23,6 +30,7 @@ func (o *Options) handleExpectation(request *fasthttp.RequestCtx) (status int) {
 	header := &request.Request.Header
 	isAdded := len(header.PeekBytes(addedExpectation)) > 0
 	if isAdded {
+		header.SetProtocolBytes(header.PeekBytes(addedExpectation))
 		header.Del(fasthttp.HeaderExpect)
 		header.DelBytes(addedExpectation)
 	}

@@ -2,8 +2,11 @@ package native
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/trash"
@@ -22,18 +26,48 @@ const (
 	maxBatchDeleteBytes = 256 * maxBatchDeletes
 )
 
+var errUploadTimeUnknown = frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", "If-Unmodified-Since needs the object's upload time, which is unavailable; If-Match does not")
+
 func (g *Gateway) serveDelete(request *fasthttp.RequestCtx, idText []byte) error {
 	err := g.deleteObjects(request, []string{string(idText)}, func(id objectid.ID) error {
 		// A condition that would answer a read with 304 or 412 stops a delete (RFC 9110, section 13.2.2).
 		if status, _ := frontend.EvaluateConditions(&request.Request.Header, id.AppendETag(nil), 0, id.Size); status != fasthttp.StatusOK {
 			return errPreconditionFailed
 		}
-		return nil
+		return g.checkUnmodifiedSince(request, id)
 	})[0]
 	if err == nil {
 		request.SetStatusCode(fasthttp.StatusNoContent)
 	}
 	return err
+}
+
+// checkUnmodifiedSince evaluates the If-Unmodified-Since of a delete. It fails if either time is unknown.
+func (g *Gateway) checkUnmodifiedSince(request *fasthttp.RequestCtx, id objectid.ID) error {
+	header := &request.Request.Header
+	if isExpired, _ := g.Objects.ExpiryClock.IsExpired(id); isExpired || !frontend.HasUnmodifiedSinceCondition(header) {
+		return nil
+	}
+	limit, err := http.ParseTime(string(header.Peek(fasthttp.HeaderIfUnmodifiedSince)))
+	if err != nil {
+		return newPreconditionError("If-Unmodified-Since is not an HTTP date")
+	}
+	// The end of the context refuses the delete within 2 s of a link cut.
+	switch uploadUnix, err := g.Objects.ReadUploadTime(g.Link.WatchLinkContext(), id); {
+	case errors.Is(err, errcode.ErrDeleted):
+		return nil // a repeat succeeds
+	case err != nil:
+		return cmp.Or(g.Link.GetOutage(), err)
+	case uploadUnix == 0:
+		return errUploadTimeUnknown
+	case uploadUnix > limit.Unix():
+		return errPreconditionFailed
+	}
+	return nil
+}
+
+func newPreconditionError(message string) error {
+	return frontend.NewError(errPreconditionFailed.Status, errPreconditionFailed.Code, message)
 }
 
 type deleteResult struct {
@@ -45,6 +79,11 @@ func (g *Gateway) serveBatchDelete(request *fasthttp.RequestCtx, _ []byte) error
 	encoded, err := io.ReadAll(frontend.NewRequestBody(request, maxBatchDeleteBytes))
 	if err != nil {
 		return err
+	}
+	for _, name := range []string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch, fasthttp.HeaderIfUnmodifiedSince} {
+		if len(request.Request.Header.Peek(name)) > 0 {
+			return newPreconditionError("a batch of deletes cannot evaluate " + name)
+		}
 	}
 	texts, isValid := parseBatch(encoded)
 	if !isValid {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/protocol"
@@ -24,6 +26,12 @@ type expiringUpload struct {
 	*fixture
 	// stopProposer makes the gateway of the first request unreachable.
 	stopProposer func()
+}
+
+func newTextContent(text string) objects.Content {
+	return objects.Content{
+		Body: strings.NewReader(text), MediaType: defaultMediaType, VerifyBody: func(uint32) error { return nil }, IsAbandoned: func() bool { return false },
+	}
 }
 
 func getTimeAfterTTL() time.Time { return time.Now().Add(2 * time.Minute) }
@@ -79,16 +87,64 @@ func TestRepeatOfAFailedUploadGetsNoExpiredID(t *testing.T) {
 	require.False(t, u.isAppendDeleted(0))
 }
 
-func TestRepeatOfAnAcknowledgedUploadGetsTheExpiredID(t *testing.T) {
+func TestLateRepeatOfAnAcknowledgedUploadIsRefused(t *testing.T) {
 	u := startExpiringUpload(t, true)
 	u.restartAfterTTL()
-	require.True(t, u.isRepeatExpired())
+	u.sendUpload().requireError(t, http.StatusGone, "object_expired")
+	u.waitForTombstones(1)
 }
 
-// The register is the same as in TestRepeatOfAnAcknowledgedUploadGetsTheExpiredID.
-func TestRepeatGetsTheExpiredIDOfAStoppedGateway(t *testing.T) {
+// The register is the same as in TestLateRepeatOfAnAcknowledgedUploadIsRefused.
+func TestLateRepeatIsRefusedIfTheFirstGatewayHasStopped(t *testing.T) {
 	u := startExpiringUpload(t, false)
 	u.stopProposer()
 	u.restartAfterTTL()
-	require.True(t, u.isRepeatExpired())
+	u.sendUpload().requireError(t, http.StatusGone, "object_expired")
+}
+
+func TestRepeatRevokesAnExpiredObjectThatItsPrepareMissed(t *testing.T) {
+	u := startExpiringUpload(t, false)
+	u.restartAfterTTL()
+	// The first attempt's value reaches the holders after the repeat's prepare.
+	record := objects.IdempotencyRecord{Name: deriveIdempotencyName(objects.DeriveRegisterKey("idempotency key", []byte(localKey))), Lifetime: idempotencyLifetime, IsKey: true}
+	opened, err := u.Objects.OpenRegister(t.Context(), record.Name, record.Lifetime)
+	require.NoError(t, err)
+	first, err := opened.ReadValue(t.Context())
+	require.NoError(t, err)
+	setValue := func(value []byte) {
+		_, err := opened.UpdateValue(t.Context(), func([]byte, bool) ([]byte, error) { return value, nil })
+		require.NoError(t, err)
+	}
+	setValue(objects.EncodeRecord(struct{}{}))
+	proposal := u.Objects.PrepareProposal(record)
+	prepared, err := proposal.ReadIdempotencyRecord()
+	require.NoError(t, err)
+	require.Nil(t, prepared)
+	setValue(first)
+
+	upload, err := u.Objects.AdmitUpload(t.Context(), 2, 0)
+	require.NoError(t, err)
+	defer upload.Close()
+	content := newTextContent("12")
+	content.TTL = time.Minute
+	id, err := upload.FillIdempotencyRecord(proposal, content)
+	require.NoError(t, err)
+	require.Greater(t, int64(id.ExpiresUnix), getTimeAfterTTL().Unix())
+}
+
+func TestTusUploadNeverReportsAnExpiredObject(t *testing.T) {
+	u := expiringUpload{fixture: newIdempotencyFixture(t)}
+	completed, interrupted := u.createTusUpload(signedurl.UploadsPath+"?ttl=60"), u.createTusUpload(signedurl.UploadsPath+"?ttl=60")
+	u.startPatch(completed, 0, "12").readResponse().requireOffset(t, 2)
+	u.startPatch(interrupted, 0, "1").readResponse().requireOffset(t, 1)
+	directory := u.directories[0]
+	directory.withLock(func() { directory.deleteFailure = errcode.Errorf(errcode.Invalid, "injected failure") })
+	require.Equal(t, http.StatusServiceUnavailable, u.startPatch(interrupted, 1, "2").readResponse().status)
+	u.restartAfterTTL()
+	directory.withLock(func() { directory.deleteFailure = nil })
+
+	require.Equal(t, http.StatusGone, u.sendTusRequest(http.MethodHead, completed).status)
+	u.sendTusRequest(http.MethodHead, interrupted).requireOffset(t, 1)
+	id := u.startPatch(interrupted, 1, "2").readResponse().header.Get(headerObjectID)
+	u.requireContent(object{path: objectsPath + "/" + id, content: []byte("12")})
 }

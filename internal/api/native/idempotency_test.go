@@ -108,7 +108,7 @@ func newIdempotencyFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) confirmClock() {
-	f.Objects.StoresOrigins.Store(true) // the same heartbeat has the cluster version
+	f.Objects.RecordClusterVersion(cluster.NewestVersion) // the same heartbeat has the cluster version
 	now := f.Clock.GetWallTime().UnixMilli()
 	f.Objects.ExpiryClock.RecordSiteTime(now, now)
 }

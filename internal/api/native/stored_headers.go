@@ -1,6 +1,7 @@
 package native
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"time"
@@ -23,12 +24,11 @@ func isFormBody(contentType string) bool {
 	return strings.EqualFold(strings.TrimSpace(essence), formMediaType)
 }
 
-// parseStoredHeaders returns the fields of an upload that its reads will return. Until cluster version 4 is committed
-// it refuses nothing, like the gateways of version 3.
+// parseStoredHeaders returns the fields of an upload that its reads will return.
 func (g *Gateway) parseStoredHeaders(header *fasthttp.RequestHeader) (storedheaders.Fields, error) {
 	fields, err := selectStoredHeaders(header)
-	if err != nil && !g.Objects.StoresOrigins.Load() {
-		err = nil
+	if fields != "" {
+		err = g.Objects.AwaitHeaderSupport(context.Background())
 	}
 	return fields, err
 }

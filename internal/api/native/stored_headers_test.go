@@ -11,11 +11,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/format/storedheaders"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
+
+const earlyDate = "Sat, 01 Jan 2000 00:00:00 GMT"
 
 // sampleHeaders has alternating names and values, with the most metadata that is allowed.
 var sampleHeaders = []string{
@@ -63,7 +68,7 @@ func TestResumableUploadStoresTheHeadersOfItsCreation(t *testing.T) {
 func TestConditionsOnTheUploadTime(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	stored := f.uploadObject(1000, "Content-Type", "image/png")
-	modified, earlier := f.getObject(stored).header.Get("Last-Modified"), "Sat, 01 Jan 2000 00:00:00 GMT"
+	modified, earlier := f.getObject(stored).header.Get("Last-Modified"), earlyDate
 	for _, test := range []struct {
 		expectedStatus int
 		headers        []string
@@ -84,7 +89,41 @@ func TestConditionsOnTheUploadTime(t *testing.T) {
 	f.getObject(stored, "If-Modified-Since", modified).requireError(t, http.StatusNotFound, "not_found")
 }
 
-func TestUploadsAreRefusedOnlyFromVersion4On(t *testing.T) {
+// restartWithoutHeartbeat leaves the gateway without a cluster version and a site time.
+func (f *fixture) restartWithoutHeartbeat() {
+	options := f.Options
+	f.stopGateway()
+	options.Registerer = nil
+	f.startGateway(options)
+	waittest.WaitUntil(f.t, "the gateway knows its site", f.Routes.IsReady)
+}
+
+func (f *fixture) sendHeartbeatResponse(version cluster.Version) {
+	f.HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: version})
+}
+
+func TestStoredHeadersAreNeverDropped(t *testing.T) {
+	f := newIdempotencyFixture(t)
+	content := []byte("photo")
+	sendUpload := func(headers ...string) response {
+		return f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(content), headers...)
+	}
+	f.restartWithoutHeartbeat()
+	sendUpload(sampleHeaders...).requireError(t, http.StatusServiceUnavailable, "unavailable")
+	f.getObject(f.parseCreated(sendUpload(), content), "If-Unmodified-Since", earlyDate).requireError(t, http.StatusServiceUnavailable, "unavailable")
+
+	f.sendHeartbeatResponse(cluster.Version3)
+	require.Contains(t, sendUpload(sampleHeaders...).getField(t, "message"), "cluster version 4")
+	stored := f.parseCreated(sendUpload("Content-Type", "uncommon/type"), content)
+	require.Equal(t, int(stored.id.MediaTypeLength), stored.id.GetSectionLength(), "a build of version 3 must be able to read the needle")
+
+	for _, version := range []cluster.Version{cluster.Version4, cluster.Version3, 0} { // a rebuilt directory reports the lower ones
+		f.sendHeartbeatResponse(version)
+		f.getObject(f.parseCreated(sendUpload(sampleHeaders...), content)).requireSampleHeaders(t)
+	}
+}
+
+func TestInvalidStoredHeadersAreRefused(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	sendUpload := func(headers ...string) response {
 		return f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("photo"), headers...)
@@ -93,14 +132,6 @@ func TestUploadsAreRefusedOnlyFromVersion4On(t *testing.T) {
 	largeMetadata := []string{"Haystore-Meta-A", strings.Repeat("v", storedheaders.MaxMetadataBytes)}
 	largeName := []string{"Content-Disposition", strings.Repeat("v", storedheaders.MaxLength)}
 	keyed := []string{"Idempotency-Key", localKey, "Content-Disposition", "inline"}
-	f.Objects.StoresOrigins.Store(false)
-	var stored object
-	for _, headers := range [][]string{form, largeMetadata, largeName, keyed} {
-		stored = f.parseCreated(sendUpload(headers...), []byte("photo"))
-		require.Equal(t, int(stored.id.MediaTypeLength), stored.id.GetSectionLength(), "a build of version 3 must be able to read the needle")
-	}
-
-	f.Objects.StoresOrigins.Store(true)
 	refused := sendUpload(form...)
 	refused.requireError(t, http.StatusUnsupportedMediaType, "unsupported_media_type")
 	require.Contains(t, refused.getField(t, "message"), "--data-binary @FILE")
@@ -111,9 +142,6 @@ func TestUploadsAreRefusedOnlyFromVersion4On(t *testing.T) {
 	}
 	sendUpload(manyFields...).requireError(t, http.StatusBadRequest, "invalid_metadata")
 	sendUpload(largeName...).requireError(t, http.StatusBadRequest, "invalid_metadata")
-	require.Equal(t, fmt.Sprint(stored.id), sendUpload(keyed...).getField(t, "id"), "a repeat across the commit")
-
-	keyed[1] = "second-" + findLocalName("idempotency key", func(name string) []byte { return []byte("second-" + name) })
-	require.Equal(t, f.parseCreated(sendUpload(keyed...), stored.content).id, f.parseCreated(sendUpload(keyed...), stored.content).id)
+	require.Equal(t, f.parseCreated(sendUpload(keyed...), []byte("photo")).id, f.parseCreated(sendUpload(keyed...), []byte("photo")).id)
 	sendUpload(keyed[:2]...).requireError(t, http.StatusUnprocessableEntity, "idempotency_key_reused")
 }

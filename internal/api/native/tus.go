@@ -51,6 +51,10 @@ func classifyUploadError(err error) *frontend.Error {
 	switch {
 	case errors.Is(err, objects.ErrOtherContent), errors.Is(err, objects.ErrIdempotencyRecordUsed):
 		return errUploadURLUsed
+	case errors.Is(err, objects.ErrObjectExpired):
+		return frontend.NewError(fasthttp.StatusGone, "object_expired", objects.ErrObjectExpired.Error())
+	case errors.Is(err, objects.ErrHeadersUnsupported):
+		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", objects.ErrHeadersUnsupported.Error())
 	case errors.Is(err, register.ErrMayBeLost):
 		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", "the state of this signed path or resumable upload may have been lost with its nodes; use a new one")
 	case errors.Is(err, resumable.ErrNotFound):
@@ -231,7 +235,7 @@ func (g *Gateway) serveResumableUpload(request *fasthttp.RequestCtx, idText []by
 	default:
 		err = errMethodNotAllowed
 	}
-	if err == nil {
+	if err = cmp.Or(err, upload.CheckObjectExpiry()); err == nil {
 		respondWithProgress(request, status, upload)
 	}
 	return err

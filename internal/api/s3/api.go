@@ -32,8 +32,8 @@ func New(server *frontend.Server, fallback frontend.API) *API {
 	return &API{server, server.NewNamedService(), fallback, semaphore.NewWeighted(documentPoolBytes), semaphore.NewWeighted(documentPoolBytes)}
 }
 
-// SelectAPI returns a for a request that has an AWS signature, or that has no credentials and may name a bucket. It
-// returns the fallback for all others.
+// SelectAPI returns a for a request that has an AWS signature, or that may name a bucket. It returns the fallback for
+// all others. S3 ignores a bearer token, which an application's HTTP client may add to every request.
 func (a *API) SelectAPI(http *fasthttp.RequestCtx) frontend.API {
 	target := http.Request.Header.RequestURI()
 	if bytes.HasPrefix(target, []byte("/v1/")) {
@@ -45,7 +45,7 @@ func (a *API) SelectAPI(http *fasthttp.RequestCtx) frontend.API {
 	}
 	path, _ := splitTarget(string(target))
 	bucketName, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	if scheme, _, _ := bytes.Cut(authorization, []byte(" ")); isValidBucketName(bucketName) && !bytes.EqualFold(scheme, []byte("Bearer")) {
+	if isValidBucketName(bucketName) {
 		return a
 	}
 	return a.fallback

@@ -110,9 +110,10 @@ func (r *Recorder) discardDuplicates(ctx context.Context) error {
 	err := r.State.View(func(view state.View) error {
 		duplicates, next, err := view.ListDuplicates(r.nextDuplicate, pageSize)
 		r.nextDuplicate = next
+		garbage := garbageCache{}
 		for _, duplicate := range duplicates {
 			tombstones, winnerErr := view.GetTombstones(duplicate.Winner.Volume, 0)
-			hasEnded, needleErr := isGarbage(view, duplicate.Needle)
+			hasEnded, needleErr := garbage.isGarbage(view, duplicate.Needle)
 			if err = errors.Join(err, winnerErr, needleErr); !hasEnded && tombstones.Contains(uint32(duplicate.Winner.Sequence)) {
 				discards, hasEnded = append(discards, duplicate.Needle), true
 			}

@@ -108,12 +108,13 @@ func (r *Recorder) CommitReport(ctx context.Context, report protocol.OutcomeRepo
 // settleNeedles commits report without the origins of the discarded objects, which need no winner.
 func (r *Recorder) settleNeedles(ctx context.Context, report protocol.OutcomeReport) error {
 	err := r.State.View(func(view state.View) error {
+		garbage := garbageCache{}
 		for index, needle := range report.Needles {
 			id, err := objectid.Parse(needle.ID)
 			if err != nil {
 				return errcode.Errorf(errcode.Invalid, "report has the ID %q: %v", needle.ID, err)
 			}
-			isDiscarded, err := isGarbage(view, id.Needle)
+			isDiscarded, err := garbage.isGarbage(view, id.Needle)
 			if err != nil {
 				return err
 			}
@@ -133,13 +134,19 @@ func (r *Recorder) settleNeedles(ctx context.Context, report protocol.OutcomeRep
 	return err
 }
 
-func isGarbage(view state.View, key cluster.NeedleKey) (bool, error) {
-	volume, volumeErr := view.GetVolume(key.Volume)
-	tombstones, err := view.GetTombstones(key.Volume, 0)
-	if err = errors.Join(volumeErr, err); err != nil {
-		return false, err
+// garbageCache is valid for one state.View. It reads each volume's tombstones once, since a read merges all their records.
+type garbageCache map[cluster.VolumeID]*roaring.Bitmap
+
+func (c garbageCache) isGarbage(view state.View, key cluster.NeedleKey) (bool, error) {
+	if c[key.Volume] == nil {
+		volume, volumeErr := view.GetVolume(key.Volume)
+		tombstones, err := view.GetTombstones(key.Volume, 0)
+		if err = errors.Join(volumeErr, err); err != nil {
+			return false, err
+		}
+		c[key.Volume] = planner.ListGarbage(cmp.Or(volume, &state.Volume{}), tombstones)
 	}
-	return planner.ListGarbage(cmp.Or(volume, &state.Volume{}), tombstones).Contains(uint32(key.Sequence)), nil
+	return c[key.Volume].Contains(uint32(key.Sequence)), nil
 }
 
 // ListUnsettledWriters serves protocol.ListUnsettledWriters.

@@ -40,8 +40,9 @@ type Ledger struct {
 	// entries has those in progress, and the failed ones that are unreported.
 	entries map[*Entry]struct{}
 	// appendedCounts has the volumes with needles that no report has covered.
-	appendedCounts map[cluster.VolumeID]cluster.Sequence
-	usage          usageTable
+	appendedCounts     map[cluster.VolumeID]cluster.Sequence
+	usage              usageTable
+	tenantFailedCounts map[cluster.TenantID]int64
 }
 
 // Entry is one append of an object, a manifest, a part or a chunk.
@@ -55,7 +56,10 @@ type Entry struct {
 
 // New returns the ledger of the process writer. sendReport calls protocol.ReportOutcomes.
 func New(writer cluster.ProcessID, sendReport func(context.Context, protocol.OutcomeReport) error) *Ledger {
-	return &Ledger{sendReport: sendReport, writer: writer, entries: map[*Entry]struct{}{}, appendedCounts: map[cluster.VolumeID]cluster.Sequence{}, usage: usageTable{}}
+	return &Ledger{
+		sendReport: sendReport, writer: writer, entries: map[*Entry]struct{}{}, appendedCounts: map[cluster.VolumeID]cluster.Sequence{},
+		usage: usageTable{}, tenantFailedCounts: map[cluster.TenantID]int64{},
+	}
 }
 
 // CheckCapacity returns the error with which uploads are refused while the ledger is full.
@@ -64,6 +68,26 @@ func (l *Ledger) CheckCapacity() error {
 		return errFull
 	}
 	return nil
+}
+
+// CheckTenantShare refuses the uploads of a tenant that has more failed entries than the ledger has room left. One
+// tenant can thus fill only half of it.
+func (l *Ledger) CheckTenantShare(tenant cluster.TenantID) error {
+	freeCount := maxFailedCount - l.failedCount.Load()
+	if freeCount > maxFailedCount/2 {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if count := l.tenantFailedCounts[tenant]; count >= freeCount {
+		return errcode.Errorf(errcode.Busy, "the directory has yet to record %d failed uploads of tenant %d", count, tenant)
+	}
+	return nil
+}
+
+func (l *Ledger) countFailureLocked(entry *Entry, change int64) {
+	l.failedCount.Add(change)
+	l.tenantFailedCounts[entry.attempts[0].Tenant] += change
 }
 
 // NewEntry returns an entry whose RecordOutcome the caller must call once.
@@ -89,7 +113,7 @@ func (e *Entry) RecordOutcome(isAcknowledged bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if e.hasFailed = !isAcknowledged && len(e.attempts) > 0; e.hasFailed {
-		l.failedCount.Add(1)
+		l.countFailureLocked(e, 1)
 	} else {
 		delete(l.entries, e)
 	}
@@ -123,27 +147,32 @@ func (l *Ledger) ListUnreportedNeedles(context.Context, protocol.Empty) (protoco
 func (l *Ledger) Run(ctx context.Context) {
 	for isLast := false; !isLast; {
 		isLast = ctx.Err() != nil
-		counts, needles := l.beginReport()
+		counts, failed := l.beginReport()
 		if wakeup.Sleep(ctx, reportDelay); isLast {
-			l.finishReport(context.WithoutCancel(ctx), counts, needles)
+			lastCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+			l.finishReport(lastCtx, counts, failed)
+			cancel()
 		} else if ctx.Err() == nil {
-			l.finishReport(ctx, counts, needles)
+			l.finishReport(ctx, counts, failed)
 		}
 	}
 }
 
-// beginReport selects the failed entries of the next report, and returns the counts that it may cover.
-func (l *Ledger) beginReport() (counts map[cluster.VolumeID]cluster.Sequence, needles []metadata.UnacknowledgedNeedle) {
+// beginReport returns the failed entries, and the counts that their report may cover.
+func (l *Ledger) beginReport() (counts map[cluster.VolumeID]cluster.Sequence, failed []*Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for entry := range l.entries {
-		if entry.isInReport = entry.hasFailed && len(needles)+len(entry.attempts) <= protocol.MaxOutcomeBatch; entry.isInReport {
-			needles = entry.appendNeedles(needles)
+		if entry.isInReport = entry.hasFailed; entry.isInReport {
+			failed = append(failed, entry)
 		}
 	}
 	counts = maps.Clone(l.appendedCounts)
 	l.limitCountsLocked(counts)
-	return counts, needles
+	for _, entry := range failed {
+		entry.isInReport = false
+	}
+	return counts, failed
 }
 
 // limitCountsLocked lowers counts to the first needle of each volume that is unsettled and not in the report.
@@ -157,29 +186,45 @@ func (l *Ledger) limitCountsLocked(counts map[cluster.VolumeID]cluster.Sequence)
 	}
 }
 
-// finishReport sends the result of beginReport. After a failure the next report repeats it.
-func (l *Ledger) finishReport(ctx context.Context, counts map[cluster.VolumeID]cluster.Sequence, needles []metadata.UnacknowledgedNeedle) {
+// finishReport sends the result of beginReport, in as many batches as it needs. After a failure the next report repeats the rest.
+func (l *Ledger) finishReport(ctx context.Context, counts map[cluster.VolumeID]cluster.Sequence, failed []*Entry) {
+	for isFirst := true; len(counts) > 0 && (isFirst || len(failed) > 0); isFirst = false {
+		entryCount, err := l.sendBatch(ctx, maps.Clone(counts), failed)
+		if err != nil {
+			return
+		}
+		failed = failed[entryCount:]
+	}
+}
+
+// sendBatch reports the first entryCount entries of failed.
+func (l *Ledger) sendBatch(ctx context.Context, counts map[cluster.VolumeID]cluster.Sequence, failed []*Entry) (entryCount int, _ error) {
 	l.mutex.Lock()
+	report := protocol.OutcomeReport{Writer: l.writer}
+	for ; entryCount < len(failed) && len(report.Needles)+len(failed[entryCount].attempts) <= protocol.MaxOutcomeBatch; entryCount++ {
+		failed[entryCount].isInReport, report.Needles = true, failed[entryCount].appendNeedles(report.Needles)
+	}
 	l.limitCountsLocked(counts) // AddAttempt of a needle may have followed that of its successor
-	report := protocol.OutcomeReport{Writer: l.writer, Needles: needles}
 	for _, volume := range slices.Sorted(maps.Keys(counts))[:min(len(counts), protocol.MaxOutcomeBatch)] {
 		report.Counts = append(report.Counts, metadata.SettledCount{Volume: volume, NeedleCount: counts[volume], Usage: l.usage.listRanges(volume, counts[volume])})
 	}
 	l.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if len(counts) == 0 || l.sendReport(ctx, report) != nil {
-		return
+	if err := l.sendReport(ctx, report); err != nil {
+		return 0, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	previousCount := len(l.entries)
-	maps.DeleteFunc(l.entries, func(entry *Entry, _ struct{}) bool { return entry.isInReport })
-	l.failedCount.Add(int64(len(l.entries) - previousCount))
+	for _, entry := range failed[:entryCount] {
+		delete(l.entries, entry)
+		l.countFailureLocked(entry, -1)
+	}
 	for _, count := range report.Counts {
 		l.usage.removeRanges(count.Volume, count.NeedleCount)
 		if l.appendedCounts[count.Volume] == count.NeedleCount {
 			delete(l.appendedCounts, count.Volume)
 		}
 	}
+	return entryCount, nil
 }

@@ -26,6 +26,9 @@ type fixture struct {
 func newFixture() *fixture {
 	f := &fixture{}
 	f.Ledger = New(1, func(_ context.Context, report protocol.OutcomeReport) error {
+		if len(report.Needles) > protocol.MaxOutcomeBatch {
+			return errors.New("report exceeds MaxOutcomeBatch")
+		}
 		if f.reportErr == nil {
 			f.settledCount = max(f.settledCount, report.Counts[0].NeedleCount)
 			for _, needle := range report.Needles {
@@ -106,6 +109,17 @@ func TestFullLedgerRefusesUploadsAndCoversOnlyReportedNeedles(t *testing.T) {
 	}
 	require.EqualValues(t, maxFailedCount, f.settledCount)
 	require.NoError(t, f.CheckCapacity())
+}
+
+func TestOneReportDrainsAFullLedger(t *testing.T) {
+	f := newFixture()
+	for sequence := range maxFailedCount {
+		f.startAppend(sequence).RecordOutcome(false)
+	}
+	f.sendOneReport()
+	require.Len(t, f.reportedIDs, maxFailedCount)
+	require.EqualValues(t, maxFailedCount, f.settledCount)
+	require.Zero(t, f.tenantFailedCounts[cluster.DefaultTenant])
 }
 
 func TestAcknowledgementIsReportedAfterADelayOrAtTheShutdown(t *testing.T) {

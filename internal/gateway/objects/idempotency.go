@@ -2,7 +2,6 @@ package objects
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -116,7 +115,8 @@ func (s *Service) CountRecordUpload(ctx context.Context, idempotency Idempotency
 }
 
 // ConfirmRecordedObject makes the idempotency record's object irrevocable and returns its ID, if a Proposal with that Owner stored it.
-func (s *Service) ConfirmRecordedObject(ctx context.Context, idempotency IdempotencyRecord, owner uint64) (objectid.ID, error) {
+// It revokes an expired object instead if isUnreturned, which it calls after the expiry, reports that owner has not returned the ID.
+func (s *Service) ConfirmRecordedObject(ctx context.Context, idempotency IdempotencyRecord, owner uint64, isUnreturned func() bool) (objectid.ID, error) {
 	opened, err := s.openIdempotencyRecord(ctx, idempotency)
 	if err != nil {
 		return objectid.ID{}, err
@@ -129,7 +129,10 @@ func (s *Service) ConfirmRecordedObject(ctx context.Context, idempotency Idempot
 	}
 	// The read preempts no proposal in progress.
 	record, err := DecodeRecord[idempotencyState](opened.ReadValue(ctx))
-	if err = cmp.Or(err, s.revokeExpiredObject(ctx, opened, record)); err != nil {
+	if err == nil && record.IsRevocable && record.Owner == owner && s.isExpired(record.ObjectID) && isUnreturned() {
+		_, err = revokeObject(ctx, opened, record.ObjectID)
+	}
+	if err != nil {
 		return objectid.ID{}, err
 	}
 	if err = confirmObject(&record, true); err == nil {

@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 const withdrawalCheckTimeout = time.Second
 
+// ErrObjectExpired refuses the repeat of an upload whose object has expired, and whose ID a client may have received.
+var ErrObjectExpired = errors.New("the object of this upload has expired; upload it again with a new idempotency key, signed path or tus upload")
+
 // isExpired takes an unsigned ID. It is false without a confirmed clock.
 func (s *Service) isExpired(unsigned string) bool {
 	id, err := objectid.Parse(unsigned)
@@ -20,20 +24,34 @@ func (s *Service) isExpired(unsigned string) bool {
 	return err == nil && isExpired
 }
 
+// CheckExpiry returns ErrObjectExpired if id must not be the result of an upload any more.
+func (s *Service) CheckExpiry(id objectid.ID) error {
+	isExpired, err := s.ExpiryClock.IsExpired(id)
+	if isExpired {
+		return ErrObjectExpired
+	}
+	return err
+}
+
 // revokeExpiredObject empties an idempotency record whose object has expired before any request has returned its ID, so that a repeat
-// stores a readable one. Without an answer of latest.Proposer the ID stays, as the repeat of an acknowledged upload expects.
-func (s *Service) revokeExpiredObject(ctx context.Context, opened *register.Register, latest idempotencyState) error {
+// stores a readable one. Only latest.Proposer knows that. Without its answer the ID stays, since a client may have it.
+func (s *Service) revokeExpiredObject(ctx context.Context, opened *register.Register, latest idempotencyState) (isRevoked bool, _ error) {
 	id, err := objectid.Parse(latest.ObjectID)
 	if isCandidate := err == nil && latest.IsRevocable && latest.Proposer.Address != "" && s.isExpired(latest.ObjectID); !isCandidate {
-		return nil
+		return false, nil
 	}
 	callCtx, cancel := context.WithTimeout(ctx, withdrawalCheckTimeout)
 	defer cancel()
-	if state, _ := bindHolderCall(s, protocol.CheckWithdrawal)(callCtx, latest.Proposer, id.Needle); !state.IsWithdrawn {
-		return nil
+	if state, err := bindHolderCall(s, protocol.CheckWithdrawal)(callCtx, latest.Proposer, id.Needle); err != nil {
+		if err = s.Link.GetOutage(); err != nil {
+			return false, err
+		}
+	} else if state.IsWithdrawn {
+		return revokeObject(ctx, opened, latest.ObjectID)
 	}
-	_, err = revokeObject(ctx, opened, latest.ObjectID)
-	return err
+	// The proposer may have revoked the object itself meanwhile.
+	current, err := DecodeRecord[idempotencyState](opened.ReadValue(ctx))
+	return err == nil && current.ObjectID != latest.ObjectID, err
 }
 
 // CheckWithdrawal serves protocol.CheckWithdrawal.

@@ -103,16 +103,14 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 	if verifyBody := content.VerifyBody; p.delaysAppend {
 		content.VerifyBody = func(checksum uint32) error { return cmp.Or(verifyBody(checksum), p.awaitPrepare()) }
 	}
-	digest, storesHeaders := xxhash.New(), s.StoresOrigins.Load()
+	digest := xxhash.New()
 	content.Body = io.TeeReader(content.Body, digest)
 	stored, err := u.StoreObject(content)
 	if err != nil {
 		return stored, err
 	}
 	own := idempotencyState{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
-	if own.Digest = digest.Sum64(); storesHeaders {
-		own.HeaderChecksum = needle.UpdateChecksum(0, []byte(content.Headers)) | 1
-	}
+	own.Digest, own.HeaderChecksum = digest.Sum64(), needle.UpdateChecksum(0, []byte(content.Headers))|1
 	if content.TTL != 0 && content.TTL < p.idempotency.Lifetime {
 		own.Proposer = s.Endpoint
 	}
@@ -146,25 +144,33 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 	if s.UploadReconciler.discardLoser(ctx, object); !isSame {
 		return objectid.ID{}, ErrOtherContent
 	}
-	return first, nil
+	return first, s.CheckExpiry(first)
 }
 
-// proposeObject returns the idempotency record's chosen record. It makes an earlier object irrevocable if the upload may return its ID.
+// proposeObject returns the idempotency record's chosen record. It replaces an expired object whose ID has reached no client.
 func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *idempotencyState, object *proposedObject) (idempotencyState, error) {
 	if p.preparing.Wait(); p.err != nil {
 		return idempotencyState{}, p.err
 	}
-	s := p.service
-	latest, err := DecodeRecord[idempotencyState](p.latest, nil)
-	if err = cmp.Or(err, s.revokeExpiredObject(ctx, p.register, latest)); err != nil {
-		return idempotencyState{}, err
+	chosen, err := p.chooseObject(ctx, stored, own, object)
+	if err != nil || chosen.ObjectID == own.ObjectID {
+		return chosen, err
 	}
+	if isRevoked, err := p.service.revokeExpiredObject(ctx, p.register, chosen); !isRevoked {
+		return chosen, err
+	}
+	return p.chooseObject(ctx, stored, own, object)
+}
+
+// chooseObject fills an empty idempotency record with own. It makes an earlier object irrevocable if the upload may return its ID.
+func (p *Proposal) chooseObject(ctx context.Context, stored objectid.ID, own *idempotencyState, object *proposedObject) (idempotencyState, error) {
+	s := p.service
 	return updateIdempotencyState(ctx, p.register, func(record *idempotencyState, isOnMajority bool) error {
 		switch holders := p.register.Holders; {
 		case record.ObjectID == own.ObjectID:
 		case record.ObjectID != "" && (isOnMajority || !p.isExpiredDuplicate(ctx, *record)):
 			first, err := objectid.Parse(record.ObjectID)
-			if record.hasSameAttributes(*own) && first.Size == stored.Size && first.Checksum == stored.Checksum {
+			if record.hasSameAttributes(*own) && first.Size == stored.Size && first.Checksum == stored.Checksum && !s.isExpired(record.ObjectID) {
 				record.IsRevocable = false
 			}
 			return err

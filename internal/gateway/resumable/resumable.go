@@ -161,7 +161,15 @@ func (u *Upload) findUnrecordedObject(ctx context.Context) (objectid.ID, error) 
 	if !u.IsCompleting || u.ObjectID != "" {
 		return objectid.ID{}, objects.ErrIdempotencyUndecided
 	}
-	return u.objects.ConfirmRecordedObject(ctx, u.IdempotencyRecord, u.getOwner())
+	return u.objects.ConfirmRecordedObject(ctx, u.IdempotencyRecord, u.getOwner(), func() bool { return u.reloadState(ctx) == nil && u.ObjectID == "" })
+}
+
+// CheckObjectExpiry must precede each response that has the ID of Object.
+func (u *Upload) CheckObjectExpiry() error {
+	if u.Object == nil {
+		return nil
+	}
+	return u.objects.CheckExpiry(*u.Object)
 }
 
 // getOwner identifies the upload in its idempotency record, without revealing its ID.

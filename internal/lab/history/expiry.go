@@ -2,6 +2,7 @@ package history
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -18,6 +19,13 @@ func (e Event) isRefusedAfterItsTTL() bool {
 	ttl := time.Duration(e.Content.TTLSeconds) * time.Second
 	return ttl > 0 && e.End.Sub(e.Start) >= ttl && e.Reply.Status == http.StatusBadRequest &&
 		strings.Contains(e.Reply.Message, "invalid_ttl") && strings.Contains(e.Reply.Message, "expired before its upload ended")
+}
+
+// isRefusedAfterGroupExpiry reports whether an upload got object_expired when the object of another attempt may have expired.
+func (c *checker) isRefusedAfterGroupExpiry(upload Event) bool {
+	ttl := time.Duration(upload.Content.TTLSeconds) * time.Second
+	return ttl > 0 && upload.Reply.Status == http.StatusGone && upload.getGroupName() != "" &&
+		slices.ContainsFunc(c.groups[upload.getGroupName()], func(attempt Event) bool { return upload.End.Add(c.clockSkew).Sub(attempt.Start) >= ttl })
 }
 
 // checkExpiry compares the expiry of an acknowledged upload with its TTL.

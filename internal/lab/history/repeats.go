@@ -78,7 +78,7 @@ func (c *checker) isUploadErrorPermitted(upload Event) bool {
 	mayHaveWon := func(other Event) bool {
 		return other.Content != upload.Content && !other.Start.After(upload.End.Add(c.clockSkew))
 	}
-	return upload.Reply.isRetryable() || c.isRefusedAfterURLExpiry(upload) || upload.isRefusedAfterItsTTL() ||
+	return upload.Reply.isRetryable() || c.isRefusedAfterURLExpiry(upload) || upload.isRefusedAfterItsTTL() || c.isRefusedAfterGroupExpiry(upload) ||
 		upload.Reply.Status == conflictStatus && slices.ContainsFunc(c.groups[upload.getGroupName()], mayHaveWon)
 }
 

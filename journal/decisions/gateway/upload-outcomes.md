@@ -12,7 +12,7 @@ In one execution the gateway dies just before it writes the `201`, and in anothe
 first needs a delete and the second forbids it, so the object has to stay. The same holds for a `201` that the network loses, where
 not even the gateway knows. That one cannot be recorded either, short of a row for every object.
 
-Likewise a register with an expired ID is the same after a failed upload and after a lost `201`. Only the first gateway's memory tells them apart.
+Likewise a register with an expired ID is the same after a failed upload and after a lost `201`. Only the first gateway's memory tells them apart. Without it, the repeat gets `410`.
 
 ## Options
 

@@ -1,0 +1,42 @@
+package objects
+
+import (
+	"context"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+// ErrHeadersUnsupported refuses an upload whose stored headers a needle cannot hold yet.
+var ErrHeadersUnsupported = errcode.Errorf(errcode.Unavailable,
+	"stored headers need cluster version %d, which is not committed or not yet known to this gateway", cluster.Version4)
+
+// RecordClusterVersion takes the version of a heartbeat. It ignores a decrease, which a directory reports during its rebuild.
+func (s *Service) RecordClusterVersion(version cluster.Version) {
+	for known := s.clusterVersion.Load(); uint32(version) > known; known = s.clusterVersion.Load() {
+		s.clusterVersion.CompareAndSwap(known, uint32(version))
+	}
+	if version >= cluster.Version4 {
+		s.StoresOrigins.Store(true)
+	}
+}
+
+// GetClusterVersion returns a lower bound of the committed version. It is zero before the first heartbeat.
+func (s *Service) GetClusterVersion() cluster.Version {
+	return cluster.Version(s.clusterVersion.Load())
+}
+
+// AwaitHeaderSupport returns nil if needles may have stored headers. A gateway that has just started waits for its first heartbeat.
+func (s *Service) AwaitHeaderSupport(ctx context.Context) error {
+	for !s.StoresOrigins.Load() {
+		if err := s.Link.CheckLink(); err != nil {
+			return err
+		} else if time.Since(s.startedAt) >= firstSiteTimeTimeout || ctx.Err() != nil {
+			return ErrHeadersUnsupported
+		}
+		wakeup.Sleep(ctx, firstSiteTimePollInterval)
+	}
+	return nil
+}
