@@ -90,7 +90,8 @@ func (l *leader) findTopologyObstacle(topology *replicated.Topology, volume *sta
 
 // mayPredateDirectory reports whether the volume may have had shards before the last rebuild, restore or rollback.
 func (l *leader) mayPredateDirectory(volume *state.Volume) bool {
-	rebuiltUnix := l.state.GetMeta().RebuiltUnix
+	meta := l.state.GetMeta()
+	rebuiltUnix := meta.CorrectBackdating(meta.RebuiltUnix)
 	if rebuiltUnix == 0 { // as after a restore without volumes, which leaves the earlier ones unknown or adopted
 		return volume.Volume.ID != 0 && volume.Volume.WriterProcess == 0
 	}

@@ -91,6 +91,15 @@ func (r Record) ExportDeleteUnix(deleteUnix int64) int64 {
 	return time.UnixMilli(date).Add(r.OpenGap).Unix()
 }
 
+// GetLatestWallUnix returns an upper bound of the wall time of a date that may be an elapsed time up to the next commit of Count.
+func (r Record) GetLatestWallUnix(dateUnix int64) int64 {
+	end := time.UnixMilli(r.Count.UnixMilli).Add(maxUnsavedLead)
+	if dateUnix > end.Unix() {
+		return dateUnix
+	}
+	return min(r.ExportDeleteUnix(dateUnix), end.Add(r.OpenGap).Unix())
+}
+
 // GetTrashStart returns the date before which tombstones have outlasted retention.
 func (r Record) GetTrashStart(reading Reading, retention time.Duration) time.Time {
 	now := min(reading.ExpiredUnixMilli, cmp.Or(reading.WallUnixMilli, reading.ExpiredUnixMilli))

@@ -63,7 +63,7 @@ func (r *Recorder) canForgetRecord(ctx context.Context, unsignedID string) (bool
 		return false, err
 	}
 	volume, err := r.readVolume(id.Needle.Volume)
-	if err != nil || volume == nil || !volume.Sealed || time.Since(time.Unix(volume.SealedUnix, 0)) < recordRetention {
+	if err != nil || volume == nil || !volume.Sealed || time.Since(time.Unix(r.State.GetMeta().CorrectBackdating(volume.SealedUnix), 0)) < recordRetention {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

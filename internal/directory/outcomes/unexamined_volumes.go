@@ -122,7 +122,7 @@ func (r *Recorder) listPossibleRepeats(volumes []cluster.VolumeID, blocked []blo
 		if err != nil {
 			return repeats, err
 		}
-		if volume == nil || !volume.Sealed || volume.SealedUnix+clockMarginSeconds >= oldest.CreatedUnix {
+		if volume == nil || !volume.Sealed || r.State.GetMeta().CorrectBackdating(volume.SealedUnix)+clockMarginSeconds >= oldest.CreatedUnix {
 			repeats.Volumes, repeats.Obstacle = append(repeats.Volumes, id), oldest.cause.Error()
 		}
 	}

@@ -157,7 +157,7 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 		if c.awaitsEarlierNodesLocked(nodes) {
 			return nil, nil
 		}
-		next = recordRebuild(next, meta.RebuiltUnix, c.clock.GetWallTime())
+		next = recordRebuild(next, meta.CorrectBackdating(meta.RebuiltUnix), c.clock.GetWallTime())
 	}
 	return c.layout, next
 }

@@ -165,7 +165,8 @@ func (s *State) Propose(ctx context.Context, command state.Command) (state.Resul
 
 // ProposeWithCallback is Propose, and calls onQueued once no later proposal can precede command in the log.
 func (s *State) ProposeWithCallback(ctx context.Context, command state.Command, onQueued func()) (state.Result, error) {
-	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, s.getCommandTime(command))
+	command, commandTime := s.dateCommand(command)
+	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, commandTime)
 	if err != nil {
 		return state.Result{}, err
 	}
@@ -177,14 +178,19 @@ func (s *State) ProposeWithCallback(ctx context.Context, command state.Command, 
 	return result, result.Rejection
 }
 
-// getCommandTime leaves other commands on the leader's own clock, with which the leader compares their times.
-func (s *State) getCommandTime(command state.Command) time.Time {
+// dateCommand takes the elapsed time only for tombstones. All other dates are compared with wall clocks.
+func (s *State) dateCommand(command state.Command) (state.Command, time.Time) {
+	wallTime := s.Clock.GetWallTime()
 	deleted, _ := command.(state.DeleteNeedles)
-	imported, _ := command.(state.ImportSyncRecords)
-	if len(deleted.Tombstones)+len(imported.SyncRecords.Tombstones) > 0 {
-		return s.GetDeleteTime()
+	imported, isImport := command.(state.ImportSyncRecords)
+	if isImport {
+		imported.WallUnix = wallTime.Unix()
+		command = imported
 	}
-	return s.Clock.GetWallTime()
+	if len(deleted.Tombstones)+len(imported.SyncRecords.Tombstones) > 0 {
+		return command, s.GetDeleteTime()
+	}
+	return command, wallTime
 }
 
 // View calls read with a snapshot of the applied state.

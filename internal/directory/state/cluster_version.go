@@ -79,6 +79,9 @@ func (c RaiseClusterVersion) applyTo(t *transaction) error {
 		if t.meta.ClusterVersion == cluster.Version4 {
 			t.beginHistory()
 		}
+		if t.meta.ClusterVersion == cluster.Version5 {
+			t.meta.Version4Time = t.meta.Time
+		}
 	}
 	return nil
 }

@@ -27,6 +27,15 @@ func (t *transaction) recordDeleteTime() {
 	}
 }
 
+// CorrectBackdating returns an upper bound of the wall time for a Volume.SealedUnix or for RebuiltUnix. Under cluster
+// version 4, an import with a tombstone set those to the elapsed time.
+func (m Meta) CorrectBackdating(dateUnix int64) int64 {
+	if m.ClusterVersion < cluster.Version5 {
+		return m.Time.GetLatestWallUnix(dateUnix)
+	}
+	return m.Version4Time.GetLatestWallUnix(dateUnix)
+}
+
 // RedateTombstones moves the dates of a volume's tombstones from the future to NowUnix, where their trash retention starts.
 type RedateTombstones struct {
 	Volume  cluster.VolumeID `cbor:"Volume"`

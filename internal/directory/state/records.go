@@ -56,6 +56,8 @@ type Meta struct {
 	CollectionBlockedUnix int64 `cbor:"CollectionBlockedUnix,omitempty" since:"3"`
 	// Time is the elapsed time.
 	Time sitetime.Record `cbor:"Time,omitzero" since:"4"`
+	// Version4Time is Time at the commit of cluster version 5. See CorrectBackdating.
+	Version4Time sitetime.Record `cbor:"Version4Time,omitzero" since:"5"`
 	// TableGroup is the name table's group in the members' processes.
 	TableGroup protocol.TableGroup `cbor:"TableGroup,omitzero" since:"4"`
 	// ResyncLimits are those that an operator has set.

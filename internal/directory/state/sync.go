@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 
@@ -75,14 +76,8 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	if c.Page != nil && (c.Page.Receiver != t.meta.Incarnation || c.Page.Start != t.meta.Imported || t.meta.IsImported()) {
 		return nil // a repeat, or a page for a predecessor; the response tells the sender where to continue
 	}
-	for _, syncRecord := range c.SyncRecords.Volumes {
-		if known := t.findReissuedVolume(syncRecord); known == nil {
-			t.mergeVolumeSyncRecord(syncRecord)
-		} else if syncRecord.Volume.ID.GetIncarnation().GetSite() == t.meta.Incarnation.GetSite() {
-			// Only the record that the other site holds can have been confirmed.
-			t.putVolume(known, &Volume{VolumeSyncRecord: syncRecord, Revision: known.Revision, SealedUnix: t.nowUnix, FeedVersion: known.FeedVersion})
-		}
-	}
+	wallUnix := cmp.Or(c.WallUnix, t.nowUnix)
+	t.importVolumes(c.SyncRecords.Volumes, wallUnix)
 	t.markPurgedVolumes(c.SyncRecords)
 	if c.Page == nil { // a recount follows a scan
 		t.countDeletes(c.SyncRecords.DeleteRecords)
@@ -96,10 +91,24 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	if c.Page != nil {
 		t.meta.Imported = c.Page.End
 		if t.meta.IsImported() && t.hasVolumes() {
-			t.meta.RebuiltUnix = t.nowUnix
+			t.meta.RebuiltUnix = wallUnix
 		}
 	}
 	return nil
+}
+
+// importVolumes dates the seals and creations by wallUnix instead of the command's time.
+func (t *transaction) importVolumes(syncRecords []metadata.VolumeSyncRecord, wallUnix int64) {
+	defer func(commandUnix int64) { t.nowUnix = commandUnix }(t.nowUnix)
+	t.nowUnix = wallUnix
+	for _, syncRecord := range syncRecords {
+		if known := t.findReissuedVolume(syncRecord); known == nil {
+			t.mergeVolumeSyncRecord(syncRecord)
+		} else if syncRecord.Volume.ID.GetIncarnation().GetSite() == t.meta.Incarnation.GetSite() {
+			// Only the record that the other site holds can have been confirmed.
+			t.putVolume(known, &Volume{VolumeSyncRecord: syncRecord, Revision: known.Revision, SealedUnix: t.nowUnix, FeedVersion: known.FeedVersion})
+		}
+	}
 }
 
 // markPurgedVolumes keeps a site from looking for trash that it has no shard of, and that the sender has erased.

@@ -20,11 +20,15 @@ type volumeTimes struct {
 // ListWrittenVolumeIDs returns up to limit volumes from start on that were open during period and are not known to be empty.
 // It reads at most scanLimit records.
 func (v View) ListWrittenVolumeIDs(period protocol.Period, start cluster.VolumeID, limit, scanLimit int) (ids []cluster.VolumeID, end protocol.PageEnd, err error) {
+	meta, err := v.GetMeta()
+	if err != nil {
+		return nil, end, err
+	}
 	err = scanRecords(v, makeKey(prefixVolume, uint64(start)), func(key []byte, times volumeTimes) bool {
 		id := cluster.VolumeID(getKeyPart(key, 0))
 		if scanLimit--; scanLimit < 0 || len(ids) == limit {
 			end = protocol.PageEnd{Next: id, More: true}
-		} else if (!times.Empty || times.Unanswered != 0) && times.Volume.CreatedUnix <= period.EndUnix && (!times.Sealed || times.SealedUnix >= period.StartUnix) {
+		} else if (!times.Empty || times.Unanswered != 0) && times.Volume.CreatedUnix <= period.EndUnix && (!times.Sealed || meta.CorrectBackdating(times.SealedUnix) >= period.StartUnix) {
 			ids = append(ids, id)
 		}
 		return !end.More

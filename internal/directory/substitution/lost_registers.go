@@ -120,7 +120,7 @@ func (r *LostRegisters) buildIndex(index *registerIndex) (err error) {
 				volume, err := view.GetVolume(id)
 				if start = id + 1; err != nil {
 					return err
-				} else if volume.Sealed && volume.SealedUnix >= sinceUnix {
+				} else if volume.Sealed && r.State.GetMeta().CorrectBackdating(volume.SealedUnix) >= sinceUnix {
 					recent = append(recent, volume)
 				}
 			}
@@ -142,7 +142,7 @@ func (r *LostRegisters) indexVolume(index *registerIndex, volume *state.Volume, 
 			request.End, err = page.NextEnd, index.addPage(page)
 		}
 		if errors.Is(err, errIncompleteVolume) {
-			index.raiseCompleteUnix(volume.SealedUnix + int64(protocol.ClockTolerance.Seconds()))
+			index.raiseCompleteUnix(r.State.GetMeta().CorrectBackdating(volume.SealedUnix) + int64(protocol.ClockTolerance.Seconds()))
 			break
 		} else if err != nil {
 			failureCount++
