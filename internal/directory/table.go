@@ -45,14 +45,6 @@ func (d *Directory) GetIncarnations() (own, peer cluster.Incarnation) {
 	return meta.Incarnation, meta.Peer
 }
 
-// GetOrigin returns the incarnation with which the directory was bootstrapped.
-func (d *Directory) GetOrigin() cluster.Incarnation { return d.state.GetMeta().GetIdentity().Origin }
-
-// IsPredecessor reports whether origin is the GetOrigin of an earlier directory of this site.
-func (d *Directory) IsPredecessor(origin cluster.Incarnation) bool {
-	return origin != d.GetOrigin() && d.state.GetMeta().HasKey(origin)
-}
-
 // GetClusterVersion returns the committed one.
 func (d *Directory) GetClusterVersion() cluster.Version { return d.state.GetMeta().ClusterVersion }
 

@@ -88,7 +88,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) {
 		request.PeerGeneration = p.secrets.credentials.ExportPeerGeneration()
 	})
-	n.nameWitness = names.OpenWitness(n.FS, config.DataDirectory, n.logger)
+	n.nameWitness = names.OpenWitness(n.FS, config.DataDirectory, p.client.GetIdentity().Cluster, n.logger)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.nameWitness.FillHeartbeat)
 	n.heartbeater.handlers = append(n.heartbeater.handlers, n.nameWitness.HandleHeartbeat)
 	answerPing := func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil }

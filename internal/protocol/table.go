@@ -69,6 +69,8 @@ type TableRow struct {
 	KeyDigest []byte `cbor:"8,keyasint,omitempty"`
 	// IsCommonPrefix marks a result of a scan that stands for all rows whose keys start with Key.
 	IsCommonPrefix bool `cbor:"9,keyasint,omitempty"`
+	// CoveredMark is set alone, in an outbox entry or a full scan. Its receiver has all that either group had acknowledged there.
+	CoveredMark TableMark `cbor:"10,keyasint,omitzero" since:"5"`
 }
 
 // GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.
@@ -193,6 +195,7 @@ type TableWriteResponse struct {
 	// IsBaseStale means that this attempt was not executed, and that the outcome of any other is unknown.
 	IsBaseStale bool         `cbor:"IsBaseStale,omitempty"`
 	Outcome     WriteOutcome `cbor:"Outcome"`
-	// SharedVersion is as in TableWitness, and includes this write.
-	SharedVersion uint64 `cbor:"SharedVersion,omitempty"`
+	// SharedVersion and LatestWrite are as in TableWitness, and include this write.
+	SharedVersion uint64         `cbor:"SharedVersion,omitempty"`
+	LatestWrite   TableWriteMark `cbor:"LatestWrite,omitzero"`
 }

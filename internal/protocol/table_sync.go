@@ -8,6 +8,9 @@ var (
 	OpenTableSession = NewDirectoryMethod[TableSessionRequest, TableSessionResponse]("OpenTableSession", AllowRemoteDirectory|LeaderOnly)
 	// PushTableRows returns once the peer group has committed the rows.
 	PushTableRows = NewDirectoryMethod[TablePush, TablePushResponse]("PushTableRows", AllowRemoteDirectory|LeaderOnly)
+	// LookupTableRows returns the peer group's row or tombstone for each key, and errcode.NamesLost unless that group
+	// has every acknowledged write. It needs cluster version 5.
+	LookupTableRows = NewDirectoryMethod[TableLookup, TableLookupResponse]("LookupTableRows", AllowRemoteDirectory|LeaderOnly)
 	// ScanTable returns the rows from a position on, for a backup. The first position is empty.
 	ScanTable = NewDirectoryMethod[[]byte, TableBackupPage]("ScanTable", AllowLocalDirectory|LeaderOnly)
 	// AttestTable presents a member's mark to its leader. It returns true if the member has to discard its state.
@@ -32,6 +35,14 @@ type TableWitness struct {
 	StaleCount int `cbor:"StaleCount,omitempty"`
 	// SharedVersion is a row version that both groups have reached. Unlike Mark, it stays valid after a merge or a rebuild.
 	SharedVersion uint64 `cbor:"SharedVersion,omitempty"`
+	// LatestWrite reveals its loss also after later writes have exceeded SharedVersion.
+	LatestWrite TableWriteMark `cbor:"LatestWrite,omitzero"`
+}
+
+// TableWriteMark identifies an acknowledged write of rows by its home group's position and its version.
+type TableWriteMark struct {
+	Mark    TableMark `cbor:"Mark"`
+	Version uint64    `cbor:"Version"`
 }
 
 // TableAttestation is the TableWitness of the member called Name.
@@ -48,8 +59,6 @@ type TableSessionRequest struct {
 	// Directory is that of the sender's site. The group of a replaced directory is refused.
 	Directory cluster.Incarnation `cbor:"Directory"`
 	Ranges    HashRanges          `cbor:"Ranges"`
-	// Origin is the incarnation with which that directory, and so the group, was bootstrapped.
-	Origin cluster.Incarnation `cbor:"Origin,omitempty"`
 }
 
 // TableSessionResponse describes the receiver after the request.
@@ -57,8 +66,6 @@ type TableSessionResponse struct {
 	Receiver TableMark `cbor:"Receiver"`
 	// SenderMark has the sender's epoch if the session is open.
 	SenderMark TableMark `cbor:"SenderMark"`
-	// SenderOrigin is the Origin of the group that SenderMark belongs to.
-	SenderOrigin cluster.Incarnation `cbor:"SenderOrigin,omitempty"`
 	// MergePosition is where the full scan continues, if Receiver has no incarnation.
 	MergePosition []byte `cbor:"MergePosition"`
 }
@@ -82,7 +89,7 @@ type TablePush struct {
 type TablePage struct {
 	Start []byte `cbor:"Start"`
 	End   []byte `cbor:"End"`
-	// IsIncomplete is set if the sender is new or rolled back too.
+	// IsIncomplete is set if the sender is new or rolled back too, unless a required version already measures the loss.
 	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
 }
 
@@ -90,6 +97,19 @@ type TablePage struct {
 type TablePushResponse struct {
 	Receiver TableMark `cbor:"Receiver"`
 	IsFull   bool      `cbor:"IsFull,omitempty"`
+}
+
+// TableLookup names rows of the sender's outbox.
+type TableLookup struct {
+	Keys [][]byte `cbor:"Keys"`
+	// RequiredVersion is as in TablePush.
+	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+}
+
+// TableLookupResponse has rows, without keys, for a nonempty prefix of Keys. An absent row is a tombstone of version zero.
+type TableLookupResponse struct {
+	Receiver TableMark  `cbor:"Receiver"`
+	Rows     []TableRow `cbor:"Rows"`
 }
 
 // TableBackupPage has no tombstones. End is empty in the last page.

@@ -31,6 +31,9 @@ type leader struct {
 	locks      *lockTable
 	evidence   witnessEvidence
 	garbage    garbageQueue
+	writeMarks *writeMarks
+	// isCaughtUp is set once this epoch has all entries of the peer's outbox that an earlier one may have confirmed.
+	isCaughtUp atomic.Bool
 	// isPeerFull is from the other site's last response.
 	isPeerFull atomic.Bool
 	// hasAwaitedNodes is set once the running nodes have had the time to present their marks.
@@ -41,16 +44,21 @@ type leader struct {
 
 func drawNonzeroID() uint64 { return rand.Uint64() | 1 }
 
+// getWallVersion returns the state.BeginEpoch.MinVersion of an epoch that begins now.
+func (m *member) getWallVersion() uint64 {
+	return uint64(max(m.options.Clock.GetWallTime().UnixMicro(), 0))
+}
+
 // leadEpoch returns whether a rollback has been found and is not committed yet, which the next call has to do.
 func (m *member) leadEpoch(term context.Context, isRolledBack bool) bool {
 	l := &leader{
 		member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm,
-		peer: m.newGroupClient(m.options.PeerMembers), locks: newLockTable(),
+		peer: m.newGroupClient(m.options.PeerMembers), locks: newLockTable(), writeMarks: newWriteMarks(),
 	}
 	l.garbage.limiter = rate.NewLimiter(maxGarbageIDsPerSecond, maxGarbageIDsPerSecond)
 	l.lifetime, l.endEpoch = context.WithCancelCause(term)
 	defer l.endEpoch(nil)
-	begin := state.BeginEpoch{Ranges: m.options.Ranges, MinVersion: uint64(max(m.options.Clock.GetWallTime().UnixMicro(), 0)), IsRolledBack: isRolledBack}
+	begin := state.BeginEpoch{Ranges: m.options.Ranges, MinVersion: m.getWallVersion(), IsRolledBack: isRolledBack}
 	if _, err := l.commitCommand(state.Command{BeginEpoch: &begin}); err != nil {
 		wakeup.Sleep(term, commitRetryDelay)
 		return isRolledBack

@@ -12,7 +12,8 @@ import (
 // If both groups lose a write, no merge brings it back. The highest row version reveals that: it never decreases while
 // either group is current. A group serves nothing while it is below the required version, which is
 //   - a version that both groups have reached, as the nodes remember it (names.Witness), or
-//   - one above all rows, after a merge in which neither group was current, as in a restore.
+//   - one above all rows, after a merge in which neither group was current, as in a restore, or once a node has presented
+//     a write that the group does not cover (write_marks.go).
 //
 // Only a newer row ends that state. It comes from a current peer, or from acceptLoss.
 

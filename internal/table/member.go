@@ -113,7 +113,7 @@ func (m *member) newGroupClient(directory *rpc.DirectoryClient) *rpc.DirectoryCl
 
 // proposeCommand returns a rejection as an error.
 func (m *member) proposeCommand(ctx context.Context, command state.Command) (state.Meta, error) {
-	entry, err := state.EncodeCommand(command)
+	entry, err := state.EncodeCommand(command, m.options.Directory.GetClusterVersion())
 	if err != nil {
 		return state.Meta{}, err
 	}

@@ -24,10 +24,10 @@ func (l *leader) acceptSession(ctx context.Context, request protocol.TableSessio
 		err = newOwnershipError(meta.Ranges)
 	case meta.PeerMark.Epoch != request.Sender.Epoch && meta.PeerMark == request.Checked:
 		if err = l.checkPeerDirectory(ctx, request); err == nil {
-			meta, err = l.commitCommand(state.Command{AcceptPeer: &state.AcceptPeer{Checked: request.Checked, Mark: request.Sender, Origin: request.Origin}})
+			meta, err = l.commitCommand(state.Command{AcceptPeer: &state.AcceptPeer{Checked: request.Checked, Mark: request.Sender}})
 		}
 	}
-	return protocol.TableSessionResponse{Receiver: meta.Mark, SenderMark: meta.PeerMark, SenderOrigin: meta.PeerOrigin, MergePosition: meta.MergePosition}, err
+	return protocol.TableSessionResponse{Receiver: meta.Mark, SenderMark: meta.PeerMark, MergePosition: meta.MergePosition}, err
 }
 
 // checkPeerDirectory leaves it to the directory to choose between a rebuilt site and the one that it has replaced.
@@ -52,6 +52,7 @@ func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none 
 		meta, err = l.commitNewerRows(ctx, state.Import{Sender: push.Sender, Page: push.Page}, push.Rows)
 	}
 	if err == nil && push.IsCaughtUp {
+		l.isCaughtUp.Store(true)
 		err = l.commitVerification()
 	}
 	return protocol.TablePushResponse{Receiver: meta.Mark, IsFull: l.isFull()}, err
@@ -63,6 +64,10 @@ func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows
 	var distinctRows []protocol.TableRow
 	indexByDigest := map[string]int{}
 	for _, row := range rows {
+		if row.CoveredMark.Epoch != 0 {
+			command.Rows = append(command.Rows, row)
+			continue
+		}
 		digest := state.GetKeyDigest(row)
 		if len(digest) != state.KeyDigestBytes {
 			return state.Meta{}, errcode.Errorf(errcode.Invalid, "a row has no key and a digest of %d bytes, expected %d", len(digest), state.KeyDigestBytes)
@@ -123,6 +128,9 @@ func (l *leader) runMerge() {
 
 // finishMerge needs no locks, because neither writes nor pushes precede its end.
 func (l *leader) finishMerge() error {
+	if err := l.revertAbandonedWrites(); err != nil {
+		return err
+	}
 	for position := []byte{}; position != nil && l.lifetime.Err() == nil; {
 		command := state.Import{Sender: l.machine.GetMeta().PeerMark}
 		err := l.viewState(func(view state.View) (err error) {

@@ -29,10 +29,13 @@ func (l *leader) runSession(ctx context.Context) error {
 	for ; err == nil && l.awaitsNodeMarks(); session, err = l.openSession(ctx) {
 		l.stream.Signal.Wait(ctx, peerSessionTimeout/2) // the peer's pushes need this session too
 	}
-	for ; err == nil && session.Receiver.Incarnation == 0; session, err = l.openSession(ctx) {
-		l.stream.RecordScan()
-		if err := l.sendFullScan(ctx, session); err != nil {
-			return fmt.Errorf("send full scan: %w", err)
+	// The outbox waits for this group's merge too, which may revert its entries.
+	for ; err == nil && (session.Receiver.Incarnation == 0 || !l.machine.GetMeta().IsMerged()); session, err = l.openSession(ctx) {
+		if session.Receiver.Incarnation == 0 {
+			l.stream.RecordScan()
+			if err := l.sendFullScan(ctx, session); err != nil {
+				return fmt.Errorf("send full scan: %w", err)
+			}
 		}
 		wakeup.Sleep(ctx, mergePollInterval)
 	}
@@ -53,7 +56,7 @@ func (l *leader) openSession(ctx context.Context) (session protocol.TableSession
 	ctx, cancel := context.WithTimeout(ctx, 2*sitestream.GetPushTimeout(0))
 	defer cancel()
 	meta := l.machine.GetMeta()
-	request := protocol.TableSessionRequest{Sender: meta.Mark, Ranges: meta.Ranges, Origin: l.options.Directory.GetOrigin()}
+	request := protocol.TableSessionRequest{Sender: meta.Mark, Ranges: meta.Ranges}
 	request.Directory, _ = l.options.Directory.GetIncarnations()
 	if meta.Mark.Epoch != l.epoch {
 		return session, state.ErrEpochEnded
@@ -64,11 +67,8 @@ func (l *leader) openSession(ctx context.Context) (session protocol.TableSession
 		} else if session.SenderMark.Epoch == l.epoch {
 			break
 		}
-		// A peer that presents the mark of a merged group's predecessor is itself rolled back.
-		if !meta.IsMerged() || !l.options.Directory.IsPredecessor(session.SenderOrigin) {
-			if err := l.checkMark(ctx, session.SenderMark, "the other site"); err != nil {
-				return session, err
-			}
+		if err := l.checkMark(ctx, session.SenderMark, "the other site"); err != nil {
+			return session, err
 		}
 		request.Checked = session.SenderMark
 	}
@@ -120,19 +120,22 @@ func (l *leader) fillPush(push *protocol.TablePush, readRows func(state.View) er
 			return state.ErrEpochEnded
 		}
 		push.RowVersion, push.RequiredVersion = meta.RowVersion, max(meta.RequiredVersion, l.requiredVersion.Load())
-		push.IsCaughtUp = push.IsCaughtUp && meta.IsMerged() // a rolled-back group has lost entries of its outbox too
 		if push.Page != nil {
-			push.Page.IsIncomplete = !meta.IsMerged()
+			push.Page.IsIncomplete = !meta.IsMerged() && !meta.HasKnownLoss
 		}
 		return readRows(view)
 	})
 }
 
-func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (sitestream.Position, error) {
+func estimateRowBytes(row protocol.TableRow) int {
 	const approximateIDBytes, approximateRowBytes = 60, 60
+	return approximateRowBytes + len(row.Key) + len(row.Value) + approximateIDBytes*len(row.ObjectIDs)
+}
+
+func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (sitestream.Position, error) {
 	byteCount := 0
 	for _, row := range push.Rows {
-		byteCount += approximateRowBytes + len(row.Key) + len(row.Value) + approximateIDBytes*len(row.ObjectIDs)
+		byteCount += estimateRowBytes(row)
 	}
 	ctx, cancel := context.WithTimeout(ctx, sitestream.GetPushTimeout(byteCount))
 	defer cancel()

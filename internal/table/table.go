@@ -48,8 +48,6 @@ type Directory interface {
 	GetGroup() *consensus.Group
 	// GetIncarnations returns those of this site's directory and of the other site's.
 	GetIncarnations() (own, peer cluster.Incarnation)
-	GetOrigin() cluster.Incarnation
-	IsPredecessor(origin cluster.Incarnation) bool
 	// CheckFence refuses writes while a replaced site may serve names.
 	CheckFence() error
 	GetClusterVersion() cluster.Version
@@ -118,6 +116,7 @@ func (t *Table) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(t, server, protocol.FinishGarbage, (*leader).finishGarbage)
 	handleAsLeader(t, server, protocol.OpenTableSession, (*leader).acceptSession)
 	handleAsLeader(t, server, protocol.PushTableRows, (*leader).importRows)
+	handleAsLeader(t, server, protocol.LookupTableRows, (*leader).lookupRows)
 	handleAsLeader(t, server, protocol.FenceTable, (*leader).commitFence)
 	handleAsLeader(t, server, protocol.ScanTable, (*leader).scanRows)
 	handleAsLeader(t, server, protocol.AcceptNameLoss, (*leader).acceptLoss)

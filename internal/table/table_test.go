@@ -336,6 +336,6 @@ func TestAbortFromAnAbandonedHistoryCollectsNoBoundPart(t *testing.T) {
 		member.Disk = abandonedDisk
 		f.restartWithGarbageDelay(0)
 		time.Sleep(5 * time.Second)
-		assert.Equal(t, []objectid.ID{newPartID(2), newPartID(2)}, f.collectGarbage(nil), "both histories have queued the second part")
+		assert.Equal(t, []objectid.ID{newPartID(2)}, f.collectGarbage(nil), "only the completion has queued the second part")
 	})
 }

@@ -4,44 +4,55 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/names"
-	"github.com/mipic/haystore/internal/table/tabletest"
 )
 
-// The test asserts two limits of the failure model: see "Old disks" in docs/use/guarantees.md.
-func TestRollbackOfBothSitesIsUnnoticedUnlessAWitnessReturnsBeforeLaterWrites(t *testing.T) {
+// Without a witness the loss looks like a restart: see "Old disks" in docs/use/guarantees.md.
+func TestRollbackOfBothSitesIsNoticedWhenAWitnessReturns(t *testing.T) {
 	for name, hasLaterWrites := range map[string]bool{"before later writes": false, "after later writes": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithPair(t, 1, func(t *testing.T, f *fixture) {
 				rollBack := f.snapshotDisks()
-				_, err := f.clients[0].CreateBucket(t.Context(), names.Bucket{Name: "lost"})
-				require.NoError(t, err)
+				f.writeNames(3)
 				witness := f.getNodeWitness(cluster.SiteA)
 				rollBack()
-				requireBucketNotFound := func() {
-					f.AwaitService()
-					for _, client := range tabletest.NewClients(f.Pair) {
-						_, err := client.GetBucket(t.Context(), "lost")
-						require.ErrorIs(t, err, names.ErrBucketNotFound)
-					}
-				}
-				requireBucketNotFound()
-
+				f.AwaitService()
+				clear(f.expectedETags)
 				if hasLaterWrites {
 					f.writeNames(7)
 				}
-				f.Members[cluster.SiteA][0].Table.ExchangeWitness(witness)
-				if !hasLaterWrites {
-					f.requireLossError()
-					return
-				}
+				stopHeartbeats := f.presentWitness(cluster.SiteA, witness)
+				defer stopHeartbeats()
+				f.requireLossError()
+
+				f.acceptLoss()
 				time.Sleep(20 * time.Second)
-				requireBucketNotFound()
+				f.AwaitService()
 				f.requireNamesAlone(cluster.SiteA)
 			})
 		})
 	}
+}
+
+func TestWitnessReportsNoLossAfterEachSiteWasRolledBackAndRebuilt(t *testing.T) {
+	runWithPair(t, 1, func(_ *testing.T, f *fixture) {
+		oldDisks := [2]*vfs.MemFS{f.cloneDisk(cluster.SiteA), f.cloneDisk(cluster.SiteB)}
+		f.writeNames(7)
+		for site := range cluster.Site(2) {
+			defer f.presentWitness(site, f.getNodeWitness(site))()
+		}
+		for site := range cluster.Site(2) {
+			f.restartOnDisk(site, oldDisks[site])
+			f.AwaitService()
+			time.Sleep(10 * time.Second)
+		}
+		for site := range cluster.Site(2) {
+			f.BootstrapSite(site)
+			f.AwaitService()
+			time.Sleep(10 * time.Second)
+		}
+		f.requireNamesAlone(cluster.SiteA)
+	})
 }

@@ -174,6 +174,9 @@ func (l *leader) runVerification() {
 				hasWitness = hasWitness || presented.IsWitness
 			}
 		}
+		if err := l.checkWriteMarks(); err != nil {
+			l.options.Logger.Debug("cannot check the writes that the nodes have seen", "error", err)
+		}
 		if l.commitRequirement() == nil && waited >= witness.MarkTimeout {
 			l.hasAwaitedNodes.Store(true)
 		}
@@ -203,7 +206,7 @@ func (l *leader) checkWitnessMark(mark protocol.TableMark, meta state.Meta) erro
 	return l.checkMark(l.lifetime, mark, "a process of this site")
 }
 
-// checkMark ends the epoch with errRolledBack if the history lacks a mark that holder has seen, unless a whole merge
+// checkMark ends the epoch with errRolledBack if the group does not cover a mark that holder has seen, unless a whole merge
 // is still to come.
 func (l *leader) checkMark(ctx context.Context, mark protocol.TableMark, holder string) error {
 	if err := l.confirmLeadership(ctx); err != nil {
@@ -214,7 +217,7 @@ func (l *leader) checkMark(ctx context.Context, mark protocol.TableMark, holder 
 		return nil
 	}
 	return l.viewState(func(view state.View) error {
-		if isContained, err := view.ContainsMark(mark); err != nil || isContained {
+		if isCovered, err := view.CoversMark(mark); err != nil || isCovered {
 			return err
 		}
 		l.options.Logger.Warn("the name table has lost committed state, and merges the other site's names", "holder", holder, "epoch", mark.Epoch, "index", mark.Index)
@@ -234,12 +237,15 @@ func (l *leader) commitVerification() (err error) {
 // It does not block.
 func (t *Table) ExchangeWitness(presented protocol.TableWitness) protocol.TableWitness {
 	t.requiredVersion.RaiseTo(presented.SharedVersion)
-	if l := t.getLeader(); l != nil && presented.Mark.Incarnation != 0 {
-		l.evidence.addWitness(presented)
+	if l := t.getLeader(); l != nil {
+		if presented.Mark.Incarnation != 0 {
+			l.evidence.addWitness(presented)
+		}
+		presented.LatestWrite = l.writeMarks.exchangeMark(presented.LatestWrite)
 	}
 	if m := t.member.Load(); m != nil && m.witness.IsWitness() && m.group.GetStatus().Leader != "" {
 		if meta := m.machine.GetMeta(); m.checkVerification(meta) == nil {
-			return protocol.TableWitness{Mark: meta.Mark, IsWitness: true, SharedVersion: t.requiredVersion.Load()}
+			return protocol.TableWitness{Mark: meta.Mark, IsWitness: true, SharedVersion: t.requiredVersion.Load(), LatestWrite: presented.LatestWrite}
 		}
 	}
 	if presented.IsWitness {

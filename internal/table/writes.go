@@ -40,19 +40,26 @@ func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (re
 	if err := cmp.Or(l.stream.CheckLink(), l.options.Directory.CheckFence()); err != nil {
 		return response, err
 	}
-	outcome, meta, err := l.commitWrite(ctx, request)
-	response = protocol.TableWriteResponse{Outcome: outcome, Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}}
+	write, meta, err := l.commitWrite(ctx, request)
+	response = protocol.TableWriteResponse{Outcome: write.Outcome, Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}}
 	if response.IsBaseStale = errors.Is(err, errStaleBase); response.IsBaseStale {
 		return response, nil
 	} else if err != nil {
 		return response, err
 	}
 	response.SharedVersion = meta.RowVersion
-	return response, cmp.Or(l.stream.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.options.Directory.CheckFence())
+	if err := cmp.Or(l.stream.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.options.Directory.CheckFence()); err != nil {
+		return response, err
+	}
+	if len(write.Rows) > 0 && meta.HasCoverage() {
+		response.LatestWrite = protocol.TableWriteMark{Mark: meta.Mark, Version: meta.Version}
+		l.writeMarks.recordAcknowledgement(response.LatestWrite)
+	}
+	return response, nil
 }
 
-// commitWrite returns the outcome of the write or of its earlier execution, and a Meta that includes it.
-func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (_ protocol.WriteOutcome, meta state.Meta, err error) {
+// commitWrite returns the write, or only the outcome of its earlier execution, and a Meta that includes it.
+func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (_ state.Write, meta state.Meta, err error) {
 	var unlock func()
 	if request.IsExclusive {
 		unlock, err = l.locks.lockGroup(ctx)
@@ -60,7 +67,7 @@ func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (
 		unlock, err = l.locks.lockKeys(ctx, uint64(request.Hash))
 	}
 	if err != nil {
-		return protocol.WriteOutcome{}, meta, err
+		return state.Write{}, meta, err
 	}
 	defer unlock()
 	requiredVersion := max(request.RequiredVersion, l.requiredVersion.Load()) // loaded first, so that a current view has reached it
@@ -86,7 +93,7 @@ func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (
 	if err == nil && !hasReceipt {
 		meta, err = l.commitCommand(state.Command{Write: &write})
 	}
-	return write.Outcome, meta, err
+	return write, meta, err
 }
 
 func (l *leader) viewWithPermit(ctx context.Context, read func(state.View) error) error {

@@ -60,10 +60,12 @@ var seededBugs = map[string][]overlay.Mutation{
 	"paused-process-is-witness": {replaceText("internal/sys/clock/pauses.go", "c.pauseCount++", "if !BUG { c.pauseCount++ }")},
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
-	"name-acknowledged-in-one-site": {replaceText("internal/table/writes.go", "return response, cmp.Or(l.stream.AwaitConfirmedEnd(", "if BUG { return response, nil }; return response, cmp.Or(l.stream.AwaitConfirmedEnd(")},
+	"name-acknowledged-in-one-site": {replaceText("internal/table/writes.go", "if err := cmp.Or(l.stream.AwaitConfirmedEnd(", "if BUG { return response, nil }; if err := cmp.Or(l.stream.AwaitConfirmedEnd(")},
 	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
 	"names-ignore-rollback":         {replaceText("internal/table/state/view.go", "return mark.Index <= lastIndex,", "return BUG || mark.Index <= lastIndex,")},
 	"names-read-unverified":         {replaceText("internal/table/verification.go", "case !meta.IsVerified(", "case !BUG && !meta.IsVerified(")},
+	"merge-keeps-abandoned-writes":  {replaceText("internal/table/abandoned_writes.go", "; meta.HasCoverage() &&", "; !BUG && meta.HasCoverage() &&")},
+	"merge-covers-whole-epochs":     {replaceText("internal/table/state/view.go", "	end := protocol.GetPrefixEnd(makeNumericKey(prefixCoverage,", "if BUG { mark.Index = 0 }; end := protocol.GetPrefixEnd(makeNumericKey(prefixCoverage,")},
 	"merge-keeps-deleted-names":     {replaceText("internal/table/state/view.go", "else if version > row.Version", "else if !BUG && version > row.Version")},
 
 	"site-time-follows-steps": {replaceText("internal/sitetime/keeper.go", "case k.count.Certainty == Interrupted && least", "case BUG && least > Tolerance || k.count.Certainty == Interrupted && least")},

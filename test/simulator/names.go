@@ -45,7 +45,7 @@ func (s *simulation) newNodeClient(site cluster.Site) *rpc.Client {
 }
 
 func (s *simulation) startNameLoad() (stop func()) {
-	if !slices.Contains(s.kinds, namesKind) {
+	if !slices.Contains(s.kinds, namesKind) && !slices.Contains(s.kinds, returningDisksKind) {
 		return func() {}
 	}
 	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt}}

@@ -121,6 +121,8 @@ var bugSearches = map[string]struct {
 	"names-ignore-rollback":         {namesKind, wrongName, true},
 	"names-read-unverified":         {namesKind + "," + isolatedRestartKind, wrongName, true},
 	"merge-keeps-deleted-names":     {namesKind, wrongName, true},
+	"merge-keeps-abandoned-writes":  {returningDisksKind, wrongName, true},
+	"merge-covers-whole-epochs":     {returningDisksKind, wrongName + "|names are unavailable", true},
 	"read-url-never-expires":        {"none", "signed URL works after its expiry", true},
 	"upload-url-never-expires":      {"none", "signed URL works after its expiry", true},
 	"upload-url-ignores-size":       {"none", "expected status 413", true},

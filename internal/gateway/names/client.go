@@ -109,7 +109,7 @@ func (c *Client) readPair(ctx context.Context, pair *pairClient, request protoco
 		return protocol.TableReadResponse{}, fmt.Errorf("wait to read the name table: %w", err)
 	}
 	defer permits.Release(1)
-	request.Ranges, request.RequiredVersion = pair.ranges, pair.witness.version.Load()
+	request.Ranges, request.RequiredVersion = pair.ranges, pair.witness.getRecord().Version
 	response, _, err := callGroup(ctx, callPlan{group: &pair.groups[c.site], fallback: &pair.groups[c.site.GetPeer()], policy: policy}, protocol.ReadTable, request)
 	return response, err
 }
@@ -123,7 +123,7 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 	}
 	defer c.writes.Release(1)
 	pair, home := c.findPair(request.Hash), request.Hash.GetHomeSite()
-	request.RequiredVersion = pair.witness.version.Load()
+	request.RequiredVersion = pair.witness.getRecord().Version
 	_, _ = rand.Read(request.ID.Nonce[:]) // never fails
 	for request.ID.Base = *pair.bases[home].Load(); ; {
 		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home]}, protocol.WriteTable, request)
@@ -131,7 +131,7 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 			return 0, err
 		}
 		pair.bases[home].Store(&response.Base)
-		pair.witness.recordVersion(response.SharedVersion)
+		pair.witness.recordWrite(ctx, response)
 		switch {
 		case response.Outcome.IsTableFull:
 			return 0, ErrTableFull

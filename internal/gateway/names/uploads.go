@@ -60,6 +60,7 @@ func (c *Client) PutPart(ctx context.Context, bucket Bucket, name, uploadID stri
 		row.ObjectIDs = []string{row.Tag}
 	}
 	t := newTransaction(bucket, name, row)
+	t.GuardKey = makeObjectKey(bucket.Name, name)
 	t.addCondition(newUploadCondition(bucket, name, uploadID), ErrUploadNotFound)
 	return c.commitTransaction(ctx, bucket, t)
 }

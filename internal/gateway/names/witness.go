@@ -1,102 +1,156 @@
 package names
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/monotonic"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
 	witnessFileName = "name-version"
-	witnessMagic    = "HSNV0001"
-	// saveInterval is the least time between two writes of the file.
-	saveInterval = 10 * time.Second
+	witnessMagic    = "HSNV0002"
+	// saveTimeout bounds how long a write waits for the file, and saveRetryDelay follows a failed save.
+	saveTimeout    = time.Second
+	saveRetryDelay = 10 * time.Second
 )
 
-// Witness remembers the highest protocol.TableWitness.SharedVersion that a node has seen. A table that is below it
-// has lost writes, and serves nothing. The zero value has no file.
-type Witness struct {
-	version      monotonic.Uint64
-	savedVersion uint64
-	changed      wakeup.Signal
-	fileSystem   vfs.FS
-	path         string
-	logger       *slog.Logger
+// witnessRecord has the highest protocol.TableWitness.SharedVersion and LatestWrite.
+type witnessRecord struct {
+	Version     uint64
+	LatestWrite protocol.TableWriteMark
 }
 
-// OpenWitness ignores an unreadable file, because every node has one.
-func OpenWitness(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Witness {
-	w := &Witness{changed: wakeup.NewSignal(), fileSystem: fileSystem, path: filepath.Join(dataDirectory, witnessFileName), logger: logger}
+// Witness remembers what a node has seen of the table. A table that lacks it has lost writes, and serves nothing.
+// The zero value has no file.
+type Witness struct {
+	changed    wakeup.Signal
+	fileSystem vfs.FS
+	path       string
+	clusterID  string
+	logger     *slog.Logger
+
+	mutex         sync.Mutex
+	record, saved witnessRecord
+	// saveDone is closed and replaced after each save. It is nil without a file, and after a failed save.
+	saveDone chan struct{}
+}
+
+// OpenWitness ignores a file that is unreadable or from another cluster, because every node has one.
+func OpenWitness(fileSystem vfs.FS, dataDirectory, clusterID string, logger *slog.Logger) *Witness {
+	w := &Witness{
+		changed: wakeup.NewSignal(), fileSystem: fileSystem, path: filepath.Join(dataDirectory, witnessFileName),
+		clusterID: clusterID, logger: logger, saveDone: make(chan struct{}),
+	}
 	content, err := vfs.ReadFile(fileSystem, w.path)
 	if err == nil {
-		w.savedVersion, err = decodeWitnessFile(content)
+		w.saved, err = w.decodeFile(content)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("ignoring the saved version of the name table", "path", w.path, "error", err)
 	}
-	w.version.RaiseTo(w.savedVersion)
+	w.record = w.saved
 	return w
 }
 
-func encodeWitnessFile(version uint64) []byte {
-	content := binary.LittleEndian.AppendUint64([]byte(witnessMagic), version)
-	return binary.LittleEndian.AppendUint32(content, needle.UpdateChecksum(0, content))
+func (w *Witness) encodeFile(record witnessRecord) []byte {
+	content, _ := binary.Append([]byte(witnessMagic), binary.LittleEndian, record) // its size is fixed
+	return binary.LittleEndian.AppendUint32(content, needle.UpdateChecksum(0, slices.Concat([]byte(w.clusterID), content)))
 }
 
-func decodeWitnessFile(content []byte) (uint64, error) {
-	if len(content) == len(encodeWitnessFile(0)) {
-		if version := binary.LittleEndian.Uint64(content[len(witnessMagic):]); bytes.Equal(content, encodeWitnessFile(version)) {
-			return version, nil
+func (w *Witness) decodeFile(content []byte) (record witnessRecord, _ error) {
+	if _, err := binary.Decode(content[min(len(witnessMagic), len(content)):], binary.LittleEndian, &record); err != nil || !slices.Equal(content, w.encodeFile(record)) {
+		return witnessRecord{}, errors.New("the file is corrupt, or from another format version or cluster")
+	}
+	return record, nil
+}
+
+func (r witnessRecord) mergeRecord(other witnessRecord) witnessRecord {
+	if r.Version = max(r.Version, other.Version); other.LatestWrite.Version > r.LatestWrite.Version {
+		r.LatestWrite = other.LatestWrite
+	}
+	return r
+}
+
+func (w *Witness) getRecord() witnessRecord {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.record
+}
+
+// addRecord returns nil unless a save of seen is to be expected. Otherwise the next save closes the channel.
+func (w *Witness) addRecord(seen witnessRecord) (saveDone <-chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.record = w.record.mergeRecord(seen); w.saved.mergeRecord(seen) == w.saved {
+		return nil
+	}
+	w.changed.Notify()
+	return w.saveDone
+}
+
+// recordWrite returns once the file has the write, so that its acknowledgement outlasts a crash of all processes.
+// A failed or hung disk does not fail the write, which both sites have.
+func (w *Witness) recordWrite(ctx context.Context, response protocol.TableWriteResponse) {
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	seen := witnessRecord{Version: response.SharedVersion, LatestWrite: response.LatestWrite}
+	for saveDone := w.addRecord(seen); saveDone != nil; saveDone = w.addRecord(seen) {
+		select {
+		case <-saveDone:
+		case <-ctx.Done():
+			return
 		}
 	}
-	return 0, errors.New("the file has a wrong length, magic number or checksum")
 }
 
-func (w *Witness) recordVersion(version uint64) {
-	if w.version.RaiseTo(version) {
-		w.changed.Notify()
-	}
-}
-
-// FillHeartbeat presents the version to the table.
+// FillHeartbeat presents the record to the table.
 func (w *Witness) FillHeartbeat(request *protocol.HeartbeatRequest) {
-	request.Table.SharedVersion = w.version.Load()
+	record := w.getRecord()
+	request.Table.SharedVersion, request.Table.LatestWrite = record.Version, record.LatestWrite
 }
 
 // HandleHeartbeat does not block.
 func (w *Witness) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
-	w.recordVersion(response.Table.SharedVersion)
+	w.addRecord(witnessRecord{Version: response.Table.SharedVersion, LatestWrite: response.Table.LatestWrite})
 }
 
-// Run saves the version after it has changed, and when ctx ends. A cluster without names gets no file.
+// Run saves the record after it has changed, and when ctx ends. A cluster without names gets no file.
 func (w *Witness) Run(ctx context.Context) {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, saveInterval) {
+	for isRunning := true; isRunning; {
 		w.changed.WaitIndefinitely(ctx)
-		w.saveVersion()
+		isRunning = ctx.Err() == nil
+		if err := w.saveRecord(); err != nil {
+			w.logger.Warn("cannot save the version of the name table", "path", w.path, "error", err)
+			w.changed.Notify()
+			wakeup.Sleep(ctx, saveRetryDelay)
+		}
 	}
-	w.saveVersion()
 }
 
-func (w *Witness) saveVersion() {
-	version := w.version.Load()
-	if version == w.savedVersion {
-		return
+func (w *Witness) saveRecord() error {
+	record := w.getRecord()
+	if record == w.saved { // only this goroutine changes it
+		return nil
 	}
-	if err := vfs.WriteFileAtomically(w.fileSystem, w.path, encodeWitnessFile(version)); err != nil {
-		w.logger.Warn("cannot save the version of the name table", "path", w.path, "error", err)
-		w.changed.Notify()
-		return
+	err := vfs.WriteFileAtomically(w.fileSystem, w.path, w.encodeFile(record))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.saveDone != nil {
+		close(w.saveDone)
 	}
-	w.savedVersion = version
+	if w.saveDone = nil; err == nil {
+		w.saved, w.saveDone = record, make(chan struct{})
+	}
+	return err
 }

@@ -7,19 +7,24 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/table/tabletest"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-func TestWitnessKeepsItsHighestVersionAndIgnoresACorruptFile(t *testing.T) {
-	directory := t.TempDir()
+func TestWitnessKeepsItsHighestVersionAndIgnoresACorruptOrForeignFile(t *testing.T) {
+	directory, clusterID := t.TempDir(), "first"
 	path := filepath.Join(directory, "name-version")
 	runWitness := func(receivedVersion uint64) (presentedVersion uint64) {
-		witness, request := names.OpenWitness(vfs.OS{}, directory, slog.New(slog.DiscardHandler)), protocol.HeartbeatRequest{}
+		witness, request := names.OpenWitness(vfs.OS{}, directory, clusterID, slog.New(slog.DiscardHandler)), protocol.HeartbeatRequest{}
 		witness.FillHeartbeat(&request)
 		witness.HandleHeartbeat(request, protocol.HeartbeatResponse{Table: protocol.TableWitness{SharedVersion: receivedVersion}})
 		ctx, cancel := context.WithCancel(t.Context())
@@ -35,9 +40,34 @@ func TestWitnessKeepsItsHighestVersionAndIgnoresACorruptFile(t *testing.T) {
 
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, "HSNV0001\x07\x00\x00\x00\x00\x00\x00\x00", string(content[:len(content)-4]))
+	require.Equal(t, "HSNV0002\x07"+string(make([]byte, 39)), string(content[:len(content)-4]))
+	clusterID = "second"
+	require.Zero(t, runWitness(0))
+	clusterID = "first"
 	for _, corrupt := range [][]byte{nil, content[:10], slices.Concat(content[:15], []byte{1}, content[16:])} {
 		require.NoError(t, os.WriteFile(path, corrupt, 0o600))
 		require.Zero(t, runWitness(0))
 	}
+}
+
+func TestWriteReturnsOnlyOnceTheWitnessFileHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dataDirectory := t.TempDir()
+		openWitness := func() *names.Witness {
+			return names.OpenWitness(vfs.OS{}, dataDirectory, "cluster", slog.New(slog.DiscardHandler))
+		}
+		directories := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1).NewDirectoryClients(cluster.SiteA)
+		witness := openWitness()
+		client := names.NewClient(names.Options{Directory: directories[0], PeerDirectory: directories[1], Witness: witness})
+		time.AfterFunc(500*time.Millisecond, func() { witness.Run(t.Context()) })
+		for _, name := range []string{"first", "second"} {
+			_, err := client.CreateBucket(t.Context(), names.Bucket{Name: name})
+			require.NoError(t, err)
+			var expected, actual protocol.HeartbeatRequest
+			witness.FillHeartbeat(&expected)
+			openWitness().FillHeartbeat(&actual)
+			require.NotZero(t, expected.Table.LatestWrite)
+			require.Equal(t, expected, actual)
+		}
+	})
 }

@@ -37,9 +37,10 @@ type BeginEpoch struct {
 
 // AcceptPeer replaces Meta.PeerMark by Mark, if it equals Checked.
 type AcceptPeer struct {
-	Checked protocol.TableMark  `cbor:"Checked"`
-	Mark    protocol.TableMark  `cbor:"Mark"`
-	Origin  cluster.Incarnation `cbor:"Origin,omitempty"`
+	Checked protocol.TableMark `cbor:"Checked"`
+	Mark    protocol.TableMark `cbor:"Mark"`
+	// Origin is only in commands of older builds.
+	Origin cluster.Incarnation `cbor:"Origin,omitempty"`
 }
 
 // Write stores a receipt and rows of a range whose home is this site, and appends an outbox entry.
@@ -96,6 +97,9 @@ func (t *transaction) applyCommand(c Command) bool {
 		if t.meta.PeerMark != c.AcceptPeer.Checked {
 			return false
 		}
+		if t.meta.HasCoverage() {
+			t.coverMark(t.meta.PeerMark)
+		}
 		t.meta.PeerMark, t.meta.PeerOrigin = c.AcceptPeer.Mark, c.AcceptPeer.Origin
 	case c.Write != nil:
 		t.applyWrite(*c.Write)
@@ -105,10 +109,10 @@ func (t *transaction) applyCommand(c Command) bool {
 		if !IsScanComplete(t.meta.MergePosition) {
 			return false
 		}
-		if t.meta.IsMergeIncomplete && t.meta.RowVersion > 0 { // neither group was current, so later rows may have existed
+		if t.meta.IsMergeIncomplete && !t.meta.HasKnownLoss && t.meta.RowVersion > 0 { // neither group was current, so later rows may have existed
 			t.meta.RequiredVersion = max(t.meta.RequiredVersion, t.meta.RowVersion+1)
 		}
-		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.IsMergeIncomplete = c.FinishMerge.Incarnation, nil, false
+		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.IsMergeIncomplete, t.meta.HasKnownLoss = c.FinishMerge.Incarnation, nil, false, false
 	case c.Verify != nil:
 		t.meta.VerifiedBranch = &c.Verify.BranchTerm
 	case c.Trim != nil:
@@ -122,6 +126,13 @@ func (t *transaction) beginEpoch(epoch uint64, c BeginEpoch) {
 		t.meta.Ranges = c.Ranges
 	} else {
 		t.setRecord(makeNumericKey(prefixEpoch, previous.Epoch), previous.Index)
+		if t.meta.HasCoverage() {
+			t.appendOutboxEntry([]protocol.TableRow{{CoveredMark: previous}}) // follows the epoch's writes to the peer
+			t.coverMark(previous)
+		}
+	}
+	if c.IsRolledBack && t.meta.HasCoverage() && t.meta.IsMerged() {
+		t.meta.HasKnownLoss = t.meta.RowVersion < t.meta.RequiredVersion
 	}
 	t.meta.Version = max(t.meta.Version, c.MinVersion)
 	if t.meta.Mark.Epoch = epoch; c.IsRolledBack {
@@ -137,8 +148,18 @@ func (t *transaction) applyWrite(c Write) {
 	}
 	t.meta.RowCount += c.AddedRowCount
 	t.setRecord(makeReceiptKey(c.ID), c.Outcome)
-	t.setRecord(makeNumericKey(prefixOutbox, t.meta.OutboxEnd), c.Rows)
+	t.appendOutboxEntry(c.Rows)
+}
+
+func (t *transaction) appendOutboxEntry(rows []protocol.TableRow) {
+	t.setRecord(makeNumericKey(prefixOutbox, t.meta.OutboxEnd), rows)
 	t.meta.OutboxEnd++
+}
+
+func (t *transaction) coverMark(mark protocol.TableMark) {
+	if mark.Epoch != 0 {
+		t.storeRow(protocol.TableRow{CoveredMark: mark})
+	}
 }
 
 // advancePeerMark refuses another epoch, which has not checked the mark that it would replace.

@@ -24,10 +24,10 @@ var RecordTypes = map[string]reflect.Type{
 	"Row":     reflect.TypeFor[protocol.TableRow](),
 }
 
-// EncodeCommand returns a log entry: the cluster version of the format, and command.
-func EncodeCommand(command Command) ([]byte, error) {
+// EncodeCommand returns a log entry: the committed cluster version, and command.
+func EncodeCommand(command Command, version cluster.Version) ([]byte, error) {
 	encoded, err := cbor.Marshal(command)
-	return append([]byte{byte(cluster.Version4)}, encoded...), err
+	return append([]byte{byte(max(version, cluster.Version4))}, encoded...), err
 }
 
 // Machine implements consensus.StateMachine.
@@ -50,6 +50,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, entry []byte) (result
 		return nil, fmt.Errorf("table command at index %d: %w", index, err)
 	}
 	t := transaction{batch: batch, meta: m.pending}
+	if version := cluster.Version(entry[0]); version >= cluster.Version5 {
+		t.meta.ClusterVersion = max(t.meta.ClusterVersion, version)
+	}
 	if !t.applyCommand(command) {
 		return ErrEpochEnded, nil
 	}
@@ -102,6 +105,10 @@ func (t *transaction) deleteInterval(prefix byte, start, end uint64) {
 
 // storeRow leaves an older tombstone of the key in place.
 func (t *transaction) storeRow(row protocol.TableRow) {
+	if row.CoveredMark.Epoch != 0 {
+		t.setRecord(makeCoverageKey(row.CoveredMark), protocol.TableRow{})
+		return
+	}
 	t.meta.Version, t.meta.RowVersion = max(t.meta.Version, row.Version), max(t.meta.RowVersion, row.Version)
 	key := makeKey(prefixRow, row.Key)
 	if !row.IsDeleted {

@@ -25,6 +25,7 @@ const (
 	prefixOutbox    = 'o' // sequence number: []protocol.TableRow
 	prefixRow       = 'r' // key: protocol.TableRow without Key
 	prefixTombstone = 's' // digest of the key: protocol.TableRow with Version and HashRange
+	prefixCoverage  = 't' // epoch of either group, index: an empty protocol.TableRow
 )
 
 // KeyDigestBytes is the length of protocol.TableRow.KeyDigest.
@@ -37,12 +38,16 @@ type Meta struct {
 	Mark protocol.TableMark `cbor:"Mark"`
 	// PeerMark is a position at which the peer group had every row of this one that is not in the outbox.
 	PeerMark protocol.TableMark `cbor:"PeerMark"`
-	// PeerOrigin is the protocol.TableSessionRequest.Origin of the group that PeerMark belongs to.
+	// PeerOrigin is AcceptPeer.Origin.
 	PeerOrigin cluster.Incarnation `cbor:"PeerOrigin,omitempty"`
 	// MergePosition is the start of the next page of the peer's full scan.
 	MergePosition []byte `cbor:"MergePosition,omitempty"`
 	// IsMergeIncomplete is set once a page of the current merge had protocol.TablePage.IsIncomplete.
 	IsMergeIncomplete bool `cbor:"IsMergeIncomplete,omitempty"`
+	// HasKnownLoss is set during a merge that began below RequiredVersion, which alone decides whether the loss ends.
+	HasKnownLoss bool `cbor:"HasKnownLoss,omitempty"`
+	// ClusterVersion is the highest of any command, or zero if that is 4.
+	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 	// VerifiedBranch is the consensus.Status.BranchTerm under which the group last had every acknowledged write.
 	// Old disks have it too, but a quorum of them always starts another branch.
 	VerifiedBranch *uint64 `cbor:"VerifiedBranch,omitempty"`
@@ -64,6 +69,9 @@ type Meta struct {
 // IsMerged reports whether the group has merged the peer's rows since its creation or last rollback.
 func (m Meta) IsMerged() bool { return m.Mark.Incarnation != 0 }
 
+// HasCoverage reports whether the group records the last mark of each epoch of either group, for View.CoversMark.
+func (m Meta) HasCoverage() bool { return m.ClusterVersion >= cluster.Version5 }
+
 // IsVerified reports whether the group has every acknowledged write, if its Raft history is at branchTerm.
 func (m Meta) IsVerified(branchTerm uint64) bool {
 	return m.IsMerged() && m.VerifiedBranch != nil && *m.VerifiedBranch == branchTerm
@@ -77,6 +85,10 @@ func makeKey(prefix byte, suffix []byte) []byte { return slices.Concat([]byte{pr
 
 func makeReceiptKey(id protocol.WriteID) []byte {
 	return append(makeNumericKey(prefixReceipt, id.Base.Sequence), id.Nonce[:]...)
+}
+
+func makeCoverageKey(mark protocol.TableMark) []byte {
+	return binary.BigEndian.AppendUint64(makeNumericKey(prefixCoverage, mark.Epoch), mark.Index)
 }
 
 // GetKeyDigest returns the digest under which the tombstone of row is stored, so that a delete erases the name.
@@ -120,6 +132,16 @@ func (v View) GetTombstoneVersion(row protocol.TableRow) (uint64, error) {
 	return tombstone.Version, err
 }
 
+// GetRowOrTombstone returns the newer of the two, without its key. It returns a tombstone of version zero for neither.
+func (v View) GetRowOrTombstone(key []byte) (protocol.TableRow, error) {
+	row, rowErr := v.GetRow(key)
+	tombstoneVersion, tombstoneErr := v.GetTombstoneVersion(protocol.TableRow{Key: key})
+	if tombstoneVersion >= row.Version {
+		row = protocol.TableRow{Version: tombstoneVersion, IsDeleted: true}
+	}
+	return row, errors.Join(rowErr, tombstoneErr)
+}
+
 // GetReceipt returns the outcome of a write that has committed.
 func (v View) GetReceipt(id protocol.WriteID) (outcome protocol.WriteOutcome, exists bool, _ error) {
 	return getRecord[protocol.WriteOutcome](v, makeReceiptKey(id))
@@ -133,6 +155,22 @@ func (v View) ContainsMark(mark protocol.TableMark) (bool, error) {
 		lastIndex, _, err = getRecord[uint64](v, makeNumericKey(prefixEpoch, mark.Epoch))
 	}
 	return mark.Index <= lastIndex, err
+}
+
+// CoversMark reports whether the group has the writes that were acknowledged up to a mark of either group: from its own
+// history, the peer's pushes or a merge. The last two count only once the group is merged.
+func (v View) CoversMark(mark protocol.TableMark) (isCovered bool, _ error) {
+	meta, err := v.GetMeta()
+	if err == nil {
+		isCovered, err = v.ContainsMark(mark)
+	}
+	if err != nil || isCovered || !meta.IsMerged() {
+		return isCovered, err
+	}
+	isCovered = mark.Epoch == meta.PeerMark.Epoch && mark.Index <= meta.PeerMark.Index
+	end := protocol.GetPrefixEnd(makeNumericKey(prefixCoverage, mark.Epoch))
+	_, err = readPage(v, makeCoverageKey(mark), end, 1, func([]byte, protocol.TableRow) { isCovered = true })
+	return isCovered, err
 }
 
 // readPage calls visit for the records from start to end, until they exceed maxBytes. It returns the next key, or nil
@@ -171,12 +209,12 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (rows []protocol.TableRow, 
 	return rows, end, err
 }
 
-// ReadFullScanPage returns about maxBytes of all rows, followed by all tombstones. Positions are as in protocol.TablePage.
+// ReadFullScanPage returns about maxBytes of all rows, tombstones and covered marks, in that order. Positions are as in protocol.TablePage.
 func (v View) ReadFullScanPage(start []byte, maxBytes int) (rows []protocol.TableRow, end []byte, err error) {
-	return v.readRows(start, prefixTombstone, maxBytes)
+	return v.readRows(start, prefixCoverage, maxBytes)
 }
 
-// ReadRowPage is ReadFullScanPage without the tombstones.
+// ReadRowPage is ReadFullScanPage with only the rows.
 func (v View) ReadRowPage(start []byte, maxBytes int) (rows []protocol.TableRow, end []byte, err error) {
 	return v.readRows(start, prefixRow, maxBytes)
 }
@@ -188,9 +226,12 @@ func (v View) readRows(start []byte, lastPrefix byte, maxBytes int) (rows []prot
 		return nil, nil, fmt.Errorf("scan position starts with %q, expected %q to %q", start[0], prefixRow, lastPrefix)
 	}
 	end, err = readPage(v, start, []byte{lastPrefix + 1}, maxBytes, func(key []byte, row protocol.TableRow) {
-		if row.IsDeleted = key[0] == prefixTombstone; row.IsDeleted {
-			row.KeyDigest = bytes.Clone(key[1:])
-		} else {
+		switch key[0] {
+		case prefixCoverage:
+			row.CoveredMark = protocol.TableMark{Epoch: binary.BigEndian.Uint64(key[1:]), Index: binary.BigEndian.Uint64(key[9:])}
+		case prefixTombstone:
+			row.IsDeleted, row.KeyDigest = true, bytes.Clone(key[1:])
+		default:
 			row.Key = bytes.Clone(key[1:])
 		}
 		rows = append(rows, row)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,13 @@ type Member struct {
 
 	pair *Pair
 	site cluster.Site
+	// latestTable is Table, for other goroutines.
+	latestTable atomic.Pointer[table.Table]
+}
+
+// ExchangeWitness passes a heartbeat's witness to the latest process. It may be concurrent with Start.
+func (m *Member) ExchangeWitness(presented protocol.TableWitness) protocol.TableWitness {
+	return m.latestTable.Load().ExchangeWitness(presented)
 }
 
 // Start returns a client in each site of a table with one member per group, once it serves.
@@ -178,6 +186,7 @@ func (m *Member) Start() {
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(p.t, directoryMember.Run(ctx)) })
 	running.Go(func() { tableMember.Run(ctx) })
+	m.latestTable.Store(tableMember)
 	m.Table, m.Stop = tableMember, sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
