@@ -22,6 +22,6 @@ No run lost an object, gave a wrong read or said `erased` too early. Each find p
 ## Leads
 
 - By the code, an `admin erase` whose purge keeps failing falls back to a rewrite that yields to a peak. Confirmed and fixed: `TestRewriteAfterFailedPatchesYieldsOnlyWithoutAnEraseMark`.
-- A witness misses the name table's last second. The failure model now says so, and `TestRollbackOfBothSitesIsUnnoticedUnlessAWitnessReturnsBeforeLaterWrites` asserts it.
+- A witness misses the name table's last second. The gateway of a write now [saves its mark](../bugs/names/unseen-name-writes-revert.md) before it answers.
 - Between a restore and the second site's bootstrap, most reads of names had no answer within 5 s.
 - Not staged: a peak, a hung flash disk, a power loss, listings, a rollback of both name tables, and tus uploads. No run verified that the leader used its log archive.
