@@ -26,6 +26,8 @@ type Clock struct {
 	// mutex guards witness, which continues the count through an outage of the directory.
 	mutex   sync.Mutex
 	witness counter
+	// countReadAt, unless zero, is when the pending heartbeat was begun.
+	countReadAt time.Time
 }
 
 type siteTime struct {
@@ -40,7 +42,11 @@ type siteTime struct {
 func (c *Clock) FollowLeader(reading Reading) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.witness.followLeader(c.Local, reading, 0); reading.SiteUnixMilli == 0 {
+	var roundTrip time.Duration
+	if !c.countReadAt.IsZero() { // the leader may have taken the count of this heartbeat, which is that old
+		roundTrip, c.countReadAt = time.Since(c.countReadAt), time.Time{}
+	}
+	if c.witness.followLeader(c.Local, reading, roundTrip); reading.SiteUnixMilli == 0 {
 		if latest := c.latest.Load(); latest != nil && getLead(reading.Count.UnixMilli, latest.GetTime().UnixMilli()) > Tolerance {
 			c.latest.Store(&siteTime{Sample: c.witness.sample, isDisputed: true}) // the earlier time came from slow wall clocks
 		}
@@ -57,6 +63,7 @@ func (c *Clock) FollowLeader(reading Reading) {
 func (c *Clock) GetCount() Count {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.countReadAt = time.Now()
 	return c.witness.getCount()
 }
 

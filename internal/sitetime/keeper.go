@@ -12,6 +12,9 @@ import (
 // slewDivisor limits the correction of a drift to that fraction of the elapsed time, which is twice the limit of NTP.
 const slewDivisor = 1000
 
+// witnessPeriod covers several heartbeats of each node.
+const witnessPeriod = 10 * time.Second
+
 // Keeper is a directory member's elapsed time. It is safe for concurrent use.
 type Keeper struct {
 	Local clock.Clock
@@ -24,6 +27,18 @@ type Keeper struct {
 	peer          Reading
 	peerReadAt    time.Time
 	hasPolledPeer bool
+	// isAnchored is set once a record has had an Anchor. Without one, only the wall clocks can measure an outage.
+	isAnchored bool
+	// firstLedAt is when ExchangeCount first had a wall time.
+	firstLedAt time.Time
+}
+
+// RestoreRecord is RestoreCount for the committed record.
+func (k *Keeper) RestoreRecord(record Record) {
+	k.RestoreCount(record.getPresentCount(k.Local))
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isAnchored = k.isAnchored || record.Anchor != Anchor{}
 }
 
 // RestoreCount takes a count from a disk.
@@ -93,7 +108,7 @@ func (k *Keeper) ExchangeCount(witnessed Count) Reading {
 	defer k.mutex.Unlock()
 	if wall := k.walls.getMedian(time.Now()); wall != 0 {
 		if getLead(witnessed.UnixMilli, wall) <= Tolerance {
-			k.mergeCount(k.Local, witnessed)
+			k.mergeWitnessedCount(witnessed)
 		}
 		if k.hasPolledPeer && k.sample != nil {
 			k.closeShortGap(wall, k.getPeerReading().WallUnixMilli)
@@ -102,17 +117,36 @@ func (k *Keeper) ExchangeCount(witnessed Count) Reading {
 	return k.getReading()
 }
 
-// closeShortGap moves the count towards the wall clocks, as far as both sites' go: at once after an outage, and
-// otherwise no faster than a drift.
+// mergeWitnessedCount takes even a small lead during witnessPeriod, because the first counts that a restarted directory
+// receives have waited for its election.
+func (k *Keeper) mergeWitnessedCount(witnessed Count) {
+	if k.firstLedAt.IsZero() {
+		k.firstLedAt = time.Now()
+	}
+	previous := k.getCount()
+	k.mergeCount(k.Local, witnessed)
+	merged := k.getCount()
+	if latest := max(previous.UnixMilli, witnessed.UnixMilli); time.Since(k.firstLedAt) < witnessPeriod && previous.Generation == witnessed.Generation && latest > merged.UnixMilli {
+		merged.UnixMilli = latest
+		k.setCount(k.Local, merged)
+	}
+}
+
+// closeShortGap moves the count towards the wall clocks, as far as both sites' go, and no faster than a drift: after an
+// outage they may be ahead. An interrupted count that agrees with them resumes.
 func (k *Keeper) closeShortGap(wall, peerWall int64) {
 	now, maxSlew := k.sample.GetTime(), min(time.Since(k.adjustedAt), sampleLifetime)/slewDivisor
 	k.adjustedAt = time.Now()
 	gap, peerGap := time.UnixMilli(wall).Sub(now), time.UnixMilli(cmp.Or(peerWall, wall)).Sub(now)
 	least, greatest := min(gap, peerGap), max(gap, peerGap)
+	maxStep := MaxShortGap
+	if k.isAnchored {
+		maxStep = Tolerance
+	}
 	switch common := min(max(0, least), greatest); {
-	case k.count.Certainty == Interrupted && least >= -Tolerance && greatest <= MaxShortGap:
+	case k.count.Certainty == Interrupted && least >= -Tolerance && greatest <= maxStep:
 		k.sample, k.count.Certainty = k.Local.NewSample(now.Add(max(common, 0))), Resumed
-	case common.Abs() <= MaxShortGap:
+	case common.Abs() <= MaxShortGap, k.count.Certainty == Interrupted && common.Abs() <= maxRestartGap:
 		k.sample = k.sample.AddOffset(min(max(common, -maxSlew), maxSlew))
 	}
 	if k.count.Certainty == Resumed && isNear(wall, peerWall) && isNear(wall, k.getCount().UnixMilli) {

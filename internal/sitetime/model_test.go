@@ -1,6 +1,7 @@
 package sitetime
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -13,6 +14,8 @@ import (
 type model struct {
 	sites [2]*modelSite
 	isCut bool
+	// keepsMachinesRunning makes restartAfter stop only the processes.
+	keepsMachinesRunning bool
 	// editReading, if set, changes each reading that a node gets.
 	editReading func(*Reading)
 }
@@ -24,6 +27,8 @@ type modelSite struct {
 	leader     int
 	record     Record
 	wallOffset time.Duration
+	// bootedAt is zero while the machines are off.
+	bootedAt time.Time
 }
 
 const (
@@ -43,7 +48,7 @@ func newModel() *model {
 
 // newLocalClock gives the machines of a site monotonic clocks that are 100 ppm slow, right, and 100 ppm fast.
 func (s *modelSite) newLocalClock(index int) clock.Clock {
-	startedAt := time.Now()
+	startedAt := s.bootedAt
 	getUptime := func() time.Duration {
 		return time.Since(startedAt) + time.Since(startedAt)/10_000*time.Duration(index-1)
 	}
@@ -51,14 +56,18 @@ func (s *modelSite) newLocalClock(index int) clock.Clock {
 		ReadWallTime:      func() time.Time { return time.Now().Add(s.wallOffset) },
 		ReadMonotonicTime: func() time.Time { return startedAt.Add(getUptime()) },
 		ReadInstant:       func() clock.Instant { return clock.Instant(getUptime()) },
+		ReadBootID:        func() string { return fmt.Sprint(index, startedAt.UnixNano()) },
 	}
 }
 
 func (s *modelSite) startProcesses() {
+	if s.bootedAt.IsZero() {
+		s.bootedAt = time.Now()
+	}
 	for index := range s.members {
 		if s.members[index] == nil {
 			s.members[index] = &Keeper{Local: s.newLocalClock(index)}
-			s.members[index].RestoreCount(s.record.Count)
+			s.members[index].RestoreRecord(s.record)
 		}
 		if s.nodes[index] == nil {
 			s.nodes[index] = &Clock{Local: s.newLocalClock(index)}
@@ -90,6 +99,9 @@ func (m *model) setWallOffset(offset time.Duration) {
 func (m *model) restartAfter(outage, wallOffset time.Duration) {
 	for _, site := range m.sites {
 		site.stopProcesses()
+		if !m.keepsMachinesRunning {
+			site.bootedAt = time.Time{}
+		}
 	}
 	time.Sleep(outage)
 	m.setWallOffset(wallOffset)
@@ -119,7 +131,7 @@ func (m *model) runRound(site, peer *modelSite) {
 			peerReading = peer.getLeader().ExchangeCount(Count{})
 		}
 		member.RecordPeer(peerReading)
-		member.RestoreCount(site.record.Count)
+		member.RestoreRecord(site.record)
 		readings[index] = leader.ExchangeCount(member.GetCount())
 	}
 	time.Sleep(modelRoundTrip / 2)
@@ -140,6 +152,7 @@ func (m *model) runRound(site, peer *modelSite) {
 func (s *modelSite) commitTime() {
 	if count := s.getLeader().GetCount(); s.record.IsStale(count) {
 		s.record = s.record.AddCount(count)
+		s.record.Anchor = NewAnchor(s.getLeader().Local)
 	}
 }
 

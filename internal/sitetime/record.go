@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	SaveInterval = 10 * time.Second
 	// maxUnsavedLead is how far a count may be ahead of the record without having jumped.
 	maxUnsavedLead = SaveInterval + Tolerance
+	// maxRestartGap is how far a record may be behind after an outage of MaxShortGap.
+	maxRestartGap = MaxShortGap + maxUnsavedLead
 	// firstDateUnixMilli follows the placeholders of undated tombstones, 0 and 1 s. Those are never trash.
 	firstDateUnixMilli = 2000
 	// maxJumpCount bounds Record.Jumps. Merging the oldest only prolongs the trash retention.
@@ -26,6 +30,31 @@ type Record struct {
 	OpenGap time.Duration `cbor:"OpenGap,omitempty"`
 	// Jumps is in ascending order.
 	Jumps []Jump `cbor:"Jumps,omitempty"`
+	// Anchor follows the reading of Count.
+	Anchor Anchor `cbor:"Anchor,omitzero" since:"5"`
+}
+
+// Anchor is an instant of the leader's machine, with which a later process of the same boot measures an outage.
+type Anchor struct {
+	BootID  string        `cbor:"BootID"`
+	Instant clock.Instant `cbor:"Instant"`
+}
+
+// NewAnchor returns the present instant, or zero if local has no boot ID.
+func NewAnchor(local clock.Clock) Anchor {
+	if bootID := local.GetBootID(); bootID != "" {
+		return Anchor{BootID: bootID, Instant: local.Now()}
+	}
+	return Anchor{}
+}
+
+// getPresentCount adds to Count the age of Anchor, if local shows that to be at most maxRestartGap.
+func (r Record) getPresentCount(local clock.Clock) Count {
+	now := NewAnchor(local)
+	if age := now.Instant.Sub(r.Anchor.Instant); now.BootID != "" && now.BootID == r.Anchor.BootID && age > 0 && age <= maxRestartGap {
+		r.Count.UnixMilli += age.Milliseconds()
+	}
+	return r.Count
 }
 
 // Jump is an advance of the count that the site's directory has not counted. Earlier tombstones may have been dated

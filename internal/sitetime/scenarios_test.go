@@ -48,16 +48,65 @@ func TestAnswersAfterAnOutageOfAllProcesses(t *testing.T) {
 	}
 }
 
-func TestRestartWithFastClocksSetsNewExpiriesAndEndsOnlyThoseOfAShortGap(t *testing.T) {
-	for offset, expected := range map[time.Duration]int{45 * time.Second: 404, 70 * time.Second: 503} {
-		runScenario(t, func(t *testing.T, m *model) {
-			m.restartAfter(0, offset)
-			require.Equal(t, []int{expected}, m.listStatuses(40*time.Second))
-			now, err := m.sites[0].nodes[0].GetTime()
-			require.NoError(t, err)
-			require.WithinDuration(t, time.Now().Add(offset), now, time.Second)
-		})
+func TestRestartWithFastClocksSetsNewExpiriesAndEndsNone(t *testing.T) {
+	for _, keepsMachinesRunning := range []bool{false, true} {
+		for _, offset := range []time.Duration{45 * time.Second, 70 * time.Second} {
+			runScenario(t, func(t *testing.T, m *model) {
+				m.keepsMachinesRunning = keepsMachinesRunning
+				m.restartAfter(0, offset)
+				require.Equal(t, []int{503}, m.listStatuses(40*time.Second))
+				now, err := m.sites[0].nodes[0].GetTime()
+				require.NoError(t, err)
+				require.WithinDuration(t, time.Now().Add(offset), now, time.Second)
+			})
+		}
 	}
+}
+
+func TestOutageOfAMinuteNeedsNoOperator(t *testing.T) {
+	// The machines' clocks measure an outage of the processes. After a reboot, the count approaches the wall clocks.
+	for keepsMachinesRunning, closingTime := range map[bool]time.Duration{true: 0, false: maxRestartGap * slewDivisor} {
+		for uptime := range SaveInterval / time.Second {
+			if !keepsMachinesRunning && uptime != 6 {
+				continue
+			}
+			runScenario(t, func(t *testing.T, m *model) {
+				m.keepsMachinesRunning = keepsMachinesRunning
+				m.runFor(uptime * time.Second)
+				m.restartAfter(MaxShortGap, 0)
+				m.runFor(closingTime)
+				require.Equal(t, []int{404}, m.listStatuses(-2*time.Second))
+				require.Equal(t, Exact, m.sites[0].getLeader().GetCount().Certainty)
+			})
+		}
+	}
+}
+
+func TestHeartbeatsThatWaitForAnElectionLoseNoTime(t *testing.T) {
+	runScenario(t, func(t *testing.T, m *model) {
+		site := m.sites[0]
+		m.isCut = true
+		for range 14 {
+			site.stopMembers()
+			site.bootedAt = time.Time{} // of the members' machines
+			time.Sleep(4 * time.Second)
+			site.startProcesses()
+			var counts []Count
+			for _, node := range site.nodes {
+				counts = append(counts, node.GetCount())
+			}
+			time.Sleep(2 * time.Second)
+			for index := range site.nodes {
+				site.getLeader().RecordWallClock(strconv.Itoa(index), time.Now().UnixMilli())
+			}
+			for index, node := range site.nodes {
+				node.FollowLeader(site.getLeader().ExchangeCount(counts[index]))
+			}
+			m.runFor(4 * time.Second)
+		}
+		require.WithinDuration(t, time.Now(), site.dateDelete(), time.Second)
+		m.requireStatuses(t, 200, 404)
+	})
 }
 
 func TestRestartWithWrongClocksMovesNoGatewaysCorrectedTime(t *testing.T) {

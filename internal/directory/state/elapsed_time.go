@@ -10,13 +10,14 @@ import (
 
 // RecordTime commits the leader's elapsed time.
 type RecordTime struct {
-	Count   sitetime.Count `cbor:"Count"`
-	OpenGap time.Duration  `cbor:"OpenGap,omitempty"`
+	Count   sitetime.Count  `cbor:"Count"`
+	OpenGap time.Duration   `cbor:"OpenGap,omitempty"`
+	Anchor  sitetime.Anchor `cbor:"Anchor,omitzero" since:"5"`
 }
 
 func (c RecordTime) applyTo(t *transaction) error {
 	t.meta.Time, t.keepsVersion = t.meta.Time.AddCount(c.Count), true
-	t.meta.Time.OpenGap = c.OpenGap
+	t.meta.Time.OpenGap, t.meta.Time.Anchor = c.OpenGap, c.Anchor
 	return nil
 }
 

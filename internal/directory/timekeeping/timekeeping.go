@@ -50,7 +50,7 @@ func Open(options Options) *Service {
 	s := &Service{options: options, openedAt: time.Now()}
 	s.Local = options.State.Clock
 	options.State.GetClockCorrection, options.State.GetSiteTime, options.State.GetDeleteTime = s.getClockCorrection, s.getSiteTime, s.getDeleteTime
-	s.RestoreCount(s.getRecord().Count)
+	s.RestoreRecord(s.getRecord())
 	s.loadVersion3File()
 	return s
 }
@@ -69,7 +69,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	})
 	for ; ctx.Err() == nil; s.awaitNextRound(ctx) {
-		s.RestoreCount(s.getRecord().Count)
+		s.RestoreRecord(s.getRecord())
 		s.FollowLeader(s.options.Directory.ExchangeTime(ctx, s.options.State.GetMeta().ClusterVersion, s.GetCount()))
 	}
 }
@@ -84,7 +84,7 @@ func (s *Service) awaitNextRound(ctx context.Context) {
 
 // Lead commits the time until term ends.
 func (s *Service) Lead(term context.Context) {
-	s.RestoreCount(s.getRecord().Count)
+	s.RestoreRecord(s.getRecord())
 	for ; term.Err() == nil; s.awaitNextRound(term) {
 		if s.GetCount().UnixMilli == 0 && s.checkNewCluster() {
 			s.StartCount()
@@ -110,11 +110,13 @@ func (s *Service) commitTime(ctx context.Context) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	meta, reading := s.options.State.GetMeta(), s.GetReading()
-	if meta.ClusterVersion < cluster.Version4 || !meta.Time.IsStale(reading.Count) {
+	anchor := sitetime.NewAnchor(s.Local)
+	needsAnchor := meta.ClusterVersion >= cluster.Version5 && reading.Count.UnixMilli != 0 && anchor.BootID != meta.Time.Anchor.BootID
+	if meta.ClusterVersion < cluster.Version4 || !meta.Time.IsStale(reading.Count) && !needsAnchor {
 		return nil
 	}
 	openGap := time.Duration(max(reading.SiteUnixMilli-reading.Count.UnixMilli, 0)) * time.Millisecond
-	_, err := s.options.State.Propose(ctx, state.RecordTime{Count: reading.Count, OpenGap: openGap})
+	_, err := s.options.State.Propose(ctx, state.RecordTime{Count: reading.Count, OpenGap: openGap, Anchor: anchor})
 	return err
 }
 

@@ -3,6 +3,9 @@
 package clock
 
 import (
+	"os"
+	"strings"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -19,6 +22,8 @@ type Clock struct {
 	ReadWallTime func() time.Time
 	// ReadMonotonicTime replaces Go's monotonic clock for a Sample.
 	ReadMonotonicTime func() time.Time
+	// ReadBootID names the origin of ReadInstant.
+	ReadBootID func() string
 }
 
 // GetWallTime returns the time for a timestamp, or for the comparison with one.
@@ -38,6 +43,21 @@ func (c Clock) Now() Instant {
 	// unix.ClockGettime would wake the runtime's monitor thread; see journal/decisions/system/wake-ups.md.
 	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	return Instant(now.Nano())
+}
+
+var readKernelBootID = sync.OnceValue(func() string {
+	content, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // empty after an error
+	return strings.TrimSpace(string(content))
+})
+
+// GetBootID is equal for processes whose instants are comparable. It is empty if that is unknown.
+func (c Clock) GetBootID() string {
+	if c.ReadBootID != nil {
+		return c.ReadBootID()
+	} else if c.ReadInstant != nil {
+		return ""
+	}
+	return readKernelBootID()
 }
 
 // Add returns the instant that lies duration after i.
