@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/format/signedurl"
@@ -144,4 +145,8 @@ func TestInvalidStoredHeadersAreRefused(t *testing.T) {
 	sendUpload(largeName...).requireError(t, http.StatusBadRequest, "invalid_metadata")
 	require.Equal(t, f.parseCreated(sendUpload(keyed...), []byte("photo")).id, f.parseCreated(sendUpload(keyed...), []byte("photo")).id)
 	sendUpload(keyed[:2]...).requireError(t, http.StatusUnprocessableEntity, "idempotency_key_reused")
+}
+
+func TestOtherFailuresDoNotNameTheStoredHeaders(t *testing.T) {
+	require.Nil(t, classifyUploadError(errcode.Errorf(errcode.Unavailable, "no volume can take the upload")))
 }

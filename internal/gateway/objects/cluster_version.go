@@ -2,16 +2,15 @@ package objects
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // ErrHeadersUnsupported refuses an upload whose stored headers a needle cannot hold yet.
-var ErrHeadersUnsupported = errcode.Errorf(errcode.Unavailable,
-	"stored headers need cluster version %d, which is not committed or not yet known to this gateway", cluster.Version4)
+var ErrHeadersUnsupported = fmt.Errorf("stored headers need cluster version %d, which is not committed or not yet known to this gateway", cluster.Version4)
 
 // RecordClusterVersion takes the version of a heartbeat. It ignores a decrease, which a directory reports during its rebuild.
 func (s *Service) RecordClusterVersion(version cluster.Version) {
