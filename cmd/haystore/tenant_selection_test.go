@@ -67,6 +67,10 @@ func TestRevocationSucceedsOnlyOnceBothSitesHaveIt(t *testing.T) {
 			if strings.Contains(r.URL.Path, "/sites/b/") && !test.isSiteBReachable {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
+			if r.Method == http.MethodGet {
+				fmt.Fprint(w, "[]")
+				return
+			}
 			fmt.Fprintf(w, `{"in_both_sites": %t, "url_secret": "new-secret"}`, test.isConfirmed)
 		}))
 		t.Cleanup(node.Close)

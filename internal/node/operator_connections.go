@@ -18,7 +18,8 @@ func getConnectionLimit() int {
 }
 
 func limitConnections(listener net.Listener) net.Listener {
-	return netutil.LimitListener(listener, getConnectionLimit())
+	recorder := &connectionRecorder{Listener: listener}
+	return socketListener{netutil.LimitListener(recorder, getConnectionLimit()), recorder}
 }
 
 // minIdleTime spares a connection whose request the server has yet to read.

@@ -100,7 +100,10 @@ func (p *process) redirectReads(next http.Handler) http.Handler {
 func (p *process) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	evictor := &connectionEvictor{limit: getConnectionLimit(), idleSince: map[net.Conn]time.Time{}}
 	handler = evictor.disableKeepAliveAtLimit(auth.AssignRequestID(p.redirectReads(refuseObjectPaths(handler))))
-	server := &http.Server{Handler: handler, ConnState: evictor.recordState, MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
+	server := &http.Server{
+		Handler: handler, ConnState: evictor.recordState, ConnContext: attachClientSocket,
+		MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout,
+	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -33,6 +33,8 @@ type SyncTenancyResponse struct {
 	Digests metadata.TenancyDigests `cbor:"Digests"`
 	// FreeBytes has what is left of each quota.
 	FreeBytes map[cluster.TenantID]int64 `cbor:"FreeBytes"`
+	// ClusterVersion is the committed one. It is zero from a build of version 4.
+	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 }
 
 // ListTenantsResponse is in the order of the tenants' names.
@@ -53,6 +55,8 @@ type TenantSettings struct {
 type TenantRequest struct {
 	Name     string         `cbor:"Name"`
 	Settings TenantSettings `cbor:"Settings"`
+	// BaseRevision, unless nil, is the tenant's revision as the sender has read it. The request replaces no later setting.
+	BaseRevision *int64 `cbor:"BaseRevision,omitempty"`
 }
 
 // TenancyChange has the record that the receiver's site has committed. The other site gets it when it can be reached.

@@ -38,7 +38,8 @@ func TestTenants(t *testing.T) {
 		check func(*testing.T, *tenantFixture)
 	}{
 		{"usage", checkUsageAndQuota}, {"private", checkPrivateObjects}, {"uploads", checkUploadsAreConfined}, {"s3", checkBucketsAreConfined},
-		{"caches", checkStoredCacheControl}, {"operators", checkOperatorsSeeTenants}, {"revocation", checkRevocationSurvivesCutAndRestore},
+		{"caches", checkStoredCacheControl}, {"operators", checkOperatorsSeeTenants},
+		{"open requests", checkRevocationEndsOpenS3Requests}, {"revocation", checkRevocationSurvivesCutAndRestore},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
 			f := base

@@ -31,6 +31,12 @@ func startNode(t *testing.T, register func(cluster.Site, *rpc.Server)) (url stri
 }
 
 func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register func(cluster.Site, *rpc.Server)) (url string) {
+	server := httptest.NewServer(newNodeHandler(testCluster, register))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func newNodeHandler(testCluster *rpctest.Cluster, register func(cluster.Site, *rpc.Server)) http.Handler {
 	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 	startDirectory := func(site cluster.Site) *rpc.DirectoryClient {
 		endpoint, _ := testCluster.StartServer(site, cluster.DirectoryRole, func(server *rpc.Server) { register(site, server) })
@@ -42,9 +48,7 @@ func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register fun
 		GetLatestTime: time.Now, GetRemainingLifetime: new(objects.ExpiryClock).GetRemainingLifetime,
 		Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Logger: slog.New(slog.DiscardHandler),
 	})
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	return server.URL
+	return mux
 }
 
 func newTestClient(urls ...string) *Client {

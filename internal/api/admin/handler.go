@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -123,7 +124,12 @@ func (s *server) serveEndpoint(e endpoint, w http.ResponseWriter, r *http.Reques
 	// The gateway reuses a request's context after the handler has returned, while calls may still be ending.
 	ctx, cancel := context.WithTimeout(context.Background(), e.timeout)
 	defer cancel()
-	result, err := e.serve(s, r.WithContext(ctx))
+	r = r.WithContext(context.WithValue(ctx, clientClosedKey{}, httpserver.GetClientClosedCheck(r.Context())))
+	var result any
+	err := checkClientIsWaiting(r)
+	if err == nil {
+		result, err = e.serve(s, r)
+	}
 	if r.Method != http.MethodGet {
 		s.Logger.Info("admin request", "method", r.Method, "path", r.URL.EscapedPath(), "token", s.Tokens.GetGrant([]byte(r.Header.Get("Authorization"))).Name,
 			"client", r.RemoteAddr, "error", err)
@@ -137,6 +143,18 @@ func (s *server) serveEndpoint(e endpoint, w http.ResponseWriter, r *http.Reques
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	_ = json.NewEncoder(w).Encode(result) // the client may be gone
+}
+
+// clientClosedKey names the context value from httpserver.GetClientClosedCheck.
+type clientClosedKey struct{}
+
+// checkClientIsWaiting refuses a change whose client has given up, since it could undo the change that followed.
+// A pause after the check is bounded by the endpoint's timeout.
+func checkClientIsWaiting(r *http.Request) error {
+	if hasClosed := r.Context().Value(clientClosedKey{}).(func() bool); r.Method != http.MethodGet && hasClosed() {
+		return errcode.Errorf(errcode.Invalid, "the client has closed the connection, so the request was not executed")
+	}
+	return nil
 }
 
 func classifyError(err error) (status int, code string) {

@@ -44,6 +44,8 @@ type Grant struct {
 	// Name identifies the token in logs, and does not reveal it.
 	Name   string
 	Scopes Scope
+	// AccessKey is that of a key that the directories hold. It is empty for a token of a file.
+	AccessKey string
 	// TenantID owns what the token uploads. Unless TenantName is empty, only package tenants can resolve it.
 	TenantID   cluster.TenantID
 	TenantName string

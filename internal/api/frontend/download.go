@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/tenants"
 )
 
 // SendContent makes content, which has the selected bytes of an object of size bytes, the body of a response whose status
@@ -24,7 +25,24 @@ func (s *Server) SendContent(request *fasthttp.RequestCtx, content httpserver.Bo
 		conn.AddField(fasthttp.HeaderContentRange, AppendContentRange(scratch[:0], selected, size))
 	}
 	conn.CountBodyBytes(s.traffic.getByteCounter(request, gateway.OperationRead))
+	if conn.AccessKey != "" {
+		content = revocableBody{content, s.Tenants, conn.AccessKey}
+	}
 	httpserver.SetBody(request, content, selected.End-selected.Start)
+}
+
+// revocableBody ends a download once accessKey is revoked.
+type revocableBody struct {
+	httpserver.Body
+	tenants   *tenants.Registry
+	accessKey string
+}
+
+func (b revocableBody) ReadPieces() ([][]byte, error) {
+	if err := b.tenants.CheckKey(b.accessKey); err != nil {
+		return nil, err
+	}
+	return b.Body.ReadPieces()
 }
 
 var (

@@ -91,11 +91,11 @@ func classifyError(op gateway.Operation, err error) *Error {
 		return errClientGone
 	case errors.Is(err, trash.ErrNamed):
 		return NewError(fasthttp.StatusForbidden, "forbidden", trash.ErrNamed.Error())
-	case errors.Is(err, tenants.ErrOtherTenant), errors.Is(err, tenants.ErrUnknownTenant):
+	case errors.Is(err, tenants.ErrOtherTenant), errors.Is(err, tenants.ErrUnknownTenant), errors.Is(err, tenants.ErrRevokedKey):
 		return NewError(fasthttp.StatusForbidden, "forbidden", err.Error())
 	case errors.Is(err, tenants.ErrQuotaExceeded):
 		return NewError(fasthttp.StatusForbidden, "quota_exceeded", err.Error())
-	case errors.Is(err, tenants.ErrNoLease), errors.Is(err, tenants.ErrLostTenant):
+	case errors.Is(err, tenants.ErrNoLease), errors.Is(err, tenants.ErrLostTenant), errors.Is(err, tenants.ErrLostKey):
 		return NewError(ErrUnavailable.Status, ErrUnavailable.Code, err.Error())
 	case errors.Is(err, gateway.ErrRateLimited):
 		return errRateLimited

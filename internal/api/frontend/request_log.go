@@ -42,7 +42,7 @@ func AssignRequestID(request *fasthttp.RequestCtx) []byte {
 // AttributeRequest counts and logs the request under the tenant and the name of an authenticated grant, which may be zero.
 func AttributeRequest(request *fasthttp.RequestCtx, grant auth.Grant) {
 	if conn := httpserver.GetConn(request); grant.Name != "" {
-		conn.Tenant, conn.TokenName = grant.TenantID, grant.Name
+		conn.Tenant, conn.TokenName, conn.AccessKey = grant.TenantID, grant.Name, grant.AccessKey
 	}
 }
 

@@ -38,6 +38,8 @@ type Conn struct {
 	// Tenant and TokenName attribute the current request in metrics and logs.
 	Tenant    cluster.TenantID
 	TokenName string
+	// AccessKey names the key whose revocation ends the current response's body.
+	AccessKey string
 
 	// Conn is socket, or the TLS connection above it.
 	net.Conn
@@ -98,7 +100,7 @@ func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn)
 // SetReadDeadline is called by fasthttp before each request, and so ends the state of the previous one.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
 	c.readDeadline, c.checkUpload, c.uploadErr, c.API, c.IsResumableUpload = deadline, nil, nil, nil, false
-	c.Tenant, c.TokenName = cluster.DefaultTenant, ""
+	c.Tenant, c.TokenName, c.AccessKey = cluster.DefaultTenant, "", ""
 	c.Ticket = admission.Ticket{}
 	c.Trace.IsBatch.Store(false)
 	if c.hasUnreadInput.Load() {

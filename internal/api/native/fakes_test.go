@@ -176,6 +176,8 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 type fakeDirectory struct {
 	// freeBytes, unless nil, is what is left of the default tenant's quota.
 	freeBytes atomic.Pointer[int64]
+	// tenancy, unless nil, is served under cluster version 5.
+	tenancy atomic.Pointer[metadata.TenancySet]
 
 	// unacknowledged is guarded by mutex.
 	unacknowledged []metadata.UnacknowledgedNeedle
@@ -236,6 +238,9 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 	})
 	rpc.Handle(server, protocol.SyncTenancy, func(_ context.Context, digests metadata.TenancyDigests) (protocol.SyncTenancyResponse, error) {
 		response := protocol.SyncTenancyResponse{Digests: digests}
+		if set := d.tenancy.Load(); set != nil {
+			response.Records, response.Digests, response.ClusterVersion = set.ListDifferingRecords(digests), set.Digests, cluster.Version5
+		}
 		if freeBytes := d.freeBytes.Load(); freeBytes != nil {
 			response.FreeBytes = map[cluster.TenantID]int64{cluster.DefaultTenant: *freeBytes}
 		}

@@ -59,11 +59,11 @@ func (g *Gateway) checkReadAccess(request *fasthttp.RequestCtx, idText []byte, i
 	}
 	switch httpserver.GetConn(request).Tenant = tenant.ID; {
 	case isSigned && verifyErr == nil:
-		return id, tenant, g.verifyReadSignature(request.QueryArgs(), idText, g.ListURLSecrets(tenant, key))
+		return id, tenant, g.verifyReadSignature(request, idText, g.ListURLSecrets(tenant, key))
 	case !g.IsPrivate(tenant), isSigned && !errors.Is(verifyErr, routes.ErrNeverIssued):
 		return id, tenant, verifyErr
 	case isSigned:
-		return id, tenant, cmp.Or(g.verifyReadSignature(request.QueryArgs(), idText, g.ListURLSecrets(tenant, g.Routes.ListKeys()...)), verifyErr)
+		return id, tenant, cmp.Or(g.verifyReadSignature(request, idText, g.ListURLSecrets(tenant, g.Routes.ListKeys()...)), verifyErr)
 	case grant == auth.Grant{}:
 		grant, err = g.authorizeReadToken(request)
 	}

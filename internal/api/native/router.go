@@ -210,6 +210,7 @@ func (g *Gateway) serveFallback(request *fasthttp.RequestCtx) error {
 		}
 		request.Request.SetBody(body)
 	}
+	httpserver.AttachClientSocket(request)
 	g.fallback(request)
 	return nil
 }

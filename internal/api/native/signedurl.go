@@ -11,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/format/signedurl"
 )
 
@@ -32,13 +33,16 @@ func (g *Gateway) getExpiredURLError(expiresUnix int64) error {
 	return cmp.Or[error](g.Objects.ExpiryClock.ConfirmExpiry(expiresUnix), errExpiredSignature)
 }
 
-func (g *Gateway) verifyReadSignature(query *fasthttp.Args, idText []byte, secrets [][]byte) error {
-	if !slices.ContainsFunc(secrets, func(secret []byte) bool {
+func (g *Gateway) verifyReadSignature(request *fasthttp.RequestCtx, idText []byte, secrets [][]byte) error {
+	query := request.QueryArgs()
+	signer := string(query.Peek(signedurl.SignerParameter))
+	if !slices.ContainsFunc(signedurl.DeriveSignerSecrets(secrets, signer), func(secret []byte) bool {
 		return hmac.Equal(query.Peek("signature"), signedurl.ComputeSignature(secret, idText, query.Peek("expires")))
 	}) {
 		return g.getCredentialError(errBadSignature)
 	}
-	return nil
+	httpserver.GetConn(request).AccessKey = signer
+	return g.Tenants.CheckKey(signer)
 }
 
 // getURLLifetime returns the time until a signed read URL expires.
@@ -82,11 +86,12 @@ func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) er
 	if err = cmp.Or(err, tenantErr); err != nil {
 		return err
 	}
-	secrets := g.ListURLSecrets(tenant, key)
+	signer := g.Tenants.GetURLSigner(httpserver.GetConn(request).AccessKey)
+	secrets := signedurl.DeriveSignerSecrets(g.ListURLSecrets(tenant, key), signer)
 	if len(secrets) == 0 {
 		return errNoURLSecret
 	}
-	respondWithURL(request, signedurl.SignRead(secrets[0], string(idText), expires), expires)
+	respondWithURL(request, signedurl.AppendSigner(signedurl.SignRead(secrets[0], string(idText), expires), signer), expires)
 	return nil
 }
 

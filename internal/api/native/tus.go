@@ -134,6 +134,10 @@ func (g *Gateway) openUpload(request *fasthttp.RequestCtx, idText []byte) (*resu
 	if _, err = g.Tenants.GetTenant(upload.Tenant); err == nil {
 		conn.Tenant = upload.Tenant
 	}
+	upload.CheckAccess = func() error { return g.Tenants.CheckKey(upload.AccessKey) }
+	if err == nil && getTusMethod(request) != fasthttp.MethodDelete { // a termination only frees the chunks
+		err = upload.CheckAccess()
+	}
 	return upload, err
 }
 
@@ -186,7 +190,7 @@ func parseUploadCreation(request *fasthttp.RequestCtx, terms uploadTerms) (initi
 	if err := (&frontend.RequestBody{DeclaredSize: length, Limit: terms.maxSize}).CheckLimit(); err != nil {
 		return initial, err
 	}
-	initial = resumable.State{Tenant: terms.tenant, Length: length, ObjectTTL: terms.ttl, Metadata: string(header.Peek(headerUploadMetadata))}
+	initial = resumable.State{Tenant: terms.tenant, AccessKey: terms.accessKey, Length: length, ObjectTTL: terms.ttl, Metadata: string(header.Peek(headerUploadMetadata))}
 	if terms.isSigned {
 		initial.IdempotencyRecord = terms.idempotency
 		initial.IdempotencyRecord.Lifetime += resumable.Lifetime

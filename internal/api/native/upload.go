@@ -46,14 +46,16 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload
 	if len(digests) > 0 {
 		parsed.body.Observer = digests
 	}
+	body, terms := parsed.body, parsed.terms
 	parsed.content = objects.Content{
 		Body: parsed.body, MediaType: mediaType, Headers: headers, TTL: parsed.terms.ttl, IsAbandoned: parsed.body.Conn.IsClientGone,
-		VerifyBody: func(checksum uint32) error { return digests.verifyDigests(header, checksum) },
-	}
-	if body, tenant := parsed.body, parsed.terms.tenant; body.DeclaredSize < 0 {
-		parsed.content.VerifyBody = func(checksum uint32) error {
-			return cmp.Or(digests.verifyDigests(header, checksum), g.Tenants.CheckQuota(tenant, body.Size))
-		}
+		VerifyBody: func(checksum uint32) error {
+			err := cmp.Or(digests.verifyDigests(header, checksum), g.checkUploadCredential(request, terms))
+			if err == nil && body.DeclaredSize < 0 {
+				return g.Tenants.CheckQuota(terms.tenant, body.Size)
+			}
+			return err
+		},
 	}
 	return parsed, cmp.Or(err, g.Tenants.CheckQuota(parsed.terms.tenant, parsed.body.DeclaredSize), g.CheckLink())
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,7 +25,14 @@ import (
 var (
 	errUploadURLUsed    = frontend.NewError(fasthttp.StatusConflict, "upload_url_used", "the upload URL has taken its object, or too many unfinished uploads")
 	errOtherContentType = frontend.NewError(fasthttp.StatusForbidden, "forbidden", "the upload URL permits another content type")
+	errUnsignedHeader   = frontend.NewError(fasthttp.StatusForbidden, "forbidden", "an upload URL permits neither Content-Encoding nor Content-Disposition")
 )
+
+// hasPresentationHeader reports whether a stored header would let readers see more than max_size, or a file of another type.
+func hasPresentationHeader(header *fasthttp.RequestHeader) bool {
+	values := slices.Concat(slices.Clone(header.PeekAll(fasthttp.HeaderContentEncoding)), header.PeekAll(fasthttp.HeaderContentDisposition)) // PeekAll reuses its result
+	return slices.ContainsFunc(values, func(value []byte) bool { return len(value) > 0 })
+}
 
 // listUploadSecrets returns the secrets that verify an upload URL. The first signs. Such a URL names no key, so the
 // secret derived from any key is valid.
@@ -50,7 +58,7 @@ func (g *Gateway) serveUploadURL(request *fasthttp.RequestCtx, _ []byte) error {
 	}
 	signed := signedurl.Upload{
 		MaxSize: maxSize, ExpiresUnix: expires, ObjectTTLSeconds: int64(objectTTL / time.Second),
-		ContentType: string(query.Peek("content_type")), Tenant: grant.TenantName,
+		ContentType: string(query.Peek("content_type")), Tenant: grant.TenantName, Signer: g.Tenants.GetURLSigner(grant.AccessKey),
 	}
 	signed.Nonce = registerkey.GenerateNonce(signed, g.Clock.GetWallTime(), g.Node.Endpoint.Site)
 	if err := signed.Validate(); err != nil {
@@ -76,7 +84,7 @@ func (g *Gateway) verifyUploadURL(query string, tenant metadata.Tenant) (signedu
 	if !isValid || cmp.Or(signed.Tenant, cluster.DefaultTenantName) != tenant.Name {
 		return signed, g.getCredentialError(errBadSignature)
 	}
-	return signed, nil
+	return signed, g.Tenants.CheckKey(signed.Signer)
 }
 
 // uploadTerms is what a token or a signed URL permits an upload.
@@ -89,6 +97,20 @@ type uploadTerms struct {
 	// idempotency record is zero if each request stores an object.
 	idempotency objects.IdempotencyRecord
 	isSigned    bool
+	// accessKey names the key whose revocation ends the upload. It is empty if there is none.
+	accessKey string
+}
+
+// checkUploadCredential repeats the authorization before a commit, since a body may take days. A signed URL need not be unexpired.
+func (g *Gateway) checkUploadCredential(request *fasthttp.RequestCtx, terms uploadTerms) error {
+	if !terms.isSigned {
+		return g.checkToken(request, auth.ScopeUpload)
+	}
+	tenant, err := g.Tenants.GetTenant(terms.tenant)
+	if err == nil {
+		_, err = g.verifyUploadURL(string(request.URI().QueryString()), tenant)
+	}
+	return err
 }
 
 // authorizeUpload checks the signature of a signed upload URL, and otherwise the token.
@@ -96,7 +118,7 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 	terms.maxSize = int64(g.Config.MaxObjectSize)
 	if string(request.Path()) != signedurl.UploadsPath || !request.QueryArgs().Has("signature") {
 		grant, err := g.authorizeToken(request, auth.ScopeUpload)
-		if terms.tenant = grant.TenantID; err != nil {
+		if terms.tenant, terms.accessKey = grant.TenantID, grant.AccessKey; err != nil {
 			return terms, err
 		}
 		if request.QueryArgs().Has("object_ttl") {
@@ -127,6 +149,8 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 		return terms, g.getExpiredURLError(signed.ExpiresUnix)
 	case remaining > maxAcceptedURLLifetime || signed.ObjectTTLSeconds > int64(objects.MaxTTL/time.Second):
 		return terms, frontend.NewBadRequest("invalid_ttl", "an upload URL must expire within %s, and its object within %s", signedurl.MaxLifetime, objects.MaxTTL)
+	case hasPresentationHeader(&request.Request.Header):
+		return terms, errUnsignedHeader
 	}
 	key := registerkey.HashUploadURL(signed)
 	idempotency := objects.IdempotencyRecord{Name: deriveIdempotencyName(key), Lifetime: remaining + idempotencyLifetime, IssuedUnix: signed.GetIssuedUnix()}
@@ -136,7 +160,7 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 	return uploadTerms{
 		maxSize: min(terms.maxSize, signed.MaxSize), ttl: time.Duration(signed.ObjectTTLSeconds) * time.Second, mediaType: signed.ContentType,
 		tenant: tenant.ID, idempotency: idempotency,
-		isSigned: true,
+		isSigned: true, accessKey: signed.Signer,
 	}, nil
 }
 

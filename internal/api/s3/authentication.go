@@ -88,6 +88,15 @@ func (r *request) findCredential(accessKey string) (auth.Credential, error) {
 	return credential, newError(fasthttp.StatusForbidden, "InvalidAccessKeyId", "the access key is unknown")
 }
 
+// checkCredential repeats the lookup of a signed request's key before a commit, since a body or a copy may take days.
+func (r *request) checkCredential() error {
+	credential, err := r.findCredential(auth.DeriveAccessKey(r.credential.Secret))
+	if err == nil && (credential.TenantID != r.credential.TenantID || !credential.Permits(r.route.scope)) {
+		return errScopeMissing
+	}
+	return err
+}
+
 func (r *request) verifyAuthorizationHeader() (credential auth.Credential, err error) {
 	members, isV4 := strings.CutPrefix(r.header["authorization"], signatureAlgorithm+" ")
 	if !isV4 {

@@ -50,6 +50,7 @@ func (r *request) readDocument(limit int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	body.checkFinalSize = func(int64) error { return r.checkCredential() }
 	if body.size >= 0 {
 		limit = body.size
 	}

@@ -90,8 +90,11 @@ func (r *request) commitUpload() error {
 		return err
 	}
 	upload.Tenant = r.credential.TenantID
-	if r.upload.size < 0 {
-		r.upload.content.checkFinalSize = func(size int64) error { return r.server.Tenants.CheckQuota(upload.Tenant, size) }
+	r.upload.content.checkFinalSize = func(size int64) error {
+		if err := r.checkCredential(); err != nil || r.upload.size >= 0 {
+			return err
+		}
+		return r.server.Tenants.CheckQuota(upload.Tenant, size)
 	}
 	r.conn.BeginUpload(upload.GetFailure)
 	err = r.named.StoreAndBind(r.ctx, upload, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {

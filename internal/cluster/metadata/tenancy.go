@@ -50,6 +50,11 @@ type Tenant struct {
 // IsPrivate reports whether reads need the tenant's token or signature.
 func (t Tenant) IsPrivate() bool { return t.Visibility.Value != Public }
 
+// GetRevision returns the highest revision of the settings.
+func (t Tenant) GetRevision() int64 {
+	return max(t.Visibility.Revision, t.QuotaBytes.Revision, t.MaxAgeSeconds.Revision, t.URLSecret.Revision)
+}
+
 // GetMaxAge returns the tenant's own cache lifetime, if it has one.
 func (t Tenant) GetMaxAge() (_ time.Duration, isSet bool) {
 	return time.Duration(t.MaxAgeSeconds.Value) * time.Second, t.MaxAgeSeconds.Revision != 0 && t.MaxAgeSeconds.Value >= 0

@@ -76,11 +76,11 @@ func (e Editor) CreateTenant(ctx context.Context, request protocol.TenantRequest
 	case exists && tenant.URLSecret.Value != request.Settings.URLSecret:
 		err = errcode.Errorf(errcode.Conflict, "tenant %q exists", request.Name)
 	case exists:
-		change, err = e.commitSettings(ctx, tenant, protocol.TenantSettings{})
+		change, err = e.commitSettings(ctx, tenant, protocol.TenantRequest{})
 	case len(set.Tenants) > int(cluster.MaxTenantID):
 		err = errcode.Errorf(errcode.Conflict, "the cluster has its limit of %d tenants", cluster.MaxTenantID)
 	default:
-		change, err = e.commitSettings(ctx, metadata.Tenant{ID: findFreeID(set, request.Name), Name: request.Name}, request.Settings)
+		change, err = e.commitSettings(ctx, metadata.Tenant{ID: findFreeID(set, request.Name), Name: request.Name}, request)
 	}
 	if err == nil && !change.IsInBothSites {
 		err = errcode.Errorf(errcode.LinkDown, "the other site has not confirmed tenant %q", request.Name)
@@ -116,28 +116,11 @@ func (e Editor) UpdateTenant(ctx context.Context, request protocol.TenantRequest
 	if err != nil {
 		return change, err
 	}
-	return e.commitSettings(ctx, tenant, request.Settings)
+	return e.commitSettings(ctx, tenant, request)
 }
 
-func (e Editor) commitSettings(ctx context.Context, tenant metadata.Tenant, settings protocol.TenantSettings) (change protocol.TenancyChange, _ error) {
-	now := e.State.GetSiteTime()
-	if settings.IsPrivate != nil {
-		visibility := metadata.Public
-		if *settings.IsPrivate {
-			visibility = metadata.Private
-		}
-		tenant.Visibility.SetValue(visibility, now)
-	}
-	if settings.QuotaBytes != nil {
-		tenant.QuotaBytes.SetValue(*settings.QuotaBytes, now)
-	}
-	if settings.MaxAgeSeconds != nil {
-		tenant.MaxAgeSeconds.SetValue(*settings.MaxAgeSeconds, now)
-	}
-	if settings.URLSecret != "" {
-		tenant.URLSecret.SetValue(settings.URLSecret, now)
-	}
-	if err := validateSettings(tenant); err != nil {
+func (e Editor) commitSettings(ctx context.Context, tenant metadata.Tenant, request protocol.TenantRequest) (change protocol.TenancyChange, _ error) {
+	if err := cmp.Or(applySettings(&tenant, request, e.State.GetSiteTime()), validateSettings(tenant)); err != nil {
 		return change, err
 	}
 	return e.commitRecords(ctx, metadata.TenancyRecords{Tenants: []metadata.Tenant{tenant}})

@@ -61,6 +61,7 @@ func (r *Records) SyncTenancy(ctx context.Context, digests metadata.TenancyDiges
 		return response, err
 	}
 	response.Records, response.Digests = set.ListDifferingRecords(digests), set.Digests
+	response.ClusterVersion = r.State.GetMeta().ClusterVersion
 	response.FreeBytes, err = r.getFreeBytes(ctx)
 	return response, err
 }

@@ -67,6 +67,8 @@ type Upload struct {
 	ContentType string
 	// Tenant owns the object and the secret. It is empty for the default tenant.
 	Tenant string
+	// Signer is the value of SignerParameter.
+	Signer string
 }
 
 // GetSignedText returns what the signature covers. No ID starts like it.
@@ -113,7 +115,8 @@ func (u Upload) SignPath(secret []byte) string {
 	if u.Tenant != "" {
 		path += "&tenant=" + u.Tenant
 	}
-	return path + "&signature=" + string(ComputeSignature(secret, u.GetSignedText()))
+	secret = DeriveSignerSecrets([][]byte{secret}, u.Signer)[0]
+	return AppendSigner(path+"&signature="+string(ComputeSignature(secret, u.GetSignedText())), u.Signer)
 }
 
 // VerifyUpload returns the permission in a URL's query, if one of secrets has signed it.
@@ -127,9 +130,9 @@ func VerifyUpload(query string, secrets [][]byte) (u Upload, isValid bool) {
 	u = Upload{
 		MaxSize: parseNumber(values.Get("max_size")), ExpiresUnix: parseNumber(values.Get("expires")),
 		ObjectTTLSeconds: parseNumber(cmp.Or(values.Get("object_ttl"), "0")), Nonce: values.Get("nonce"), ContentType: values.Get("content_type"),
-		Tenant: values.Get("tenant"),
+		Tenant: values.Get("tenant"), Signer: values.Get(SignerParameter),
 	}
-	return u, err == nil && u.Validate() == nil && slices.ContainsFunc(secrets, func(secret []byte) bool {
+	return u, err == nil && u.Validate() == nil && slices.ContainsFunc(DeriveSignerSecrets(secrets, u.Signer), func(secret []byte) bool {
 		return hmac.Equal([]byte(values.Get("signature")), ComputeSignature(secret, u.GetSignedText()))
 	})
 }

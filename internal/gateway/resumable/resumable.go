@@ -54,6 +54,8 @@ type State struct {
 	Headers []byte `cbor:"24,keyasint,omitempty"`
 	// Tenant owns the object and the chunks.
 	Tenant cluster.TenantID `cbor:"25,keyasint,omitempty"`
+	// AccessKey names the key whose revocation ends the upload. A build of cluster version 4 drops it.
+	AccessKey string `cbor:"30,keyasint,omitempty"`
 	// IdempotencyRecord takes the finished object.
 	IdempotencyRecord objects.IdempotencyRecord `cbor:"5,keyasint"`
 
@@ -84,6 +86,8 @@ type Upload struct {
 	ID string
 	// Object is set once the upload is complete.
 	Object *objectid.ID
+	// CheckAccess, unless nil, may refuse the completion after the last byte.
+	CheckAccess func() error
 
 	objects  *objects.Service
 	register *register.Register
@@ -276,7 +280,15 @@ func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reade
 	defer received.Close()
 	id, err = u.storeObject(renewer.ctx, u.Length, objects.Content{
 		Body: io.MultiReader(received, rest), MediaType: u.MediaType, Headers: storedheaders.Fields(u.Headers), TTL: u.ObjectTTL,
-		VerifyBody: func(uint32) error { return renewer.renewLease(true) }, IsAbandoned: renewer.isTerminated,
+		IsAbandoned: renewer.isTerminated,
+		VerifyBody: func(uint32) error {
+			if u.CheckAccess != nil {
+				if err := u.CheckAccess(); err != nil {
+					return err
+				}
+			}
+			return renewer.renewLease(true)
+		},
 	}, &u.IdempotencyRecord)
 	if err != nil {
 		err = cmp.Or(context.Cause(renewer.ctx), err)

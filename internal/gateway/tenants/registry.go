@@ -54,6 +54,8 @@ type Registry struct {
 	leaseEnd atomic.Pointer[clock.Instant]
 	// nextSync has not been sent yet.
 	nextSync atomic.Pointer[syncResult]
+	// bindsURLsToKeys is set before the lease that authenticates a key, once every gateway verifies such URLs.
+	bindsURLsToKeys atomic.Bool
 	// isPolling is set once the directories are known to serve protocol.SyncTenancy.
 	isPolling              atomic.Bool
 	isSyncRequested        atomic.Bool
@@ -113,6 +115,9 @@ func (r *Registry) syncWith(ctx context.Context, directory *rpc.DirectoryClient)
 		r.saveSignal.Notify()
 	}
 	r.freeBytes.Store(&response.FreeBytes)
+	if response.ClusterVersion >= cluster.Version5 {
+		r.bindsURLsToKeys.Store(true)
+	}
 	r.leaseEnd.Store(new(sentAt.Add(leaseDuration)))
 	r.isPolling.Store(true)
 	if records := r.records.Load(); records.Digests != response.Digests && directory == r.options.Directory {
@@ -132,7 +137,7 @@ func (r *Registry) mergeRecords(records metadata.TenancyRecords) (isChanged bool
 	var tokens []auth.Token
 	for _, key := range merged.Credentials {
 		if !key.IsRevoked() {
-			grant := auth.Grant{Name: key.Name, Scopes: auth.Scope(key.Scopes) & auth.DefaultScopes, IsBatch: key.IsBatch, Rate: key.Rate}
+			grant := auth.Grant{Name: key.Name, AccessKey: key.AccessKey, Scopes: auth.Scope(key.Scopes) & auth.DefaultScopes, IsBatch: key.IsBatch, Rate: key.Rate}
 			grant.SetTenantName(key.TenantName)
 			tokens = append(tokens, auth.Token{Secret: key.Secret, Grant: grant})
 		}

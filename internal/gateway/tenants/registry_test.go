@@ -125,7 +125,7 @@ func TestNewKeyAndTenantWorkAtTheirFirstUse(t *testing.T) {
 		_, err := f.GetTenant(chatID)
 		require.ErrorIs(t, err, ErrLostTenant)
 		f.own.records.Store(newRecords(0))
-		require.Equal(t, auth.Grant{Name: "key", Scopes: auth.DefaultScopes, TenantID: chatID, TenantName: "chat"}, f.requireGrant(keySecret, nil))
+		require.Equal(t, auth.Grant{Name: "key", AccessKey: auth.DeriveAccessKey(keySecret), Scopes: auth.DefaultScopes, TenantID: chatID, TenantName: "chat"}, f.requireGrant(keySecret, nil))
 		require.Equal(t, chatID, f.requireGrant(chatToken, nil).TenantID)
 		require.Zero(t, f.requireGrant(absentToken, ErrUnknownTenant))
 	})
