@@ -137,6 +137,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 	skipped := flags.StringSlice("skip-store", nil, "`[SITE=]NAME` of a node that is down, has moved or lacks a disk")
 	omitsKeyless := flags.Bool("skip-keyless-volumes", false, "give up the volumes whose key neither the backup nor a gateway has")
 	acceptsIncomplete := flags.Bool("accept-incomplete", false, "restore a backup that may lack names or other records")
+	keepsPublicBuckets := flags.Bool("keep-public-buckets", false, "restore the S3 buckets' public ACLs and policies; pass it only if none was withdrawn since the backup")
 	_, _ = command.MarkFlagRequired("input"), command.MarkFlagRequired("deleted")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		file, err := os.Open(*path)
@@ -145,6 +146,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 		}
 		defer file.Close()
 		options := backup.RestoreOptions{File: file, SkippedStores: *skipped, OmitsKeylessVolumes: *omitsKeyless, AcceptsIncomplete: *acceptsIncomplete}
+		options.KeepsPublicBuckets = *keepsPublicBuckets
 		if options.Deleted, err = readObjectIDs(*deletedPath); err != nil {
 			return fmt.Errorf("--deleted: %w", err)
 		}
@@ -165,6 +167,9 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 				fmt.Fprintf(command.OutOrStdout(), "Stores read: %d. Stores skipped: %d. Volumes skipped for lack of a key: %d.\n",
 					totals.ReadStoreCount, totals.SkippedStoreCount, totals.KeylessCount)
 				printTableRowCount(command.OutOrStdout(), totals)
+				for _, name := range totals.FormerlyPublicBuckets {
+					fmt.Fprintf(command.OutOrStdout(), "Bucket %s was public in the backup, and is restored as private. Put its policy or ACL again if it is to be public.\n", name)
+				}
 				for gateway, problem := range totals.LogProblems {
 					fmt.Fprintf(command.OutOrStdout(), "Warning: gateway %s: %s. Once both directories run, repeat the deletes and takedowns since the backup.\n", gateway, problem)
 				}

@@ -20,3 +20,8 @@ func (s *Service) deleteGarbage(ctx context.Context, ids []objectid.ID) error {
 	}
 	return cmp.Or(s.Trash.DeleteObjects(ctx, request)...)
 }
+
+// discardUnboundObject deletes an object whose name the table has refused.
+func (s *Service) discardUnboundObject(ctx context.Context, id objectid.ID) {
+	s.Objects.Deletion.DiscardNeedles(s.Objects.ListNeedles(ctx, []objectid.ID{id})...)
+}

@@ -7,8 +7,11 @@ import (
 
 // NewNamedService connects the gateway to the name table. Requests for IDs do not depend on it.
 func (s *Service) NewNamedService() *named.Service {
-	table := names.NewClient(names.Options{Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness})
-	return &named.Service{Table: table, Objects: s.Objects, Link: s.Link, Directory: s.Directory}
+	return &named.Service{Table: s.newNameClient(), Objects: s.Objects, Link: s.Link, Resolver: s.nameResolver, Directory: s.Directory}
+}
+
+func (s *Service) newNameClient() *names.Client {
+	return names.NewClient(names.Options{Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness})
 }
 
 // NewNamedTrash returns Trash with takedowns of names.

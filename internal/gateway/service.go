@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/direct"
+	"github.com/mipic/haystore/internal/gateway/named"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
@@ -80,12 +81,13 @@ type Service struct {
 	// Trash is behind deletes, and behind the admin API's requests about deleted objects.
 	Trash *trash.Service
 
-	reader    *reader.Reader
-	writer    NeedleWriter
-	sender    *sitelink.Sender
-	deletion  *deletion.Batcher
-	deleteLog *trash.Log
-	collector *names.Collector
+	reader       *reader.Reader
+	writer       NeedleWriter
+	sender       *sitelink.Sender
+	deletion     *deletion.Batcher
+	deleteLog    *trash.Log
+	collector    *names.Collector
+	nameResolver *named.Resolver
 
 	readiness     *readiness.Monitor
 	shutdownDrain shutdownDrain
@@ -136,6 +138,7 @@ func New(options Options) (*Service, error) {
 		VerifyID: s.Routes.VerifyID, FindKey: s.Routes.FindKey, Link: s.Link, Log: s.deleteLog, Tenants: s.Tenants,
 	}
 	s.collector = names.NewCollector(options.Directory, s.deleteGarbage, options.Logger)
+	s.nameResolver = named.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()
 	s.deleteLog.SetClock(s.Objects.ExpiryClock.GetCorrectedTime)
@@ -168,6 +171,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.Link.PersistPeers(ctx, s.FS, s.DataDirectory) })
 	loops.Go(func() { s.Tenants.Run(ctx) })
 	loops.Go(func() { s.collector.Run(ctx) })
+	loops.Go(func() { s.nameResolver.Run(ctx) })
 	loops.Go(func() { s.fetchPeerTime(ctx) })
 	loops.Go(func() { s.Trash.RunLogReplay(ctx) })
 	loops.Wait()

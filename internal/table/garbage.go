@@ -178,6 +178,37 @@ func (l *leader) finishGarbage(ctx context.Context, keys [][]byte) (none protoco
 	return none, err
 }
 
+// removeFinishedGarbage is a step of a merge. It removes the rows of the peer's queue that the peer has finished, since
+// they leave no tombstones. They are the oldest, so it ends at the first page without one.
+func (l *leader) removeFinishedGarbage() error {
+	scan := protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix, byte(l.options.Endpoint.Site.GetPeer())}, Limit: maxGarbageBatchRows, OmitObjectIDs: true}
+	for meta := l.machine.GetMeta(); meta.HasCoverage(); {
+		var rows []protocol.TableRow
+		err := l.viewState(func(view state.View) (err error) {
+			rows, _, err = view.ScanRows(scan, maxGarbageBatchBytes)
+			return err
+		})
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		response, err := l.lookupPeerRows(rows)
+		command := state.Import{Sender: meta.PeerMark}
+		for index, peerRow := range response.Rows {
+			if row := rows[index]; peerRow.IsDeleted {
+				command.Rows = append(command.Rows, protocol.TableRow{Key: row.Key, Version: row.Version, IsDeleted: true})
+			}
+			scan.Start = rows[index].GetNextStart()
+		}
+		if command.AddedRowCount = -int64(len(command.Rows)); err != nil || len(command.Rows) == 0 {
+			return err
+		}
+		if _, err := l.commitCommand(state.Command{Import: &command}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // TakeGarbageAnnouncement returns true about once a second while garbage is due. It does not block.
 func (t *Table) TakeGarbageAnnouncement() bool {
 	l := t.getLeader()

@@ -30,6 +30,7 @@ type member struct {
 	stop context.CancelCauseFunc
 	// storedBytes and maxBytes are as in protocol.TableStatus.
 	storedBytes, maxBytes atomic.Int64
+	readFailures          readFailures
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -54,7 +55,7 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 		Methods: consensusMethods, Client: options.Client, Logger: options.Logger, HandleCorruption: func() { stop(consensus.ErrCorrupt) },
 	})
 	if err != nil {
-		return err
+		return t.classifyOpenFailure(ctx, name, err)
 	}
 	m.measureCapacity()
 	t.member.Store(m)
@@ -103,12 +104,14 @@ func (m *member) runLeaderTerms(ctx context.Context) {
 }
 
 func (m *member) viewState(read func(state.View) error) error {
-	return m.group.View(func(reader pebble.Reader) error { return read(state.View{Reader: reader}) })
+	err := m.group.View(func(reader pebble.Reader) error { return read(state.View{Reader: reader}) })
+	m.readFailures.recordResult(err)
+	return err
 }
 
 // newGroupClient returns a client for the table's members at the current addresses of a directory.
-func (m *member) newGroupClient(directory *rpc.DirectoryClient) *rpc.DirectoryClient {
-	return rpc.NewDirectoryClient(m.options.Client, directory.Site, directory.ListAddresses())
+func (t *Table) newGroupClient(directory *rpc.DirectoryClient) *rpc.DirectoryClient {
+	return rpc.NewDirectoryClient(t.options.Client, directory.Site, directory.ListAddresses())
 }
 
 // proposeCommand returns a rejection as an error.

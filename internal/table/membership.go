@@ -22,6 +22,7 @@ const (
 // of a leader that reaches the nodes and the other site, and the marks in the nodes' heartbeats.
 func (l *leader) runMaintenance() {
 	for handoverAt := (time.Time{}); l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, maintenanceInterval) {
+		l.stopIfUnreadable()
 		if err := l.reconcileMembers(); err != nil {
 			l.options.Logger.Debug("cannot follow the directory's membership", "error", err)
 		}

@@ -2,10 +2,14 @@ package table_test
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +17,8 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table"
+	"github.com/mipic/haystore/internal/table/state"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -148,5 +154,34 @@ func TestGarbageQueueOmitsTheIDsOfItsGuardRow(t *testing.T) {
 		f.writeInSiteA(base, newBinding("object", newPartID(1)))
 		time.Sleep(5 * time.Second)
 		require.Equal(t, []objectid.ID{newPartID(2)}, f.collectGarbage(nil))
+	})
+}
+
+func TestFinishedGarbageLeavesNoRecordAndDoesNotReturnWithOldDisks(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		const overwriteCount = 100
+		base := f.restartWithGarbageDelay(0)
+		for index := range overwriteCount + 1 {
+			f.writeInSiteA(base, newBinding("key", newPartID(index+1)))
+		}
+		oldDisk := f.cloneDisk(cluster.SiteB)
+		time.Sleep(outboxTrimDelay)
+		require.Len(t, f.collectGarbage(nil), overwriteCount)
+		time.Sleep(outboxTrimDelay)
+		defer f.presentWitness(cluster.SiteB, f.getNodeWitness(cluster.SiteA))()
+		f.restartOnDisk(cluster.SiteB, oldDisk)
+		f.AwaitService()
+		require.EqualValues(t, 2, f.getStatus(cluster.SiteB).Directory.Table.RowCount)
+
+		f.BootstrapSite(cluster.SiteB)
+		f.AwaitService()
+		member := f.Members[cluster.SiteB][0]
+		member.Stop()
+		database, err := pebble.Open(filepath.Join(member.DataDirectory, table.DirectoryName, "state"), &pebble.Options{FS: member.Disk, ReadOnly: true})
+		require.NoError(t, err)
+		defer database.Close()
+		records, _, err := state.View{Reader: database}.ReadFullScanPage(nil, math.MaxInt)
+		require.NoError(t, err)
+		require.Len(t, slices.DeleteFunc(records, func(row protocol.TableRow) bool { return !row.IsDeleted }), 1)
 	})
 }

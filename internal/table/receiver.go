@@ -131,6 +131,9 @@ func (l *leader) finishMerge() error {
 	if err := l.revertAbandonedWrites(); err != nil {
 		return err
 	}
+	if err := l.removeFinishedGarbage(); err != nil && errcode.GetCode(err) != errcode.NamesLost {
+		return err
+	}
 	for position := []byte{}; position != nil && l.lifetime.Err() == nil; {
 		command := state.Import{Sender: l.machine.GetMeta().PeerMark}
 		err := l.viewState(func(view state.View) (err error) {

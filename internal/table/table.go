@@ -166,7 +166,7 @@ func (t *Table) Run(ctx context.Context) {
 			return
 		}
 		t.options.Logger.Error("the name table's member has stopped, and starts again", "error", err)
-		if errors.Is(err, errAbandonedState) || errors.Is(err, consensus.ErrCorrupt) {
+		if errors.Is(err, errAbandonedState) || errors.Is(err, errDamagedState) || errors.Is(err, consensus.ErrCorrupt) {
 			err = errors.Join(err, t.discardState())
 		}
 		t.failure.Store(&err)

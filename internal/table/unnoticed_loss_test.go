@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Without a witness the loss looks like a restart: see "Old disks" in docs/use/guarantees.md.
@@ -54,5 +55,19 @@ func TestWitnessReportsNoLossAfterEachSiteWasRolledBackAndRebuilt(t *testing.T) 
 			time.Sleep(10 * time.Second)
 		}
 		f.requireNamesAlone(cluster.SiteA)
+	})
+}
+
+func TestCurrentDisksEndALossThatOnlyTheLatestWriteHasRevealed(t *testing.T) {
+	runWithPair(t, 1, func(_ *testing.T, f *fixture) {
+		oldDisk := f.cloneDisk(cluster.SiteA)
+		f.writeNames(7)
+		defer f.presentWitness(cluster.SiteA, protocol.TableWitness{LatestWrite: f.getNodeWitness(cluster.SiteA).LatestWrite})()
+		f.StopSite(cluster.SiteB)
+		currentDisk := f.restartOnDisk(cluster.SiteA, oldDisk)
+		f.BootstrapSite(cluster.SiteB)
+		f.requireLossError()
+		f.restartOnDisk(cluster.SiteA, currentDisk)
+		f.requireNamesInEachSite()
 	})
 }

@@ -236,7 +236,7 @@ func (l *leader) commitVerification() (err error) {
 // ExchangeWitness takes what a node has seen of the group, and returns what it has to present with its next heartbeat.
 // It does not block.
 func (t *Table) ExchangeWitness(presented protocol.TableWitness) protocol.TableWitness {
-	t.requiredVersion.RaiseTo(presented.SharedVersion)
+	t.requiredVersion.RaiseTo(max(presented.SharedVersion, presented.LatestWrite.Version))
 	if l := t.getLeader(); l != nil {
 		if presented.Mark.Incarnation != 0 {
 			l.evidence.addWitness(presented)

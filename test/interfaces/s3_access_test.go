@@ -84,6 +84,14 @@ func checkS3PublicReads(t *testing.T, f *s3Fixture) {
 	f.sendAnonymous("GET", "/shared/key", "").requireResult(403, "AccessDenied")
 	f.publishPrefix("shared/")
 	require.Equal(t, "must-revalidate, max-age=10", f.sendAnonymous("GET", "/shared/key", "").requireResult(200, "shared").header.Get("Cache-Control"))
+	const yearLifetime = "public, max-age=31536000"
+	f.sendSigned("PUT", "/shared/cached", "text", "Cache-Control", yearLifetime).requireResult(200, "")
+	presigned, err := s3.NewPresignClient(f.sites[1]).PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("shared/cached")})
+	require.NoError(t, err)
+	for _, path := range []string{"/shared/cached", presigned.URL} {
+		require.Equal(t, "public, must-revalidate, max-age=10", f.sendAnonymous("GET", path, "").requireResult(200, "text").header.Get("Cache-Control"))
+	}
+	require.Equal(t, yearLifetime, f.sendSigned("HEAD", "/shared/cached", "").header.Get("Cache-Control"))
 	f.sendAnonymous("GET", "/shared/absent", "").requireResult(404, "NoSuchKey")
 	for _, path := range []string{"/private", "/absent", "", "?list-type=2", "?policy", "/shared/key?acl"} {
 		f.sendAnonymous("GET", path, "").requireResult(403, "AccessDenied")

@@ -2,9 +2,14 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/names"
 )
 
 // returningDisksKind adds the load of namesKind too.
@@ -29,24 +34,31 @@ func returnCurrentDisks(f *fault) {
 				whileStopped()
 			}
 			time.Sleep(drawDuration(time.Second, 20*time.Second))
+			f.overwriteProbeNames(site)
 			if drawChance(0.5) {
 				swapDisks(func() { f.rebuildDirectory(f.addTargets(f.listMembers(site.GetPeer())...)) })
 			} else {
-				swapDisks(f.abandonNameWrites(site))
+				f.recordChange("stops the members of site %s", site.GetPeer())
+				startPeer := stopMachines(f.addTargets(f.listMembers(site.GetPeer())...))
+				f.overwriteProbeNames(site)
+				swapDisks(startPeer)
 			}
 			time.Sleep(drawDuration(15*time.Second, 30*time.Second))
+			f.overwriteProbeNames(site)
 			swapDisks(func() {})
 		})
 	})
 }
 
-// abandonNameWrites stops the other site's members until start is called, and leaves writes in the outbox of site.
-func (f *fault) abandonNameWrites(site cluster.Site) (start func()) {
-	f.recordChange("stops the members of site %s", site.GetPeer())
-	start = stopMachines(f.addTargets(f.listMembers(site.GetPeer())...))
-	for range 6 {
-		go func() { _ = f.names.WriteName(context.Background(), site) }() // the history has the outcome
+// overwriteProbeNames writes names that the load does not use. If two histories replace one ID, the garbage queue has it twice.
+func (f *fault) overwriteProbeNames(site cluster.Site) {
+	var writes sync.WaitGroup
+	for index := range 6 {
+		writes.Go(func() {
+			id := objectid.ID{Needle: cluster.NeedleKey{Volume: cluster.VolumeID(2 + rand.Uint32()), Sequence: 1}, Size: 1, MediaCode: 1}
+			object := names.Object{Name: fmt.Sprint("probe-", index), IDs: []objectid.ID{id}}
+			_ = f.names.Tables[site].PutObject(context.Background(), f.names.Bucket, object, names.Condition{}) // any outcome is valid
+		})
 	}
-	time.Sleep(time.Second)
-	return start
+	writes.Wait()
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 )
@@ -21,6 +22,17 @@ func parseCannedACL(acl string) (isPublic bool, _ error) {
 
 func (s *bucketSettings) isKeyPublic(key string) bool {
 	return s.HasPublicACL || slices.ContainsFunc(s.Policy.PublicPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// RemovePublicAccess returns the settings of a bucket without its public ACL and its policy.
+func RemovePublicAccess(encoded []byte) (_ []byte, wasPublic bool, _ error) {
+	settings, err := decodeSettings(encoded)
+	if err != nil || !settings.HasPublicACL && settings.Policy.Document == "" {
+		return encoded, false, err
+	}
+	settings.HasPublicACL, settings.Policy = false, bucketPolicy{}
+	encoded, err = json.Marshal(settings)
+	return encoded, true, err
 }
 
 // loadBucketForNewObject refuses an ACL that the bucket would not honour, since objects have none of their own. As in S3,

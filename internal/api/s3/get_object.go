@@ -28,7 +28,7 @@ func (r *request) loadObject() (names.Object, error) {
 	return object, cmp.Or(r.authorizeBucket(bucket, func() bool { return r.route.mayBePublic && r.settings.isKeyPublic(r.key) }), err)
 }
 
-// getObject serves GetObject and HeadObject. The latter reads only the table.
+// getObject serves GetObject and HeadObject.
 func (r *request) getObject() error {
 	err := r.sendCurrentObject()
 	if errors.Is(err, named.ErrContentDeleted) {
@@ -46,11 +46,17 @@ func (r *request) sendCurrentObject() error {
 	if err != nil {
 		return err
 	}
-	switch status := r.evaluateReadConditions("", object); status {
+	conditionStatus := r.evaluateReadConditions("", object)
+	if conditionStatus != fasthttp.StatusOK || r.method == fasthttp.MethodHead {
+		if err := r.named.CheckContent(r.ctx, r.bucketName, object); err != nil {
+			return err
+		}
+	}
+	switch conditionStatus {
 	case fasthttp.StatusPreconditionFailed:
 		return errPreconditionFailed
 	case fasthttp.StatusNotModified:
-		r.setObjectHeader(status, object, map[string]string{headerCacheControl: metadata[headerCacheControl]})
+		r.setObjectHeader(conditionStatus, object, map[string]string{headerCacheControl: metadata[headerCacheControl]})
 		return nil
 	}
 	status, selected, err := r.selectBytes(object)
@@ -129,6 +135,9 @@ func (r *request) selectBytes(object names.Object) (status int, selected objects
 		return fasthttp.StatusOK, objects.Range{End: object.Size}, nil
 	}
 	if status, selected = frontend.SelectRange([]byte(ranges), object.Size); status == fasthttp.StatusRequestedRangeNotSatisfiable {
+		if err := r.named.CheckContent(r.ctx, r.bucketName, object); err != nil {
+			return 0, selected, err
+		}
 		r.conn.AddField(fasthttp.HeaderContentRange, frontend.AppendContentRange(nil, selected, object.Size))
 		return 0, selected, errInvalidRange
 	}
@@ -141,7 +150,8 @@ func (r *request) selectPart(object names.Object) (status int, selected objects.
 	case err != nil:
 		return 0, selected, err
 	case number > len(ranges):
-		return 0, selected, newError(fasthttp.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "partNumber is %d, but the object has %d parts", number, len(ranges))
+		err = newError(fasthttp.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "partNumber is %d, but the object has %d parts", number, len(ranges))
+		return 0, selected, cmp.Or(r.named.CheckContent(r.ctx, r.bucketName, object), err)
 	case object.Size == 0:
 		return fasthttp.StatusOK, selected, nil
 	default:

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/mipic/haystore/internal/api/s3"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/codec"
 	"github.com/mipic/haystore/internal/gateway/names"
@@ -85,6 +86,23 @@ type tablePage struct {
 func (p tablePage) decodeRows() (rows []protocol.TableRow, err error) {
 	err = codec.DecodeRecord(p.TableRows, &rows)
 	return rows, err
+}
+
+// makeBucketsPrivate adds the buckets that it changes to totals.
+func makeBucketsPrivate(rows []protocol.TableRow, totals *Totals) error {
+	for index := range rows {
+		err := names.RewriteBucketSettings(&rows[index], func(bucketName string, settings []byte) ([]byte, error) {
+			settings, wasPublic, err := s3.RemovePublicAccess(settings)
+			if wasPublic {
+				totals.FormerlyPublicBuckets = append(totals.FormerlyPublicBuckets, bucketName)
+			}
+			return settings, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pushTableRows plays the other site's name table too. The target's table serves the rows once it has merged that

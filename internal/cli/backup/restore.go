@@ -46,6 +46,8 @@ type RestoreOptions struct {
 	OmitsKeylessVolumes bool
 	// AcceptsIncomplete permits a backup that has Header.Omissions.
 	AcceptsIncomplete bool
+	// KeepsPublicBuckets restores the buckets' public ACLs and policies, which may have been removed since the backup.
+	KeepsPublicBuckets bool
 }
 
 // restore is one run of Restore.
@@ -151,7 +153,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err
 	}
-	if err := r.importNames(ctx); err != nil {
+	if err := r.importNames(ctx, &totals); err != nil {
 		return totals, fmt.Errorf("restore the names: %w", err)
 	}
 	gatewayRecords := r.listGatewayRecords(gateways, unreadGateways)
@@ -298,11 +300,18 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 	return volumeCount, nil
 }
 
-func (r *restore) importNames(ctx context.Context) error {
+func (r *restore) importNames(ctx context.Context, totals *Totals) error {
 	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	_, err := readAllPages(r.File, func(metadata.SyncRecords) error { return nil }, func(rows []protocol.TableRow) error { return r.importer.pushTableRows(ctx, rows) })
+	_, err := readAllPages(r.File, func(metadata.SyncRecords) error { return nil }, func(rows []protocol.TableRow) error {
+		if !r.KeepsPublicBuckets {
+			if err := makeBucketsPrivate(rows, totals); err != nil {
+				return err
+			}
+		}
+		return r.importer.pushTableRows(ctx, rows)
+	})
 	return err
 }
 

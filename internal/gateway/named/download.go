@@ -38,6 +38,19 @@ func (s *Service) OpenContent(ctx context.Context, bucketName string, object nam
 	return d, nil
 }
 
+// CheckContent fails as a download would if the object is deleted. Every answer that reads no content needs it, because
+// a takedown deletes the content before the name.
+func (s *Service) CheckContent(ctx context.Context, bucketName string, object names.Object) error {
+	if len(object.IDs) == 0 {
+		return nil
+	}
+	err := s.Objects.CheckObject(ctx, object.IDs[0])
+	if errors.Is(err, errcode.ErrDeleted) {
+		return s.classifyDeletedContent(ctx, bucketName, object.Name, object.IDs[0])
+	}
+	return err
+}
+
 func (d *Download) openNextPart() (err error) {
 	d.Close()
 	for len(d.unopenedIDs) > 0 {

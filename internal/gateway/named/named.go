@@ -21,8 +21,9 @@ import (
 type Service struct {
 	// Table's writes must run inside RunWrite.
 	names.Table
-	Objects *objects.Service
-	Link    *remotesite.Monitor
+	Objects  *objects.Service
+	Link     *remotesite.Monitor
+	Resolver *Resolver
 	// Directory is that of the gateway's site.
 	Directory *rpc.DirectoryClient
 }
@@ -49,7 +50,7 @@ func (s *Service) RunWrite(ctx context.Context, write func(context.Context) erro
 }
 
 // StoreAndBind stores body as a named object, closes upload, and calls bind to write the ID to the table. It discards
-// the object only if the table has refused it, since a write with an unknown outcome may still take effect.
+// the object only if the table has refused it, and leaves a write with an unknown outcome to the Resolver.
 // body must verify itself before it returns io.EOF. An empty one needs no needle, and gets the zero ID.
 func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, body io.Reader, isAbandoned func() bool, bind func(objectid.ID) error) error {
 	defer upload.Close()
@@ -69,7 +70,9 @@ func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, body
 	_ = upload.Close() // a slow table must not hold the admission of native uploads
 	err = bind(id)
 	if isBound = err == nil; isRefusal(err) {
-		s.Objects.Deletion.DiscardNeedles(s.Objects.ListNeedles(ctx, []objectid.ID{id})...)
+		s.Resolver.discardObject(ctx, id)
+	} else if pending, isPending := errors.AsType[*names.PendingWriteError](err); isPending {
+		s.Resolver.AddBinding(id, pending)
 	}
 	return err
 }

@@ -27,7 +27,8 @@ const (
 	maxConcurrentWrites  = 448
 )
 
-var errReceiptLost = errors.New("the name table no longer knows whether an earlier attempt of the write took effect")
+// ErrReceiptLost follows a rollback or a rebuild of the home group, or a million later writes.
+var ErrReceiptLost = errors.New("the name table no longer knows whether an earlier attempt of the write took effect")
 
 // Pair locates the two groups that own Ranges. Members is indexed by site.
 type Pair struct {
@@ -119,7 +120,7 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := c.writes.Acquire(ctx, 1); err != nil {
-		return 0, fmt.Errorf("wait to write the name table: %w", err)
+		return 0, &PendingWriteError{cause: fmt.Errorf("wait to write the name table: %w", err)}
 	}
 	defer c.writes.Release(1)
 	pair, home := c.findPair(request.Hash), request.Hash.GetHomeSite()
@@ -128,7 +129,7 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 	for request.ID.Base = *pair.bases[home].Load(); ; {
 		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home]}, protocol.WriteTable, request)
 		if err != nil {
-			return 0, err
+			return 0, &PendingWriteError{cause: err, id: request.ID, hash: request.Hash}
 		}
 		pair.bases[home].Store(&response.Base)
 		pair.witness.recordWrite(ctx, response)
@@ -138,7 +139,7 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 		case !response.IsBaseStale:
 			return response.Outcome.FailedCondition, nil
 		case !isOnlyAttempt && request.ID.Base.Incarnation != 0:
-			return 0, errReceiptLost
+			return 0, ErrReceiptLost
 		}
 		request.ID.Base = response.Base
 	}

@@ -59,7 +59,7 @@ func (c *Client) commitTransaction(ctx context.Context, bucket Bucket, t *transa
 			return t.failures[failedCondition-1]
 		}
 		if bucket, err = c.advanceGeneration(ctx, bucket); err != nil {
-			return err
+			return &PendingWriteError{cause: err} // hides the pending write of the bucket's row: t itself was refused
 		}
 	}
 }

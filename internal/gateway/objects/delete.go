@@ -23,7 +23,7 @@ func (s *Service) ListNeedles(ctx context.Context, ids []objectid.ID) (needles [
 	for index, id := range ids {
 		if needles = append(needles, id.Needle); id.IsManifest {
 			reads.Go(func() (err error) {
-				manifests[index], _, err = s.readManifest(ctx, id)
+				manifests[index], err = s.readManifest(ctx, id)
 				return err
 			})
 		}

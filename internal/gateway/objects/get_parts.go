@@ -15,10 +15,10 @@ import (
 var errPartDeleted = errcode.Errorf(errcode.Unavailable, "a part of the object has a tombstone, but its manifest has none")
 
 // readManifest returns a large object's parts, and its media type if the needle stores it.
-func (s *Service) readManifest(ctx context.Context, id objectid.ID) (manifest.Manifest, []byte, error) {
+func (s *Service) readManifest(ctx context.Context, id objectid.ID) (manifest.Manifest, error) {
 	d := &Download{service: s, ctx: ctx, id: id}
 	err := d.readManifest()
-	return d.parts, d.MediaType, err
+	return d.parts, err
 }
 
 func (d *Download) readManifest() (err error) {

@@ -80,6 +80,8 @@ type scope struct {
 	withLocal bool
 	// withRemote is clear while serving the other site.
 	withRemote bool
+	// isRemoteOnly excludes all sources but the other site's gateways.
+	isRemoteOnly bool
 	// refusesHot lets a holder end the read with errcode.ErrHot.
 	refusesHot bool
 	// isBatch leaves the hedge budget to other reads.
@@ -114,6 +116,9 @@ func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 		start := len(plan)
 		plan = r.appendRemoteSources(plan)
 		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, cost: lookupCost})
+	}
+	if allowed.isRemoteOnly {
+		plan = slices.DeleteFunc(plan, func(planned source) bool { return planned.kind != kindRemote })
 	}
 	sortSources(plan)
 	if allowed.distributor != nil {

@@ -136,6 +136,17 @@ func (r *Reader) ReadForPeer(ctx context.Context, query Query) (record buffer.Re
 	return result.record, result.IsHot, err
 }
 
+// ProbeEachSite returns nil if a holder in each site has the needle of query, which must read no field.
+func (r *Reader) ProbeEachSite(ctx context.Context, query Query) error {
+	var local, remote Result
+	defer local.Release()
+	defer remote.Release()
+	if err := r.readInScope(ctx, query, scope{}, &local); err != nil {
+		return err
+	}
+	return r.readFromSources(ctx, query, scope{withRemote: true, isRemoteOnly: true}, &remote)
+}
+
 // MarkDeleted makes reads of a needle fail at once. Its tombstone must be committed.
 func (r *Reader) MarkDeleted(needle cluster.NeedleKey) { r.deleted.addNeedle(needle) }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -118,6 +119,10 @@ func (t *transaction) storeRow(row protocol.TableRow) {
 	}
 	if len(row.Key) > 0 {
 		t.recordError(t.batch.Delete(key, nil))
+	}
+	// No key of the garbage queue is written twice, so its rows share one tombstone, which carries RowVersion to a merge.
+	if t.meta.HasCoverage() && bytes.HasPrefix(row.Key, []byte{protocol.GarbageKeyPrefix}) {
+		row.Key, row.Version = row.Key[:1], t.meta.RowVersion
 	}
 	t.setRecord(makeKey(prefixTombstone, GetKeyDigest(row)), protocol.TableRow{Version: row.Version, HashRange: row.HashRange})
 }

@@ -43,6 +43,8 @@ type Member struct {
 	// Disk holds DataDirectory. It may be replaced while the member is stopped.
 	Disk          *vfs.MemFS
 	DataDirectory string
+	// WrapDisk, unless nil, injects faults from the next Start on.
+	WrapDisk func(vfs.FS) vfs.FS
 	// Table belongs to the latest Start.
 	Table *table.Table
 	// Stop ends the process, if it is running.
@@ -172,6 +174,9 @@ func (m *Member) newOptions() directory.Options {
 // Start runs a stopped member until Stop is called or the test ends.
 func (m *Member) Start() {
 	p, options := m.pair, m.newOptions()
+	if m.WrapDisk != nil {
+		options.FS = m.WrapDisk(options.FS)
+	}
 	options.Client = p.network.NewClient(m.site, cluster.DirectoryRole)
 	options.Directory = rpc.NewDirectoryClient(options.Client, m.site, options.Members)
 	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, m.site.GetPeer(), p.listAddresses(m.site.GetPeer()))

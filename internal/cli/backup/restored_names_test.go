@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/tabletest"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// restoreAndAcceptLoss follows the whole runbook, and returns a client of the restored table.
+func (p directoryPair) restoreAndAcceptLoss(options RestoreOptions) (*names.Client, Totals) {
+	p.replaceDirectories()
+	options.Lost, options.Target = p.newClient(cluster.SiteB, cluster.SiteB), p.newClient(cluster.SiteB, cluster.SiteA)
+	totals, err := Restore(p.t.Context(), options)
+	require.NoError(p.t, err)
+	p.BootstrapSite(cluster.SiteB)
+	client := tabletest.NewClients(p.Pair)[cluster.SiteA]
+	waittest.WaitUntil(p.t, "the restored table serves", func() bool {
+		_, _ = rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(cluster.SiteA)[cluster.SiteA], protocol.AcceptNameLoss, protocol.Empty{}) // repeated
+		_, err := client.ListObjects(p.t.Context(), names.Bucket{Name: "absent"}, names.ListQuery{Limit: 1})
+		return err == nil
+	})
+	return client, totals
+}
+
+func TestRestoreMakesBucketsPrivateUnlessTheOperatorKeepsThem(t *testing.T) {
+	const corsOnly = `{"cors":[{}]}`
+	saved := map[string]string{"acl": `{"public_acl":true}`, "policy": `{"policy":{"document":"{}","public_prefixes":[""]}}`, "private": corsOnly}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startDirectoryPair(t)
+		for name, settings := range saved {
+			_, err := tabletest.NewClients(p.Pair)[cluster.SiteA].CreateBucket(t.Context(), names.Bucket{Name: name, Settings: []byte(settings)})
+			require.NoError(t, err)
+		}
+		file := p.saveBackup()
+		restoreSettings := func(keepsPublicBuckets bool) (settings map[string]string, changedNames []string) {
+			client, totals := p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(file), KeepsPublicBuckets: keepsPublicBuckets})
+			settings = map[string]string{}
+			for name := range saved {
+				bucket, err := client.GetBucket(t.Context(), name)
+				require.NoError(t, err)
+				settings[name] = string(bucket.Settings)
+			}
+			return settings, totals.FormerlyPublicBuckets
+		}
+		settings, changedNames := restoreSettings(false)
+		require.Equal(t, map[string]string{"acl": "{}", "policy": "{}", "private": corsOnly}, settings)
+		require.Equal(t, []string{"acl", "policy"}, changedNames)
+		settings, changedNames = restoreSettings(true)
+		require.Equal(t, saved, settings)
+		require.Empty(t, changedNames)
+	})
+}
