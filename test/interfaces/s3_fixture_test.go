@@ -46,7 +46,7 @@ func TestS3API(t *testing.T) {
 		{"keys", checkS3Keys}, {"headers", checkS3Headers}, {"conditions", checkS3Conditions}, {"listings", checkS3Listings},
 		{"checksums", checkS3Checksums}, {"multipart", checkS3Multipart}, {"refusals", checkS3Refusals}, {"presigned", checkS3PresignedURLs},
 		{"public", checkS3PublicReads}, {"cors", checkS3CORS}, {"scopes", checkS3Scopes}, {"programs", checkS3Programs}, {"hls", checkS3Playlist},
-		{"documents", checkS3DocumentMemory}, {"haproxy", checkS3Balancer}, {"nginx", checkS3Balancer}, {"native", checkS3ObjectsAreUnlisted},
+		{"outside-clients", checkS3OutsideClients}, {"haproxy", checkS3Balancer}, {"nginx", checkS3Balancer}, {"native", checkS3ObjectsAreUnlisted},
 		{"repeated-part", checkS3RepeatedPart}, {"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 // A client that has closed its socket looks like one that has only shut down its output and still reads. The method
 // tells them apart by sending a byte of the response ahead: the first kind answers it with a reset.
 func (c *Conn) IsClientGone() bool {
+	c.earlyMutex.Lock()
+	defer c.earlyMutex.Unlock()
 	state := c.socket.GetState().Peer
 	// Unacknowledged bytes are a probe already. Without any, the write below cannot block.
 	if state != socket.PeerFinished || c.sentPrefixLength == len(responsePrefix) || c.socket.CountUnacknowledged() > 0 {

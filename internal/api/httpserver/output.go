@@ -58,6 +58,8 @@ type output struct {
 	// The fields below are reused so that a response allocates nothing.
 	pending   [][]byte
 	tlsRecord [1][]byte
+
+	earlyResponse
 }
 
 // SetBody makes body, of length bytes, the body of the response to request. It may be called once per request.
@@ -105,6 +107,9 @@ func (c *Conn) AddField(name string, value []byte) {
 func (c *Conn) Write(source []byte) (int, error) {
 	if c.mustDropContinue && string(source) == continueResponse {
 		c.mustDropContinue = false
+		return len(source), nil
+	}
+	if c.earlyPreamble != nil {
 		return len(source), nil
 	}
 	c.header = append(c.header, source...)

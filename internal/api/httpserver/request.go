@@ -32,7 +32,10 @@ func (o *Options) handleRequest(request *fasthttp.RequestCtx) {
 		return
 	}
 	headerBytes, isChunked := len(header.RequestURI())+len(header.RawHeaders()), header.ContentLength() == chunkedLength
-	o.Handle(request)
+	if o.Handle(request); conn.earlyPreamble != nil {
+		conn.finishEarlyResponse()
+		request.SetConnectionClose()
+	}
 	// The FIN has to arrive with the last byte. Otherwise a balancer may close first, and hold its port in TIME_WAIT.
 	if header.ConnectionClose() {
 		conn.socket.CorkOutput()

@@ -20,18 +20,23 @@ const (
 // serveGatewayLookup calls no other process, so that a balancer can use a short timeout.
 func (g *Gateway) serveGatewayLookup(request *fasthttp.RequestCtx, idText []byte) error {
 	id, _, err := g.authorizeRead(request, idText)
-	if err == nil {
-		respondUncacheable(request, fasthttp.StatusNoContent)
-		request.Response.Header.Set(headerGateway, g.Direct.ChooseGateway(id))
+	if err != nil {
+		return err
 	}
-	return err
+	name := g.Direct.ChooseGateway(id)
+	if g.Objects.Reader.IsKnownDeleted(id.Needle) {
+		name = g.Node.Name // a holder may not have the tombstone yet
+	}
+	respondUncacheable(request, fasthttp.StatusNoContent)
+	request.Response.Header.Set(headerGateway, name)
+	return nil
 }
 
 // rerouteRead answers a read of byteCount bytes that another gateway should serve, if its sender has asked for that.
 func (g *Gateway) rerouteRead(request *fasthttp.RequestCtx, id objectid.ID, byteCount int64) (isAnswered bool) {
 	header := &request.Request.Header
 	followsRedirect := string(header.Peek(locations.HeaderRouting)) == locations.RoutingDirect
-	if !followsRedirect && string(header.Peek(headerGateway)) != g.Node.Name {
+	if !followsRedirect && string(header.Peek(headerGateway)) != g.Node.Name || g.Objects.Reader.IsKnownDeleted(id.Needle) {
 		return false
 	}
 	switch location, isLocal := g.Direct.FindHolders(id); {

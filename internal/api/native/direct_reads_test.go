@@ -38,3 +38,12 @@ func TestHolderRefusesAViralObjectOnlyIfTheRequestPermitsIt(t *testing.T) {
 	require.Equal(t, http.StatusOK, getStatus(headerGateway, "a-1"))
 	require.Equal(t, http.StatusOK, getStatus())
 }
+
+func TestGatewayThatDeletedAnObjectSendsItsReadToNoHolder(t *testing.T) {
+	f := newFixture(t, fixtureOptions{})
+	f.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	stored := f.uploadObject(1)
+	require.Equal(t, http.StatusNoContent, f.sendWithToken(http.MethodDelete, stored.path, nil).status)
+	f.getObject(stored, locations.HeaderRouting, locations.RoutingDirect).requireError(t, http.StatusNotFound, "not_found")
+	require.Equal(t, f.Node.Name, f.sendRequest(http.MethodGet, stored.path+"/gateway", nil).header.Get(headerGateway))
+}

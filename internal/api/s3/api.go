@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/named"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/latency/memory"
 )
 
 // API is the frontend.API for buckets and names.
@@ -24,12 +25,19 @@ type API struct {
 	// fallback answers the unsigned requests whose path names no bucket, which may not be meant for S3.
 	fallback frontend.API
 	// The pools are separate, so that anonymous listings cannot block writes.
-	requestMemory, responseMemory *semaphore.Weighted
+	readMemory, writeMemory *memory.Pool
+	corsLookups             *semaphore.Weighted
 }
 
 // New returns the API.
 func New(server *frontend.Server, fallback frontend.API) *API {
-	return &API{server, server.NewNamedService(), fallback, semaphore.NewWeighted(documentPoolBytes), semaphore.NewWeighted(documentPoolBytes)}
+	addPool := func(name string, limit int64) *memory.Pool {
+		return server.Memory.AddPool(memory.Options{Name: name, Limit: limit, Registerer: server.Registerer})
+	}
+	return &API{
+		server: server, named: server.NewNamedService(), fallback: fallback, corsLookups: semaphore.NewWeighted(maxCORSLookups),
+		readMemory: addPool("s3_read_memory", int64(server.Config.ReadMemory/2)), writeMemory: addPool("s3_write_memory", int64(server.Config.UploadMemory/2)),
+	}
 }
 
 // SelectAPI returns a for a request that has an AWS signature, or that may name a bucket. It returns the fallback for
@@ -108,6 +116,7 @@ func (a *API) ServeRequest(http *fasthttp.RequestCtx) error {
 func (*API) AddHeaders(http *fasthttp.RequestCtx, _ gateway.Operation) {
 	httpserver.GetConn(http).AddField("x-amz-request-id", frontend.AssignRequestID(http))
 	if r := findRequest(http); r != nil && !http.IsOptions() {
+		r.loadCORSRulesOfRefusal()
 		r.addCORSHeaders(cmp.Or(r.header[headerRequestMethod], r.method), nil)
 	}
 }

@@ -60,7 +60,9 @@ func (r *request) authenticateClient() (err error) {
 // moveParametersToHeader handles the S3 headers that a signer has put into the query.
 func (r *request) moveParametersToHeader() error {
 	for parameter, value := range r.query {
-		if name := strings.ToLower(parameter); strings.HasPrefix(name, amzPrefix) {
+		if name := strings.ToLower(parameter); r.method == fasthttp.MethodPut && isEmptyContentChecksum(name, value) {
+			delete(r.query, parameter) // the JavaScript SDK presigns it before there is any content
+		} else if strings.HasPrefix(name, amzPrefix) {
 			if r.hasHeader(name) && r.header[name] != value {
 				return newInvalidArgument("%q has different values in the query and the header", name)
 			}

@@ -160,13 +160,15 @@ func (r *request) listBuckets() error {
 	if err != nil || limit < 1 || limit > maxListedBuckets {
 		return newInvalidArgument("max-buckets is %q, expected 1 to %d", r.query["max-buckets"], maxListedBuckets)
 	}
-	buckets, err := r.named.ListBuckets(r.ctx)
+	if err := r.reserveMemory(names.MaxPageSize * listedObjectBytes); err != nil {
+		return err
+	}
+	buckets, err := r.named.ListBuckets(r.ctx, func(bucket names.Bucket) bool {
+		return bucket.Tenant == r.credential.Tenant && strings.HasPrefix(bucket.Name, r.query["prefix"]) && bucket.Name > r.query["continuation-token"]
+	}, limit+1)
 	if err != nil {
 		return err
 	}
-	buckets = slices.DeleteFunc(buckets, func(bucket names.Bucket) bool {
-		return bucket.Tenant != r.credential.Tenant || !strings.HasPrefix(bucket.Name, r.query["prefix"]) || bucket.Name <= r.query["continuation-token"]
-	})
 	type listedBucket struct{ Name, CreationDate string }
 	result := struct {
 		Owner                     *owner

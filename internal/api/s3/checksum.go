@@ -56,6 +56,13 @@ func listChecksumHeaders() (headers []string) {
 	return headers
 }
 
+// isEmptyContentChecksum reports whether a header has the checksum of no bytes.
+func isEmptyContentChecksum(name, value string) bool {
+	return slices.ContainsFunc(checksumAlgorithms, func(algorithm *checksumAlgorithm) bool {
+		return algorithm.header == name && value == base64.StdEncoding.EncodeToString(algorithm.newHash().Sum(nil))
+	})
+}
+
 // parseChecksumAlgorithm returns nil for an empty name.
 func parseChecksumAlgorithm(name string) (algorithm *checksumAlgorithm, err error) {
 	for _, candidate := range checksumAlgorithms {

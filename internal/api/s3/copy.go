@@ -2,14 +2,17 @@ package s3
 
 import (
 	"cmp"
+	"encoding/xml"
 	"errors"
 	"net/url"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 )
@@ -108,7 +111,14 @@ func parseCopyRange(text string, size int64) (objects.Range, error) {
 	return objects.Range{Start: first, End: last + 1}, nil
 }
 
+// copyKeepAliveInterval is below the timeouts of balancers and SDKs.
+const copyKeepAliveInterval = 10 * time.Second
+
+// commitCopy answers a long copy as S3 does: with 200 and white space, and then the result or the error.
 func (r *request) commitCopy(rootName string) error {
+	frontend.SetDocumentHeader(r.http, fasthttp.StatusOK, xmlMediaType)
+	r.AddHeaders(r.http, r.operation)
+	defer httpserver.ScheduleEarlyResponse(r.http, copyKeepAliveInterval, []byte(xml.Header))()
 	if err := r.commitUpload(); err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/valyala/fasthttp"
 )
@@ -11,6 +13,8 @@ import (
 const (
 	headerRequestMethod = "access-control-request-method"
 	maxCORSRules        = 100
+	// These bound the lookups for refusals, which must stay cheap in an overload and arrive within 2 s of a link cut.
+	maxCORSLookups, corsLookupTimeout = 64, 400 * time.Millisecond
 )
 
 var corsMethods = []string{"GET", "HEAD", "PUT", "POST", "DELETE"}
@@ -63,6 +67,19 @@ func matchAnyPattern(patterns []string, text string) bool {
 func (c corsRule) allowsRequest(origin, method string, headerNames []string) bool {
 	return matchAnyPattern(c.Origins, origin) && slices.Contains(c.Methods, method) &&
 		!slices.ContainsFunc(headerNames, func(name string) bool { return !matchAnyPattern(c.Headers, name) })
+}
+
+// loadCORSRulesOfRefusal lets a script read an error that preceded the lookup of its bucket.
+func (r *request) loadCORSRulesOfRefusal() {
+	if r.bucket.Name != "" || r.header["origin"] == "" || !isValidBucketName(r.bucketName) || !r.corsLookups.TryAcquire(1) {
+		return
+	}
+	defer r.corsLookups.Release(1)
+	ctx, cancel := context.WithTimeout(context.Background(), corsLookupTimeout)
+	defer cancel()
+	if bucket, err := r.named.GetBucket(ctx, r.bucketName); err == nil {
+		r.settings, _ = decodeSettings(bucket.Settings) // without rules, the error stays unreadable
+	}
 }
 
 // addCORSHeaders applies the first rule of the loaded bucket that allows the request, and reports whether there is one.

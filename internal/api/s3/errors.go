@@ -117,5 +117,5 @@ func (a *API) RespondError(http *fasthttp.RequestCtx, op gateway.Operation, err 
 		Code, Message string
 		RequestID     string `xml:"RequestId"`
 	}{classified.Code, classified.Message, string(frontend.AssignRequestID(http))})
-	sendDocument(http, classified.Status, xmlMediaType, documentBody{encoded: encoded})
+	sendDocument(http, classified.Status, xmlMediaType, &documentBody{encoded: encoded})
 }

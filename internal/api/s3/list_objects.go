@@ -41,11 +41,14 @@ func (r *request) parseListQuery(limitName, after string) (names.ListQuery, erro
 	return query, err
 }
 
-// fetchPage authorizes a listing, and returns its page with the shared elements.
+// fetchPage authorizes a listing, and returns its page with the shared elements. It reserves itemBytes for each item.
 func fetchPage[Item any](
-	r *request, query names.ListQuery, listItems func(context.Context, names.Bucket, names.ListQuery) (names.Page[Item], error),
+	r *request, query names.ListQuery, itemBytes int, listItems func(context.Context, names.Bucket, names.ListQuery) (names.Page[Item], error),
 ) (page names.Page[Item], shared listing, err error) {
-	if err = r.loadListableBucket(); err == nil && query.Limit > 0 {
+	if err = r.loadListableBucket(); err == nil {
+		err = r.reserveMemory(query.Limit * itemBytes)
+	}
+	if err == nil && query.Limit > 0 {
 		page, err = listItems(r.ctx, r.bucket, query)
 	}
 	shared = listing{Prefix: r.encodeKey(query.Prefix), Delimiter: r.encodeKey(query.Delimiter), EncodingType: r.query["encoding-type"], IsTruncated: page.IsTruncated}
@@ -79,7 +82,7 @@ func (r *request) listObjects(after string, withOwner bool) (objectListing, erro
 	if err != nil {
 		return objectListing{}, err
 	}
-	page, shared, err := fetchPage(r, query, r.named.ListObjects)
+	page, shared, err := fetchPage(r, query, listedObjectBytes, r.named.ListObjects)
 	result := objectListing{Name: r.bucketName, MaxKeys: query.Limit, listing: shared}
 	for _, object := range page.Items {
 		listed := listedObject{Key: r.encodeKey(object.Name), LastModified: formatTimestamp(object.ModifiedAt), ETag: quoteETag(object.ETag), StorageClass: storageClass, Size: object.Size}

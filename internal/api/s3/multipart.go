@@ -114,7 +114,7 @@ func (r *request) listUploads() error {
 	if query.After != "" {
 		query.AfterUploadID = r.query["upload-id-marker"]
 	}
-	page, shared, err := fetchPage(r, query, r.named.ListUploads)
+	page, shared, err := fetchPage(r, query, listedUploadBytes, r.named.ListUploads)
 	if err != nil {
 		return err
 	}
@@ -154,6 +154,9 @@ func (r *request) listParts() error {
 		IsTruncated                                      bool
 		Part                                             []listedPart
 	}{Bucket: r.bucketName, listedUpload: r.describeUpload(upload), PartNumberMarker: marker, MaxParts: min(limit, names.MaxPageSize)}
+	if err == nil {
+		err = r.reserveMemory(result.MaxParts * listedPartBytes)
+	}
 	var parts []names.Part
 	if err == nil && limit > 0 && marker < names.MaxPartNumber {
 		parts, result.IsTruncated, err = r.named.ListParts(r.ctx, r.bucket, r.key, upload.ID, marker, result.MaxParts)

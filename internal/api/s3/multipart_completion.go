@@ -96,7 +96,11 @@ func (r *request) assembleObject(requested []requestedPart, etag string, expecte
 	if err != nil {
 		return object, err
 	}
-	uploaded, _, err := r.named.ListParts(r.ctx, r.bucket, r.key, upload.ID, 0, names.MaxPartNumber)
+	partCount := min(max(requested[len(requested)-1].PartNumber, 1), names.MaxPartNumber)
+	if err := r.reserveMemory(partCount * listedPartBytes); err != nil {
+		return object, err
+	}
+	uploaded, _, err := r.named.ListParts(r.ctx, r.bucket, r.key, upload.ID, 0, partCount)
 	if err != nil {
 		return object, err
 	}
@@ -112,7 +116,7 @@ func (r *request) assembleObject(requested []requestedPart, etag string, expecte
 		return object, err
 	}
 	stored := attributes(upload.Attributes).selectMetadata().appendChecksum(combined).appendField(attributeUploadID, upload.ID)
-	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, ModifiedAt: r.server.Clock.GetWallTime()}
+	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, ModifiedAt: r.server.Objects.ExpiryClock.GetCorrectedTime()}
 	return object, r.named.CompleteUpload(r.ctx, r.bucket, upload.ID, object, parts, condition)
 }
 

@@ -98,7 +98,7 @@ func (r *request) commitUpload() error {
 	}
 	r.conn.BeginUpload(upload.GetFailure)
 	err = r.named.StoreAndBind(r.ctx, upload, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {
-		r.loggedIDs, r.upload.storedAt = []objectid.ID{id}, r.server.Clock.GetWallTime()
+		r.loggedIDs, r.upload.storedAt = []objectid.ID{id}, r.server.Objects.ExpiryClock.GetCorrectedTime()
 		return r.upload.bind(id)
 	})
 	r.conn.BeginUpload(r.server.Link.CheckLink) // for skipping the rest of a refused body

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/latency/memory"
 )
 
 // request is the state of one S3 request.
@@ -46,7 +47,7 @@ type request struct {
 	owner metadata.Tenant
 
 	upload         preparedUpload
-	documentMemory reservation
+	documentMemory memory.Grant
 	loggedIDs      []objectid.ID
 }
 
@@ -161,7 +162,7 @@ func (r *request) parseCount(name string, defaultValue int) (int, error) {
 // runHandler admits the request, and runs a write under the check of the link.
 func (r *request) runHandler(handle func(*request) error) error {
 	r.ctx = &r.conn.Trace
-	defer func() { r.documentMemory.Close() }()
+	defer r.documentMemory.Release()
 	if err := r.server.AdmitRequest(r.http, gateway.Request{Operation: r.operation, Grant: r.credential.Grant, IsWholeUpload: r.route.storesBody}); err != nil {
 		return err
 	}

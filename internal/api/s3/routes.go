@@ -39,7 +39,7 @@ type route struct {
 
 var (
 	commonHeaders = append(listChecksumHeaders(), headerDate, headerContentSHA256, headerDecodedLength, headerTrailer, headerSDKChecksumAlgorithm,
-		headerChecksumMode, headerExpectedOwner, "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer",
+		headerChecksumMode, headerExpectedOwner, "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", headerCDNRequestID,
 		"x-amz-bypass-governance-retention") // no object has a retention
 	conditionHeaders = []string{"if-match", "if-none-match"}
 	objectHeaders    = []string{metadataPrefix, headerACL, headerStorageClass, headerChecksumAlgorithm, headerChecksumType}

@@ -65,7 +65,7 @@ func (r *request) verifyV2URL() (auth.Credential, error) {
 	}
 	lines := []string{r.method, r.header[headerContentMD5], r.header[headerContentType], expires}
 	for _, name := range slices.Sorted(maps.Keys(r.header)) {
-		if strings.HasPrefix(name, amzPrefix) {
+		if strings.HasPrefix(name, amzPrefix) && name != headerCDNRequestID {
 			if err := checkField(field{name, r.header[name]}); err != nil { // a line break would hide the next field
 				return credential, err
 			}

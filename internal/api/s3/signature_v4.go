@@ -71,6 +71,9 @@ func (s *signer) verifyTrailer(signature string, trailer field) error {
 	return s.verifyLines(signature, signatureAlgorithm+"-TRAILER", s.previousSignature, hashToHex([]byte(trailer.name+":"+trailer.value+"\n")))
 }
 
+// headerCDNRequestID is added by CloudFront to requests that others have signed, and has no effect.
+const headerCDNRequestID = "x-amz-cf-id"
+
 // verifySignature accepts any region.
 func (r *request) verifySignature(claim signatureClaim) (auth.Credential, error) {
 	timestamp := claim.signedAt.UTC().Format(timestampLayout)
@@ -88,7 +91,7 @@ func (r *request) verifySignature(claim signatureClaim) (auth.Credential, error)
 		return credential, newBadRequest("AuthorizationHeaderMalformed", "SignedHeaders must be sorted, and name each header once")
 	}
 	for name := range r.header {
-		if (name == "host" || strings.HasPrefix(name, amzPrefix) && name != headerContentSHA256) && !slices.Contains(signedNames, name) {
+		if (name == "host" || strings.HasPrefix(name, amzPrefix) && name != headerContentSHA256 && name != headerCDNRequestID) && !slices.Contains(signedNames, name) {
 			return credential, newAccessDenied("header %s is not signed", name)
 		}
 	}

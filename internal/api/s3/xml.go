@@ -16,15 +16,45 @@ const (
 	maxListBytes = 6 << 20
 	// maxConfigurationBytes bounds the other XML bodies.
 	maxConfigurationBytes = 64 << 10
+	// maxElementCount holds 10,000 parts with every checksum. maxAttributeCount also holds a key of equals signs.
+	maxElementCount, maxElementDepth, maxAttributeCount = 100_000, 8, 2048
 )
 
 func newMalformedXML(format string, arguments ...any) error {
 	return newBadRequest("MalformedXML", format, arguments...)
 }
 
+// boundedTokenReader bounds the memory that the structure of a document takes.
+type boundedTokenReader struct {
+	source              *xml.Decoder
+	depth, elementCount int
+}
+
+// Token implements xml.TokenReader.
+func (b *boundedTokenReader) Token() (xml.Token, error) {
+	token, err := b.source.RawToken()
+	switch token.(type) {
+	case xml.StartElement:
+		b.depth++
+		b.elementCount++
+	case xml.EndElement:
+		b.depth--
+	}
+	if b.depth > maxElementDepth || b.elementCount > maxElementCount {
+		return nil, fmt.Errorf("it has more than %d elements or %d levels", maxElementCount, maxElementDepth)
+	}
+	return token, err
+}
+
 // decodeXML parses a document whose root element is rootName.
 func decodeXML(encoded []byte, rootName string, document any) error {
-	decoder := xml.NewDecoder(bytes.NewReader(encoded))
+	// The decoder allocates for all attributes of a tag before it returns any. No tag contains "<".
+	for segment := range bytes.SplitSeq(encoded, []byte("<")) {
+		if bytes.Count(segment, []byte("=")) > maxAttributeCount {
+			return newMalformedXML("a tag and its text contain more than %d equals signs", maxAttributeCount)
+		}
+	}
+	decoder := xml.NewTokenDecoder(&boundedTokenReader{source: xml.NewDecoder(bytes.NewReader(encoded))})
 	for {
 		token, err := decoder.Token()
 		root, isElement := token.(xml.StartElement)
@@ -84,8 +114,9 @@ func (k keyText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error 
 	}{escaped}, start)
 }
 
+// formatTimestamp has whole seconds, because clients compare it with Last-Modified.
 func formatTimestamp(instant time.Time) string {
-	return instant.UTC().Format("2006-01-02T15:04:05.000Z")
+	return instant.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
 }
 
 // owner describes a tenant.

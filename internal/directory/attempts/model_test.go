@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // The model explores every order of the steps of one upload, its delete and their faults. Each attempt is the first needle
@@ -200,9 +201,10 @@ func TestModelFindsTheFaultsOfOtherRules(t *testing.T) {
 }
 
 // No step reads isAcknowledged, which only the client knows.
-func TestRollbackOfAnUploadInProgressEqualsALostConfirmation(t *testing.T) {
+func TestRollbackDuringAnUploadKeepsItsAcknowledgedNeedle(t *testing.T) {
 	_, withoutRollback := exploreWorlds(rules{}, startWorlds[0])
 	require.True(t, withoutRollback[newWorld(modelAttempt{storeMask: bothStores})])
 	violations, _ := exploreWorlds(rules{}, newWorld(modelAttempt{storeMask: bothStores, isAcknowledged: true}))
-	require.Equal(t, map[string]bool{lostObject: true}, violations)
+	require.Subset(t, map[string]bool{lostObject: true}, violations)
+	knownbug.ExpectFailure(t, "resumed-gateway-deletes-acknowledged", func(t require.TestingT) { require.Empty(t, violations) })
 }

@@ -95,9 +95,9 @@ func (c *Client) GetBucket(ctx context.Context, name string) (Bucket, error) {
 }
 
 // ListBuckets implements Table.
-func (c *Client) ListBuckets(ctx context.Context) (buckets []Bucket, _ error) {
+func (c *Client) ListBuckets(ctx context.Context, isListed func(Bucket) bool, limit int) (buckets []Bucket, _ error) {
 	for scan := (protocol.TableScan{Prefix: []byte{prefixBucket}, Limit: MaxPageSize}); ; {
-		rows, hasMore, err := c.scanPairs(ctx, c.pairs, scan)
+		rows, hasMore, err := c.mergeScans(ctx, c.pairs, scan, false)
 		if err != nil {
 			return nil, err
 		}
@@ -106,9 +106,11 @@ func (c *Client) ListBuckets(ctx context.Context) (buckets []Bucket, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			buckets, scan.Start = append(buckets, bucket), row.GetNextStart()
+			if scan.Start = row.GetNextStart(); len(buckets) < limit && isListed(bucket) {
+				buckets = append(buckets, bucket)
+			}
 		}
-		if !hasMore {
+		if !hasMore || len(buckets) == limit {
 			return buckets, nil
 		}
 	}

@@ -22,6 +22,11 @@ type pairCursor struct {
 
 // scanPairs merges the results of pairs. It fails if one of them does not answer.
 func (c *Client) scanPairs(ctx context.Context, pairs []*pairClient, scan protocol.TableScan) (rows []protocol.TableRow, hasMore bool, _ error) {
+	return c.mergeScans(ctx, pairs, scan, true)
+}
+
+// mergeScans is scanPairs. Unless keepsAttributes, it holds the attributes of only one response at a time.
+func (c *Client) mergeScans(ctx context.Context, pairs []*pairClient, scan protocol.TableScan, keepsAttributes bool) (rows []protocol.TableRow, hasMore bool, _ error) {
 	cursors := make([]*pairCursor, len(pairs))
 	for index, pair := range pairs {
 		cursors[index] = &pairCursor{pair: pair, start: scan.Start, hasMore: true}
@@ -41,6 +46,14 @@ func (c *Client) scanPairs(ctx context.Context, pairs []*pairClient, scan protoc
 		}
 		if least == nil {
 			return rows, false, nil
+		}
+		if !keepsAttributes && !least.IsCommonPrefix {
+			value, err := decodeValue(*least)
+			if err != nil {
+				return nil, false, err
+			}
+			value.Attributes = nil
+			least.Value = encodeValue(value)
 		}
 		rows = append(rows, *least)
 		cursors = slices.DeleteFunc(cursors, func(cursor *pairCursor) bool {
@@ -92,7 +105,7 @@ func listPage[Item any](ctx context.Context, c *Client, keyPrefix []byte, hasUpl
 	if hasUploadID {
 		scan.SuffixLength = 1 + uploadIDLength
 	}
-	rows, hasMore, err := c.scanPairs(ctx, c.pairs, scan)
+	rows, hasMore, err := c.mergeScans(ctx, c.pairs, scan, hasUploadID)
 	if err != nil {
 		return page, err
 	}
@@ -116,7 +129,7 @@ func listPage[Item any](ctx context.Context, c *Client, keyPrefix []byte, hasUpl
 	return page, nil
 }
 
-// ListObjects implements Table.
+// ListObjects implements Table. The objects lack Attributes.
 func (c *Client) ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (Page[Object], error) {
 	return listPage(ctx, c, makeObjectKey(bucket.Name, ""), false, query, func(name, _ string, row protocol.TableRow) (Object, error) {
 		object, bucketID, err := decodeObject(name, row)

@@ -123,8 +123,8 @@ type Table interface {
 	// CreateBucket uses Name, Tenant and Settings. With ErrBucketExists it returns the existing bucket.
 	CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error)
 	GetBucket(ctx context.Context, name string) (Bucket, error)
-	// ListBuckets returns the buckets of all tenants, ordered by name.
-	ListBuckets(ctx context.Context) ([]Bucket, error)
+	// ListBuckets returns the first limit buckets, by name, for which isListed is true. They lack Settings.
+	ListBuckets(ctx context.Context, isListed func(Bucket) bool, limit int) ([]Bucket, error)
 	// UpdateBucketSettings replaces the settings atomically. It may call update several times.
 	UpdateBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error
 	// DeleteBucket requires that the bucket has no objects. It aborts the bucket's uploads.

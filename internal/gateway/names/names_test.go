@@ -275,9 +275,12 @@ func TestDeletedBucketGivesNoAccessToItsSuccessor(t *testing.T) {
 			updates.Go(func() { assert.NoError(t, client.UpdateBucketSettings(ctx, successor, appendSetting)) })
 		}
 		updates.Wait()
-		buckets, err := f.clients[0].ListBuckets(ctx)
+		updated, err := f.clients[0].GetBucket(ctx, successor.Name)
 		require.NoError(t, err)
-		successor.Settings = []byte("xxxx")
+		assert.Equal(t, []byte("xxxx"), updated.Settings)
+		buckets, err := f.clients[0].ListBuckets(ctx, func(names.Bucket) bool { return true }, 2)
+		require.NoError(t, err)
+		successor.Settings = nil
 		assert.Equal(t, []names.Bucket{successor}, buckets)
 	})
 }

@@ -106,7 +106,7 @@ func (d *Download) readStart() (err error) {
 func (d *Download) readPrivateSegment() (err error) {
 	query, private := NewProbe(d.id), &d.private
 	query.WithMediaType, query.WithContent = d.id.GetSectionLength() > 0, d.unread.Start < d.unread.End
-	query.WithHeader = query.WithContent && d.service.readsHeader(d.id)
+	query.WithHeader = (query.WithContent || query.WithMediaType) && d.service.readsHeader(d.id)
 	query.Content = needle.Span{Offset: int(d.unread.Start), Length: int(d.unread.End - d.unread.Start)}
 	if private.grant, err = d.service.acquireReadMemory(d.ctx, query, memory.BurstTimeout); err != nil {
 		return err
@@ -177,6 +177,9 @@ func (d *Download) openSegment(withMediaType bool, maxWait time.Duration) (err e
 func (d *Download) ReadPieces() (_ [][]byte, err error) {
 	d.releasePieces()
 	if d.unread.Start == d.currentRange.End {
+		if isExpired, _ := d.service.ExpiryClock.IsExpired(d.id); isExpired {
+			return nil, errcode.ErrDeleted
+		}
 		if err := d.openSegment(false, 0); err != nil {
 			return nil, err
 		}

@@ -10,12 +10,16 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
 )
 
 // maxUploadsPerRecord bounds the registers that the holder of one signed URL can create.
 const maxUploadsPerRecord = 16
+
+// recordedSHA256Bytes is the prefix of the content's digest that a record keeps in memory.
+const recordedSHA256Bytes = 20
 
 var (
 	// ErrOtherContent refuses an upload into an idempotency record that holds a different object.
@@ -60,7 +64,9 @@ type idempotencyState struct {
 	Owner   uint64   `cbor:"8,keyasint,omitempty"`
 	Uploads []uint64 `cbor:"9,keyasint,omitempty"`
 	// Key 10 is in use up to cluster version 3.
-	// Digest is the XXH64 of the content, whose bytes cannot be compared after a delete. Earlier builds leave it zero.
+	// ContentSHA256 has recordedSHA256Bytes. Builds before cluster version 5 drop it, and compare Digest and the bytes.
+	ContentSHA256 []byte `cbor:"17,keyasint,omitempty"`
+	// Digest is the XXH64 of the content. Builds before cluster version 4 leave it zero.
 	Digest uint64 `cbor:"13,keyasint,omitempty"`
 	// HeaderChecksum covers Content.Headers. It is zero for an object from before cluster version 4, which dropped them.
 	HeaderChecksum uint32 `cbor:"16,keyasint,omitempty"`
@@ -147,19 +153,22 @@ func (s *Service) ConfirmRecordedObject(ctx context.Context, idempotency Idempot
 	return s.SignRecordedID(record.ObjectID)
 }
 
-// hasSameContent compares the bytes of two objects. If one is unreadable, their sizes and checksums decide.
-func (s *Service) hasSameContent(ctx context.Context, first, second objectid.ID) bool {
-	if first.Size != second.Size || first.Checksum != second.Checksum {
-		return false
+// hasSameContent compares the objects of two records. It reads them only if an earlier build has written chosen.
+func (s *Service) hasSameContent(ctx context.Context, chosen, own idempotencyState, first, second objectid.ID) (bool, error) {
+	switch {
+	case first.Size != second.Size || first.Checksum != second.Checksum:
+		return false, nil
+	case len(chosen.ContentSHA256) > 0:
+		return bytes.Equal(chosen.ContentSHA256, own.ContentSHA256), nil
+	case chosen.Digest != 0 && chosen.Digest != own.Digest:
+		return false, nil
 	}
-	var digests [2][]byte
-	for index, id := range []objectid.ID{first, second} {
-		hash, content := sha256.New(), s.NewContentReader(ctx, id)
-		_, err := io.Copy(hash, content)
-		if content.Close(); err != nil {
-			return true
-		}
-		digests[index] = hash.Sum(nil)
+	hash, content := sha256.New(), s.NewContentReader(ctx, first)
+	defer content.Close()
+	if _, err := io.Copy(hash, content); err == nil {
+		return bytes.Equal(hash.Sum(nil)[:recordedSHA256Bytes], own.ContentSHA256), nil
+	} else if !s.isExpired(chosen.ObjectID) && !errors.Is(s.CheckObject(ctx, first), errcode.ErrDeleted) {
+		return false, err
 	}
-	return bytes.Equal(digests[0], digests[1])
+	return true, nil
 }

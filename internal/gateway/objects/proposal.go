@@ -3,6 +3,7 @@ package objects
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -103,14 +104,15 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 	if verifyBody := content.VerifyBody; p.delaysAppend {
 		content.VerifyBody = func(checksum uint32) error { return cmp.Or(verifyBody(checksum), p.awaitPrepare()) }
 	}
-	digest := xxhash.New()
-	content.Body = io.TeeReader(content.Body, digest)
+	digest, secureDigest := xxhash.New(), sha256.New()
+	content.Body = io.TeeReader(content.Body, io.MultiWriter(digest, secureDigest))
 	stored, err := u.StoreObject(content)
 	if err != nil {
 		return stored, err
 	}
 	own := idempotencyState{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
 	own.Digest, own.HeaderChecksum = digest.Sum64(), needle.UpdateChecksum(0, []byte(content.Headers))|1
+	own.ContentSHA256 = secureDigest.Sum(nil)[:recordedSHA256Bytes]
 	if content.TTL != 0 && content.TTL < p.idempotency.Lifetime {
 		own.Proposer = s.Endpoint
 	}
@@ -137,12 +139,15 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 		u.isAcknowledged = true
 		return stored, nil
 	}
-	isSame := chosen.hasSameAttributes(own) && cmp.Or(chosen.Digest, own.Digest) == own.Digest && s.hasSameContent(ctx, first, stored)
+	isSame := chosen.hasSameAttributes(own)
+	if isSame {
+		isSame, err = s.hasSameContent(ctx, chosen, own, first, stored)
+	}
 	if isSame {
 		object.unlinkedWinner = &first.Needle
 	}
 	if s.UploadReconciler.discardLoser(ctx, object); !isSame {
-		return objectid.ID{}, ErrOtherContent
+		return objectid.ID{}, cmp.Or(err, ErrOtherContent)
 	}
 	return first, s.CheckExpiry(first)
 }

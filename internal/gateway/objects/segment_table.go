@@ -146,6 +146,7 @@ func (s *Service) checkSegment(ctx context.Context, checked *segment, withMediaT
 	if !probe.WithMediaType && s.Reader.IsCheckValid(probe.Needle, arrivedAt.Sub(checkedAt)) {
 		return nil
 	}
+	probe.WithHeader = probe.WithMediaType && checked.query.WithHeader // it selects no bytes, but the form of a cache entry
 	var result reader.Result
 	defer result.Release()
 	return s.readForSegment(ctx, checked, probe, &result)

@@ -50,6 +50,9 @@ func (d *deletedSet) hasNeedle(needle cluster.NeedleKey) bool {
 	return isCurrent || isPrevious
 }
 
+// IsKnownDeleted reports whether the gateway has seen a tombstone of needle recently.
+func (r *Reader) IsKnownDeleted(needle cluster.NeedleKey) bool { return r.deleted.hasNeedle(needle) }
+
 // IsCheckValid reports whether the bytes of a ReadNeedle that began age ago may answer a new request. The validity adds
 // to that of the cache, which may have answered the read.
 func (r *Reader) IsCheckValid(needle cluster.NeedleKey, age time.Duration) bool {

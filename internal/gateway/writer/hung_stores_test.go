@@ -1,11 +1,15 @@
 package writer
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestFurtherAttemptsDoNotProlongAWaitForHungStores(t *testing.T) {
@@ -23,5 +27,25 @@ func TestFurtherAttemptsDoNotProlongAWaitForHungStores(t *testing.T) {
 			})
 			time.Sleep(7 * time.Second)
 		}
+	})
+}
+
+func TestUploadToHungStoresFailsWithinTheProgressTimeout(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.openBothVolumes()
+		f.setFault(storeFault{isPaused: true}, "*")
+		durations := make([]time.Duration, 10)
+		var appends sync.WaitGroup
+		for index := range durations {
+			appends.Go(func() {
+				start := time.Now()
+				_, err := f.tryAppend(1)
+				assert.Error(t, err)
+				durations[index] = time.Since(start)
+			})
+			time.Sleep(7 * time.Second)
+		}
+		appends.Wait()
+		knownbug.ExpectFailure(t, "frozen-disks-delay-refusal", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(durations), progressTimeout) })
 	})
 }

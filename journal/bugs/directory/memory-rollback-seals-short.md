@@ -1,6 +1,6 @@
 # A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects.
 
-Status: fixed
+Status: narrowed
 
 **Found by** a model reading the sealing rules. A model testing the fix rolled back the memory of a gateway without a store five times, and all 2,742 objects survived.
 
@@ -35,7 +35,7 @@ Until the seal, the audit counts a short open replica.
 **Tests.** `TestReplicaShortenedUnderItsProcessLosesNoNeedle`, `TestModelFindsTheLossIfOneCountIsExact`, `TestWritersLengthIsExactOnlyIfAnotherProcessHasNoUnknownNeedle`,
 `TestDiscardIsNotCommittedIfTheWriterLacksRecordedNeedles`, `TestRolledBackProcessAndItsSuccessorDiscardNothing`, `TestLogFailsIfAReplicaHasRecordsThatItDidNotSend`.
 `TestWriterKeepsANeedleThatItMayHaveAcknowledgedBeforeARollback` covers a reused sequence number: the stores hold an acknowledged, unreported needle at the writer's next sequence number, and its connections are broken.
-`TestRollbackOfAnUploadInProgressEqualsALostConfirmation` asserts the undecidable case.
+The upload in progress is [an open bug](../gateway/resumed-gateway-deletes-acknowledged.md).
 The first form of the former required that a hedge's loser be kept, which no right fix could do. Two tests that asserted the least count assert the second least.
 
 **Cost.** Two calls within the site for each seal by a writer. More lengths are provisional, and a crash can leave an unacknowledged needle that makes a short replica need a repair.

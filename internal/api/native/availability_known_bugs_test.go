@@ -1,0 +1,39 @@
+package native
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/signedurl"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+)
+
+func TestTusUploadOfTwoRequestsCompletesWithoutADirectory(t *testing.T) {
+	f := newIdempotencyFixture(t)
+	location := f.createTusUpload(signedurl.UploadsPath)
+	f.startPatch(location, 0, "1").readResponse().requireOffset(t, 1)
+	directory := f.directories[0]
+	directory.withLock(func() { directory.deleteFailure = errcode.Errorf(errcode.Invalid, "injected failure") })
+	f.uploadObject(2)
+	status := f.startPatch(location, 1, "2").readResponse().status
+	require.Contains(t, []int{http.StatusNoContent, http.StatusServiceUnavailable}, status)
+	knownbug.ExpectFailure(t, "tus-completion-needs-directories", func(t require.TestingT) { require.Equal(t, http.StatusNoContent, status) })
+}
+
+func TestUnreadableEndOfAnObjectOfOneNeedleGetsAStatus(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{})
+	stored := f.uploadObject(12 << 20)
+	for _, store := range f.fakeWriter.stores {
+		store.flipByte(stored.id.Needle, 11<<20)
+	}
+	received, err := f.trySend(http.MethodGet, stored.path, nil)
+	require.Less(t, len(received.body), len(stored.content))
+	knownbug.ExpectFailure(t, "download-breaks-off-from-6-mib", func(t require.TestingT) {
+		require.NoError(t, err)
+		require.Equal(t, http.StatusServiceUnavailable, received.status)
+	})
+}
