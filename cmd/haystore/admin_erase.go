@@ -40,6 +40,9 @@ continues after the command has ended. A live object stays as it is, and makes t
 		}
 		report := newObjectReport(session, protocol.ObjectErased, protocol.ObjectPending)
 		report.addOutcomes(outcomes)
+		if index := slices.IndexFunc(outcomes, func(outcome protocol.ObjectOutcome) bool { return outcome.NeedsRepeat }); index >= 0 {
+			return fmt.Errorf("some copies of %s may be unmarked, because a holder did not answer: repeat the command, or add --wait", outcomes[index].ID)
+		}
 		return report.getError()
 	})
 }

@@ -8,3 +8,20 @@ const FirstEraseMark = FirstUploadFence + FirstUploadFence/2 + MaxNeedleCount
 func (k NeedleKey) GetEraseMark() NeedleKey {
 	return NeedleKey{Volume: k.Volume, Sequence: k.Sequence + FirstEraseMark}
 }
+
+const (
+	// FirstDiscardMark exceeds the last erase mark.
+	FirstDiscardMark = 2*FirstUploadFence + MaxNeedleCount
+	// FirstLinkMark follows the last discard mark.
+	FirstLinkMark = FirstDiscardMark + MaxNeedleCount
+)
+
+// GetDiscardMark returns the key whose tombstone says that the needle was discarded, so that no client can need it recovered.
+func (k NeedleKey) GetDiscardMark() NeedleKey {
+	return NeedleKey{Volume: k.Volume, Sequence: k.Sequence + FirstDiscardMark}
+}
+
+// GetLinkMark returns the key whose tombstone says that copy links cover the needle's earlier attempts and parts.
+func (k NeedleKey) GetLinkMark() NeedleKey {
+	return NeedleKey{Volume: k.Volume, Sequence: k.Sequence + FirstLinkMark}
+}

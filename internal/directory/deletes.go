@@ -47,10 +47,15 @@ type deleteBatch struct {
 	needles       []cluster.NeedleKey
 	requests      []metadata.DeleteRequest
 	lacksRequests bool
+	// discardCount of needles are discard marks.
+	discardCount int
 }
 
 func (b *deleteBatch) addRequest(request protocol.DeleteNeedlesRequest) {
 	b.needles, b.requests = append(b.needles, request.Needles...), metadata.MergeDeleteRequests(b.requests, request.Requests...)
+	for _, key := range request.Discards {
+		b.needles, b.discardCount = append(b.needles, key.GetDiscardMark()), b.discardCount+1
+	}
 	b.lacksRequests = b.lacksRequests || request.IsFromStore || request.Gateway != "" && len(request.Requests) == 0 // a gateway of version 3 sends none
 }
 
@@ -195,7 +200,7 @@ func (l *leader) commitTombstones(batch deleteBatch) (outboxEnd uint64, err erro
 	}
 	result, err := l.state.Propose(l.term, command)
 	if err == nil {
-		l.metrics.deletedNeedles.Add(float64(len(batch.needles)))
+		l.metrics.deletedNeedles.Add(float64(len(batch.needles) - batch.discardCount))
 	}
 	return result.OutboxEnd, err
 }

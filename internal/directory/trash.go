@@ -49,6 +49,11 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 			volume = &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: request.Volume}}}
 		}
 		response.Garbage = metadata.NewNeedleSet(planner.ListGarbage(volume, garbage))
+		purgeable, err := l.ListPurgeableNeedles(view, volume)
+		if err != nil {
+			return err
+		}
+		response.Purgeable, response.NamesAttempts = metadata.NewNeedleSet(purgeable), volume.Volume.StoredWriter != 0
 		l.state.ReadTopology(func(topology *replicated.Topology) {
 			response.Shards = topology.DescribeVolume(volume.Volume.WriteReplicas[l.options.Endpoint.Site], volume).Sources
 		})

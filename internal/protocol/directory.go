@@ -242,6 +242,8 @@ type DeleteNeedlesRequest struct {
 	Needles []cluster.NeedleKey `cbor:"Needles"`
 	// Requests has the objects among Needles that clients have deleted, for the delete history.
 	Requests []metadata.DeleteRequest `cbor:"Requests,omitempty"`
+	// Discards has those of Needles that no client has deleted. The directory adds their discard marks.
+	Discards []cluster.NeedleKey `cbor:"Discards,omitempty"`
 	// IsFromStore marks tombstones that a directory may have lost, together with their history.
 	IsFromStore bool `cbor:"IsFromStore,omitempty"`
 	// CopyLinks, up to MaxCopyLinkBatch, take the place of Needles. Before cluster version 3 they get errcode.Invalid.

@@ -91,6 +91,10 @@ type LocateDeletedResponse struct {
 	Obstacle string `cbor:"Obstacle,omitempty"`
 	// Garbage has all needles of the volume that are deleted, expired or beyond its exact length.
 	Garbage metadata.NeedleSet `cbor:"Garbage,omitzero"`
+	// Purgeable has the garbage that is not trash in this site.
+	Purgeable metadata.NeedleSet `cbor:"Purgeable,omitzero"`
+	// NamesAttempts is set if each needle of the volume names its earlier attempts, as from cluster version 4 on.
+	NamesAttempts bool `cbor:"NamesAttempts,omitempty"`
 	// CopyLinks has those of the requested needles.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 	// UnreplayedLog, unless empty, says why CopyLinks and the takedown marks may be incomplete.
@@ -110,6 +114,10 @@ type FindStoredNeedlesRequest struct {
 	Contents []ContentKey       `cbor:"Contents"`
 	// Garbage has needles that count as deleted although the store may have no tombstone for them.
 	Garbage metadata.NeedleSet `cbor:"Garbage,omitzero"`
+	// PartGroups, unless empty, limits the response's DeletedParts to the parts of these or of no metadata.UploadOrigin.PartGroup.
+	PartGroups []uint32 `cbor:"PartGroups,omitempty"`
+	// Mismatches has needles that are known to match no element of Contents. Parity cannot read their headers.
+	Mismatches metadata.NeedleSet `cbor:"Mismatches,omitzero"`
 }
 
 // StoredNeedles describes a store's shards of one volume.
@@ -120,11 +128,14 @@ type StoredNeedles struct {
 	Contents []ContentKey `cbor:"Contents"`
 	// HasDeletedParts is set if a shard may have a deleted part of any large object.
 	HasDeletedParts bool `cbor:"HasDeletedParts"`
-	// DeletedParts, unless zero, has all needles for which HasDeletedParts is set. DeletedObjects are known to be whole objects.
+	// DeletedParts, unless zero, has all needles for which HasDeletedParts is set. DeletedObjects are known to be no such parts.
 	DeletedParts   metadata.NeedleSet `cbor:"DeletedParts,omitzero"`
 	DeletedObjects metadata.NeedleSet `cbor:"DeletedObjects,omitzero"`
 	// Duplicates has the deleted needles whose headers match Contents.
 	Duplicates metadata.NeedleSet `cbor:"Duplicates,omitzero"`
+	// Unidentified has the deleted needles of a matching length whose headers are unreadable, and Mismatches those whose headers do not match.
+	Unidentified metadata.NeedleSet `cbor:"Unidentified,omitzero"`
+	Mismatches   metadata.NeedleSet `cbor:"Mismatches,omitzero"`
 }
 
 // ListDeletesRequest selects the deletes from SinceUnixMilli up to, and excluding, BeforeUnixMilli.
@@ -154,6 +165,8 @@ type ObjectOutcome struct {
 	State string `json:"state"`
 	// Detail explains State, or is the new ID of a recovered object.
 	Detail string `json:"detail,omitempty"`
+	// NeedsRepeat is set if an erasure could not search all holders, so that some copies wait for another request.
+	NeedsRepeat bool `json:"needs_repeat,omitempty"`
 }
 
 // The values of ObjectOutcome.State.

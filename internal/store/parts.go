@@ -116,12 +116,16 @@ func (s *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, re
 }
 
 // readRecordStart returns the first length bytes of a record, unverified. It reads them as background work.
-func (s *Shard) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
+func (s *Shard) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) ([]byte, error) {
+	return s.readRecordRange(ctx, sequence, needle.Span{Length: length})
+}
+
+func (s *Shard) readRecordRange(ctx context.Context, sequence cluster.Sequence, span needle.Span) (copied []byte, err error) {
 	err = s.Disk.Scheduler.Run(ctx, metadata.PriorityRewrite, iosched.ReadAccess, func() error {
-		data, err := s.ReadNeedle(sequence, 0, length)
+		data, err := s.ReadNeedle(sequence, span.Offset, span.Length)
 		defer data.Release()
-		start = bytes.Clone(data.Bytes)
+		copied = bytes.Clone(data.Bytes)
 		return err
 	})
-	return start, err
+	return copied, err
 }

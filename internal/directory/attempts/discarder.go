@@ -95,7 +95,7 @@ func (d *Discarder) discardInVolume(ctx context.Context, id cluster.VolumeID, re
 		if outcomes[index] = max(outcomes[index], checked[attempt]); outcomes[index] == protocol.AttemptKept {
 			d.Logger.Error("a needle that may be acknowledged is kept; its writer has resumed from a snapshot of its memory", "needle", attempt.Key, "node", record.Volume.Volume.WriterNode)
 		} else if outcomes[index] == protocol.AttemptDiscarded && record.NeedsTombstone(request[index]) {
-			needles = append(needles, attempt.Key)
+			needles = append(needles, attempt.Key, attempt.Key.GetDiscardMark())
 		} else if record.IsAbsent {
 			outcomes[index] = protocol.AttemptSettled
 		}

@@ -47,8 +47,8 @@ type batch struct {
 	needles []cluster.NeedleKey
 	done    chan struct{}
 	err     error
-	// hasDiscards is set unless clients have asked for all of the deletes.
-	hasDiscards bool
+	// discards has those of needles that no client has asked to delete.
+	discards []cluster.NeedleKey
 	// isUrgent is set unless all of the deletes are batch traffic.
 	isUrgent bool
 	// requests has the deletes that clients have asked for.
@@ -68,7 +68,9 @@ func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, requests ...metadata.
 		return false
 	}
 	maps.Copy(b.volumes, addedVolumes)
-	b.needles, b.hasDiscards = append(b.needles, needles...), b.hasDiscards || len(requests) == 0
+	if b.needles = append(b.needles, needles...); len(requests) == 0 {
+		b.discards = append(b.discards, needles...)
+	}
 	b.requests = metadata.MergeDeleteRequests(b.requests, requests...)
 	return true
 }
@@ -263,11 +265,11 @@ func (b *Batcher) sendBatches(ctx context.Context) {
 		now := time.Now()
 		if sent := b.takeBatch(now); sent != nil {
 			calls.Go(func() {
-				request := protocol.DeleteNeedlesRequest{Needles: sent.needles, Requests: sent.requests}
+				request := protocol.DeleteNeedlesRequest{Needles: sent.needles, Requests: sent.requests, Discards: sent.discards}
 				if len(sent.requests) > 0 {
 					request.Gateway, request.Process = b.Node.Name, b.Node.Process
 				}
-				sent.err = b.commitTombstones(ctx, request, sent.hasDiscards)
+				sent.err = b.commitTombstones(ctx, request, len(sent.discards) > 0)
 				b.pacer.endCall(now)
 				close(sent.done)
 			})
@@ -299,7 +301,7 @@ func (b *Batcher) sendOrphans(ctx context.Context) {
 	if len(orphans) == 0 {
 		return
 	}
-	if b.link.IsLinkDown() || b.commitTombstones(ctx, protocol.DeleteNeedlesRequest{Needles: orphans}, true) != nil {
+	if b.link.IsLinkDown() || b.commitTombstones(ctx, protocol.DeleteNeedlesRequest{Needles: orphans, Discards: orphans}, true) != nil {
 		b.orphansQueued.Notify()
 		return
 	}

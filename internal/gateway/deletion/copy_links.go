@@ -14,12 +14,17 @@ import (
 // CommitCopies returns nil once both directories know that copies have bytes of object, so that the check of its purge
 // covers them. It precedes the answer to the client, and the discard of a copy.
 func (b *Batcher) CommitCopies(ctx context.Context, object cluster.NeedleKey, copies ...objectid.ID) error {
-	if len(copies) == 0 {
-		return nil
-	}
 	var links []metadata.CopyLink
 	for _, id := range copies {
 		links = append(links, metadata.CopyLink{Object: object, CopyID: id.FormatUnsigned()})
+	}
+	return b.CommitLinks(ctx, links)
+}
+
+// CommitLinks is CommitCopies for several objects.
+func (b *Batcher) CommitLinks(ctx context.Context, links []metadata.CopyLink) error {
+	if len(links) == 0 {
+		return nil
 	}
 	err := b.CommitLoggedLinks(ctx, links)
 	if err == nil && b.LogCopyLinks != nil {

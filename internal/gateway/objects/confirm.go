@@ -122,7 +122,7 @@ func (w *partWriter) replaceUnconfirmedParts() error {
 		return err
 	}
 	for _, index := range unconfirmed {
-		replaced := w.manifest.Parts[index].Needle
+		replaced := NewPartID(w.manifest, index, w.upload.Tenant, w.upload.expiresUnix.Load())
 		part, err := w.readPart(index)
 		if err != nil {
 			return err
@@ -131,7 +131,8 @@ func (w *partWriter) replaceUnconfirmedParts() error {
 		if err := w.waitForAppends(0); err != nil {
 			return err
 		}
-		w.upload.service.Deletion.DiscardNeedles(replaced)
+		w.upload.service.Deletion.DiscardNeedles(replaced.Needle)
+		w.replaced = append(w.replaced, replaced)
 	}
 	return nil
 }

@@ -35,6 +35,16 @@ type partWriter struct {
 	claims       []*partClaim
 	pendingCount int
 	outcomes     chan appendedPart
+	// replaced has the parts that no manifest names any more.
+	replaced []objectid.ID
+}
+
+// NewPartID returns the unsigned ID under which a copy link names a part.
+func NewPartID(decoded manifest.Manifest, index int, tenant cluster.TenantID, expiresUnix uint32) objectid.ID {
+	part := decoded.Parts[index]
+	return objectid.FromHeader(needle.Header{
+		Key: part.Needle, Kind: needle.KindPart, ObjectSize: int64(decoded.GetPartLength(index)), ObjectChecksum: part.Checksum, Tenant: tenant, ExpiresUnix: expiresUnix,
+	})
 }
 
 // storeParts stores a body of more than one part. It returns after every append has ended.
@@ -62,7 +72,7 @@ func (u *Upload) storeParts(first *receivedNeedle) (id objectid.ID, err error) {
 		// This check follows the manifest's append, so either it sees a collector's fence or the collector sees the manifest.
 		unconfirmed, err := w.listUnconfirmedParts()
 		if len(unconfirmed) == 0 {
-			return id, nil
+			return id, u.service.Deletion.CommitCopies(u.ctx, id.Needle, w.replaced...)
 		} else if err != nil || attempt == maxManifestAttempts {
 			return id, cmp.Or(err, errPartsUnconfirmed)
 		}

@@ -9,16 +9,28 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// markCollector, in the context of CheckPurge, gathers the erase marks of every needle that the check depends on.
+// markCollector, in the context of CheckPurge, gathers the marks of the needles that the check depends on. Equal content
+// never ends a needle's trash_retention: only a link to the object does.
 type markCollector struct {
 	mutex sync.Mutex
 	marks []cluster.NeedleKey
+	// isIncomplete is set if a holder or a record was unavailable, so that marks may lack a copy.
+	isIncomplete bool
 }
 
-type markCollectorKey struct{}
+type (
+	markCollectorKey struct{}
+	withoutLinksKey  struct{}
+)
+
+// withoutLinks returns the context for checking needles that only resemble the object.
+func withoutLinks(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutLinksKey{}, true)
+}
 
 // EraseObjects makes both sites purge deleted objects and their deleted copies at once. It returns the result of CheckPurge.
 func (s *Service) EraseObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
@@ -34,22 +46,82 @@ func (s *Service) EraseObjects(ctx context.Context, texts []string) ([]protocol.
 			return nil, err
 		}
 	}
-	return s.CheckPurge(ctx, texts)
+	outcomes, err := s.CheckPurge(ctx, texts)
+	for index, outcome := range outcomes {
+		outcomes[index].NeedsRepeat = collector.isIncomplete && outcome.State == protocol.ObjectPending
+	}
+	return outcomes, err
 }
 
-// collectMarks returns found unless ctx has a markCollector. It then returns no remains, so that the check visits every copy.
-func collectMarks(ctx context.Context, volume cluster.VolumeID, needles *roaring.Bitmap, found remains) remains {
+// addMarks adds those of marks that the volume lacks.
+func (c *markCollector) addMarks(found remains, isIncomplete bool, marks ...cluster.NeedleKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isIncomplete = c.isIncomplete || isIncomplete
+	for _, mark := range marks {
+		if mark.Volume != found.volume || !found.hasMark(mark) {
+			c.marks = append(c.marks, mark)
+		}
+	}
+}
+
+// isUnrecoverable reports whether a purge of the needle takes nothing from "admin recover".
+func (r remains) isUnrecoverable(key cluster.NeedleKey) bool {
+	return r.purgeable.Contains(uint32(key.Sequence)) || r.hasMark(key.GetDiscardMark()) || r.hasMark(key.GetTakedownMark()) || r.hasMark(key.GetEraseMark())
+}
+
+// hideRemains makes the check go on to every copy.
+func hideRemains(found remains) remains {
+	found.stored, found.contents, found.hasDeletedParts, found.obstacle = roaring.New(), nil, false, ""
+	return found
+}
+
+// collectMarks returns found unless ctx has a markCollector. It then links the deleted ones of ids to their attempts and
+// parts, and marks them.
+func (s *Service) collectMarks(ctx context.Context, ids []verifiedID, found remains) remains {
 	collector, isErasing := ctx.Value(markCollectorKey{}).(*markCollector)
 	if !isErasing {
 		return found
 	}
-	garbage := found.garbage.ToBitmap()
-	collector.mutex.Lock()
-	defer collector.mutex.Unlock()
-	for sequence := range roaring.Values(roaring.And(needles, garbage)) {
-		if mark := (cluster.NeedleKey{Volume: volume, Sequence: cluster.Sequence(sequence)}).GetEraseMark(); !garbage.Contains(uint32(mark.Sequence)) {
-			collector.marks = append(collector.marks, mark)
+	isLinked := ctx.Value(withoutLinksKey{}) == nil
+	var selected []objectid.ID
+	for _, id := range ids {
+		if found.garbage.Contains(uint32(id.Needle.Sequence)) && (isLinked || found.isUnrecoverable(id.Needle)) {
+			selected = append(selected, id.ID)
 		}
 	}
-	return remains{deleted: found.deleted, stored: roaring.New(), copyLinks: found.copyLinks, garbage: found.garbage}
+	var linked recordLinks
+	if isLinked { // the parts of a discarded manifest may belong to its successor
+		linked = s.linkRecords(ctx, selected, found)
+	}
+	marks := linked.marks
+	for _, id := range selected {
+		if !slices.Contains(linked.unread, id.Needle) { // its purge would destroy the only list of its copies
+			marks = append(marks, id.Needle.GetEraseMark())
+		}
+	}
+	collector.addMarks(found, len(linked.unread) > 0, marks...)
+	for _, mark := range linked.marks {
+		if mark.Volume == found.volume {
+			found.garbage.Add(uint32(mark.Sequence))
+		}
+	}
+	found.copyLinks = append(found.copyLinks, linked.links...)
+	return hideRemains(found)
+}
+
+// collectMatchMarks is collectMarks for the result of a contentSearch.
+func collectMatchMarks(ctx context.Context, found remains) remains {
+	collector, isErasing := ctx.Value(markCollectorKey{}).(*markCollector)
+	if !isErasing {
+		return found
+	}
+	var marks []cluster.NeedleKey
+	for sequence := range roaring.Values(roaring.And(found.matches, found.garbage)) {
+		if key := (cluster.NeedleKey{Volume: found.volume, Sequence: cluster.Sequence(sequence)}); found.isUnrecoverable(key) {
+			marks = append(marks, key.GetEraseMark())
+		}
+	}
+	collector.addMarks(found, found.hasSilentHolder, marks...)
+	return hideRemains(found)
 }

@@ -25,19 +25,9 @@ const (
 	maxConcurrentVolumes = 64
 	maxNamedCauses       = 16
 	storeTimeout         = 3 * time.Second
+	// trashAdvice follows a match that has no link.
+	trashAdvice = `, which "admin erase" purges only after trash_retention`
 )
-
-// remains is what both sites still have of one volume.
-type remains struct {
-	deleted, stored *roaring.Bitmap
-	hasDeletedParts bool
-	contents        []protocol.ContentKey
-	copyLinks       []metadata.CopyLink
-	// garbage also has the needles beyond the volume's exact length.
-	garbage metadata.NeedleSet
-	// obstacle describes a file that could not be examined, and so may have any needle.
-	obstacle string
-}
 
 // CheckPurge calls an object erased only if every recorded shard of both sites has just been found without it.
 func (s *Service) CheckPurge(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
@@ -52,7 +42,7 @@ func (s *Service) CheckPurge(ctx context.Context, texts []string) ([]protocol.Ob
 	if err = s.checkCopies(ctx, verified, links); err != nil {
 		return nil, err
 	}
-	return outcomes, s.checkUnacknowledged(ctx, verified, links)
+	return outcomes, s.checkUnacknowledged(withoutLinks(ctx), verified, links)
 }
 
 func (id verifiedID) markPending(format string, arguments ...any) {
@@ -153,12 +143,13 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 	for _, id := range ids {
 		sequences.Add(uint32(id.Needle.Sequence))
 	}
-	found, err := s.findRemains(ctx, volume, sequences)
+	found, err := s.findRemains(ctx, volume, sequences, contentSearch{})
 	if err != nil {
 		return nil, err
 	}
+	found = s.collectMarks(ctx, ids, found)
 	if areCopies { // the append of a linked attempt may have failed
-		found.deleted.Or(found.garbage.ToBitmap())
+		found.deleted.Or(found.garbage)
 	}
 	var erased, erasedManifests []verifiedID
 	for _, id := range ids {
@@ -172,6 +163,8 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 			id.markPending("deleted, but its bytes are still on a disk")
 		case found.obstacle != "":
 			id.markPending("%s", found.obstacle)
+		case found.hasMark(id.Needle.GetLinkMark()): // links replace the searches
+			id.outcome.State = protocol.ObjectErased
 		case id.IsManifest:
 			id.outcome.State, erasedManifests = protocol.ObjectErased, append(erasedManifests, id)
 		default:
@@ -205,10 +198,10 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 			id.markPending("gateway %s may have yet to delete a duplicate of it: wait, start it, or remove it", concurrent.PendingNode)
 		}
 	}
-	return s.searchVolumes(ctx, concurrent.Volumes, contents, func(other cluster.VolumeID, found remains) bool {
+	return s.searchVolumes(ctx, concurrent.Volumes, contentSearch{contents: contents}, func(other cluster.VolumeID, found remains) bool {
 		for index, id := range erased {
 			if slices.Contains(found.contents, contents[index]) {
-				id.markPending("volume %s has a deleted duplicate of it", other)
+				id.markPending("volume %s has a deleted duplicate of it, or another object's trash with the same content%s", other, trashAdvice)
 			} else if found.obstacle != "" {
 				id.markPending("volume %s may have a duplicate of it: %s", other, found.obstacle)
 			}
@@ -217,8 +210,8 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 	})
 }
 
-// checkParts handles large objects whose manifests are erased, so that nothing names their parts any more. The same
-// process wrote those, so they are erased if no volume of that process has a deleted or abandoned part.
+// checkParts handles large objects whose manifests are erased, so that nothing names their parts any more. The same process
+// wrote those, so they are erased if no volume of that process has an abandoned part, or a deleted one of the same part group.
 func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manifests []verifiedID) error {
 	if len(manifests) == 0 {
 		return nil
@@ -234,10 +227,14 @@ func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manif
 	} else if written.MayHaveUnnamedParts {
 		causes = append(causes, "an abandoned part may be one of its parts: wait for the next search, or run \"admin compact --all\"")
 	}
-	if err := s.searchVolumes(ctx, written.Volumes, nil, func(other cluster.VolumeID, found remains) bool {
+	search := contentSearch{partGroups: []uint32{metadata.HashPartGroup(metadata.UnknownObjectSize)}}
+	for _, id := range manifests {
+		search.partGroups = append(search.partGroups, metadata.HashPartGroup(id.Size))
+	}
+	if err := s.searchVolumes(ctx, written.Volumes, search, func(other cluster.VolumeID, found remains) bool {
 		switch {
 		case found.hasDeletedParts:
-			causes = append(causes, fmt.Sprintf("volume %s has a deleted part", other))
+			causes = append(causes, fmt.Sprintf("volume %s has a deleted part of it or of another object%s", other, trashAdvice))
 		case found.obstacle != "":
 			causes = append(causes, fmt.Sprintf("volume %s may have one of its parts: %s", other, found.obstacle))
 		}
@@ -251,35 +248,4 @@ func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manif
 		}
 	}
 	return nil
-}
-
-func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, contents ...protocol.ContentKey) (remains, error) {
-	located, err := s.locateDeleted(ctx, volume, sequences)
-	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New(), copyLinks: located.CopyLinks, garbage: located.Garbage, obstacle: located.Obstacle}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	request := protocol.FindStoredNeedlesRequest{Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: contents, Garbage: located.Garbage}
-	parts, listedParts, wholeObjects, duplicates := roaring.New(), roaring.New(), roaring.New(), roaring.New()
-	for _, shard := range located.Shards {
-		stored, _ := rpc.Call(ctx, s.Directory.Client, shard.Endpoint, protocol.FindStoredNeedles, request)
-		if !slices.Contains(stored.Shards, shard.Report.Info.Shard) {
-			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s: wait for it, or remove its node or disk", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Shard)
-			break
-		}
-		found.stored.Or(stored.Needles.ToBitmap())
-		found.contents = append(found.contents, stored.Contents...)
-		found.hasDeletedParts = found.hasDeletedParts || stored.HasDeletedParts && stored.DeletedParts.IsZero()
-		parts.Or(stored.DeletedParts.ToBitmap())
-		if shard.Report.Info.Form != cluster.ParityFragment {
-			listedParts.Or(stored.DeletedParts.ToBitmap())
-		}
-		wholeObjects.Or(stored.DeletedObjects.ToBitmap())
-		duplicates.Or(stored.Duplicates.ToBitmap())
-	}
-	parts.AndNot(wholeObjects) // parity knows no needle's kind
-	found.hasDeletedParts = found.hasDeletedParts || !parts.IsEmpty()
-	if isPartSearch := sequences.IsEmpty() && len(contents) == 0; isPartSearch {
-		return collectMarks(ctx, volume, roaring.And(parts, listedParts), found), err
-	}
-	return collectMarks(ctx, volume, roaring.Or(sequences, duplicates), found), err
 }

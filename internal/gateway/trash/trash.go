@@ -105,7 +105,7 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 	return outcomes, nil
 }
 
-// locateDeleted returns the union of both sites' records, this site's shards first.
+// locateDeleted returns the union of both sites' records, this site's shards first. Purgeable is their intersection.
 func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap) (merged protocol.LocateDeletedResponse, _ error) {
 	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
 		callCtx, cancel := context.WithTimeout(ctx, directoryTimeout)
@@ -115,6 +115,10 @@ func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, se
 		}
 		merged.Deleted, merged.Shards = merged.Deleted.Union(response.Deleted), append(merged.Shards, response.Shards...)
 		merged.Garbage, merged.CopyLinks = merged.Garbage.Union(response.Garbage), append(merged.CopyLinks, response.CopyLinks...)
+		if directory != s.Directory {
+			response.Purgeable = metadata.NewNeedleSet(roaring.And(merged.Purgeable.ToBitmap(), response.Purgeable.ToBitmap()))
+		}
+		merged.Purgeable, merged.NamesAttempts = response.Purgeable, merged.NamesAttempts || response.NamesAttempts
 		merged.UnreplayedLog = cmp.Or(merged.UnreplayedLog, response.UnreplayedLog)
 		if response.HasOtherFiles && !merged.HasOtherFiles {
 			merged.HasOtherFiles, merged.Obstacle = true, cmp.Or(response.Obstacle, "a job, or a disk that is missing or starting, may have a copy")

@@ -85,6 +85,11 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 // reportCandidate makes owner pending unless candidate is erased.
 func (s *Service) reportCandidate(owner, candidate verifiedID) error {
 	switch state := candidate.outcome.State; {
+	case state == protocol.ObjectPending && candidate.Size == owner.Size:
+		signed, err := s.Objects.SignRecordedID(candidate.FormatUnsigned())
+		owner.markPending("an unacknowledged upload may have left the copy %s: %s. If that ID is in the trash, run \"admin confirm-in-use\" "+
+			"for it if your application had it, and \"admin erase\" otherwise", signed, candidate.outcome.Detail)
+		return err
 	case state == protocol.ObjectPending:
 		owner.markPending("an unacknowledged upload may have left a copy in volume %s: %s", candidate.Needle.Volume, candidate.outcome.Detail)
 	case state == protocol.ObjectLive && candidate.Size != owner.Size:

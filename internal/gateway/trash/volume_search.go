@@ -32,7 +32,7 @@ func (s *Service) listConcurrentVolumes(ctx context.Context, volume cluster.Volu
 }
 
 // searchVolumes passes the remains of each volume to visit, in order, until that returns false.
-func (s *Service) searchVolumes(ctx context.Context, volumes []cluster.VolumeID, contents []protocol.ContentKey, visit func(cluster.VolumeID, remains) bool) error {
+func (s *Service) searchVolumes(ctx context.Context, volumes []cluster.VolumeID, search contentSearch, visit func(cluster.VolumeID, remains) bool) error {
 	s.searchCount.Add(1)
 	defer s.searchCount.Add(-1)
 	for len(volumes) > 0 {
@@ -40,7 +40,7 @@ func (s *Service) searchVolumes(ctx context.Context, volumes []cluster.VolumeID,
 		calls, callCtx := errgroup.WithContext(ctx)
 		for index := range batch {
 			calls.Go(func() (err error) {
-				batch[index], err = s.findRemains(callCtx, volumes[index], roaring.New(), contents...)
+				batch[index], err = s.findRemains(callCtx, volumes[index], roaring.New(), search)
 				return err
 			})
 		}
@@ -48,7 +48,7 @@ func (s *Service) searchVolumes(ctx context.Context, volumes []cluster.VolumeID,
 			return err
 		}
 		for index, found := range batch {
-			if !visit(volumes[index], found) {
+			if !visit(volumes[index], collectMatchMarks(ctx, found)) {
 				return nil
 			}
 		}

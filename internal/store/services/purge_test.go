@@ -370,3 +370,25 @@ func TestRewriteOfAPurgedStripeKeepsTheTrash(t *testing.T) {
 	c.requireErased(target)
 	require.EqualValues(t, c.sumRecordBytes(purgedNeedles...), target.getShard().GetState().AreaBytes)
 }
+
+func TestParityReportsADuplicateThatItStillEncodes(t *testing.T) {
+	c := newPurgeCluster(t)
+	holders := c.addStripe(siteA)
+	header, err := needle.ParseHeader(c.records[0], testSalt)
+	require.NoError(t, err)
+	request := protocol.FindStoredNeedlesRequest{
+		Volume: testVolume, Garbage: newNeedleSet([]int{0}), Contents: []protocol.ContentKey{{RecordLength: int64(len(c.records[0])), Checksum: header.ObjectChecksum}},
+	}
+	parity := holders[cluster.DataFragments]
+	findContents := func() []protocol.ContentKey {
+		stored, err := rpc.Call(t.Context(), parity.caller, parity.endpoint, protocol.FindStoredNeedles, request)
+		require.NoError(t, err)
+		return stored.Contents
+	}
+	require.Equal(t, request.Contents, findContents())
+	request.Mismatches = request.Garbage
+	require.Empty(t, findContents())
+	request.Mismatches = metadata.NeedleSet{}
+	require.NoError(t, parity.purgeShard(holders, 0))
+	require.Empty(t, findContents())
+}

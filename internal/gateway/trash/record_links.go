@@ -1,0 +1,126 @@
+package trash
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// recordLinks is the result of linkRecords.
+type recordLinks struct {
+	// links are committed, and marks has the link marks that they justify.
+	links []metadata.CopyLink
+	marks []cluster.NeedleKey
+	// unread has the needles that a later request may be able to link.
+	unread []cluster.NeedleKey
+}
+
+// linkRecords commits links from deleted needles to the earlier attempts and the parts that their records name. A purged
+// or corrupt record gets no link mark, so that a contentSearch covers it.
+func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found remains) (result recordLinks) {
+	var storedKeys []cluster.NeedleKey
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id objectid.ID) bool { return found.hasMark(id.Needle.GetLinkMark()) })
+	for _, id := range ids {
+		if found.stored.Contains(uint32(id.Needle.Sequence)) {
+			storedKeys = append(storedKeys, id.Needle)
+		} else if len(found.shards) == 0 && found.obstacle != "" {
+			result.unread = append(result.unread, id.Needle)
+		}
+	}
+	attempts, err := s.readEarlierAttempts(ctx, storedKeys, found.shards)
+	failure := recordLinks{unread: slices.Concat(result.unread, storedKeys)}
+	if err != nil {
+		return failure
+	}
+	for _, id := range ids {
+		earlier, isRead := attempts[id.Needle]
+		if !isRead {
+			continue
+		}
+		copies, err := s.listParts(ctx, id)
+		if err != nil {
+			if !errors.Is(err, needle.ErrCorrupt) && !errors.Is(err, errErased) && errcode.GetCode(err) != errcode.Corrupt {
+				result.unread = append(result.unread, id.Needle)
+			}
+			continue
+		}
+		for _, attempt := range earlier {
+			duplicate := id
+			duplicate.Needle = attempt.Key
+			copies, result.marks = append(copies, duplicate), append(result.marks, attempt.Key.GetLinkMark())
+		}
+		for _, copied := range copies {
+			result.links = append(result.links, metadata.CopyLink{Object: id.Needle, CopyID: copied.FormatUnsigned()})
+		}
+		if found.namesAttempts || id.IsManifest { // the duplicate of a manifest has no content
+			result.marks = append(result.marks, id.Needle.GetLinkMark())
+		}
+	}
+	if len(result.links) > 0 && s.Objects.Deletion.CommitLinks(ctx, result.links) != nil {
+		return failure
+	}
+	return result
+}
+
+// listParts returns the parts of a deleted object, or none unless it is large.
+func (s *Service) listParts(ctx context.Context, id objectid.ID) (parts []objectid.ID, _ error) {
+	if !id.IsManifest {
+		return nil, nil
+	}
+	encoded, _, err := s.readDeleted(ctx, objects.NewProbe(id))
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := manifest.Decode(encoded, id.Size, id.Checksum)
+	for index := range decoded.Parts {
+		parts = append(parts, objects.NewPartID(decoded, index, id.Tenant, id.ExpiresUnix))
+	}
+	return parts, err
+}
+
+// readEarlierAttempts returns an entry for each of keys, which are of one volume, whose header and attributes are intact in one of shards.
+func (s *Service) readEarlierAttempts(ctx context.Context, keys []cluster.NeedleKey, shards []protocol.JobSource) (map[cluster.NeedleKey][]needle.Attempt, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	sequences := roaring.New()
+	for _, key := range keys {
+		sequences.Add(uint32(key.Sequence))
+	}
+	end := sequences.Maximum() + 1
+	request := protocol.ReadHeadersRequest{Tombstones: metadata.EncodeBitmap(roaring.Flip(sequences, 0, uint64(end))), Limit: len(keys), IncludesAttributes: true}
+	request.Volume = metadata.VolumeSyncRecord{
+		Volume: cluster.Volume{ID: keys[0].Volume, Salt: shards[0].Report.Info.Salt}, Sealed: true, FinalLength: cluster.Sequence(end),
+		AcceptedLoss: metadata.NewNeedleSet(sequences), // omits a corrupt header
+	}
+	for _, shard := range shards {
+		request.Holders = append(request.Holders, shard.Endpoint)
+	}
+	attempts := map[cluster.NeedleKey][]needle.Attempt{}
+	for hasMore := true; hasMore; {
+		callCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		response, err := rpc.Call(callCtx, s.Directory.Client, shards[0].Endpoint, protocol.ReadHeaders, request)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for index, attributes := range response.Attributes[:min(len(response.Attributes), len(response.Headers))] {
+			if header := response.Headers[index]; len(attributes) == header.Layout.AttributeLength {
+				attempts[header.Key] = needle.ParseAttempts(attributes.FindValue(needle.AttributeEarlierAttempts))
+			}
+		}
+		request.Start, hasMore = response.Next, response.More
+	}
+	return attempts, nil
+}
