@@ -96,12 +96,11 @@ func (r *Recorder) examineWriteReplica(ctx context.Context, id cluster.VolumeID,
 	if err != nil || fenced.LengthSource == protocol.DiskAbsent {
 		return errAbsent
 	}
-	var stored protocol.StoredNeedles
-	if volume.IsExact { // only then does a store purge a torn append, which the count omits
-		tail := roaring.New()
+	tail := roaring.BitmapOf(cluster.MaxNeedleCount - 1) // a store reports that one for a torn append, which the count omits
+	if volume.IsExact {
 		tail.AddRange(uint64(volume.GetUnrecordedTailStart()), cluster.MaxNeedleCount)
-		stored, err = rpc.Call(ctx, r.Client, owner.Node.Endpoint, protocol.FindStoredNeedles, protocol.FindStoredNeedlesRequest{Volume: id, Needles: metadata.NewNeedleSet(tail)})
 	}
+	stored, err := rpc.Call(ctx, r.Client, owner.Node.Endpoint, protocol.FindStoredNeedles, protocol.FindStoredNeedlesRequest{Volume: id, Needles: metadata.NewNeedleSet(tail)})
 	// An authoritative count outlasts the file, and the tail of a removed shard is never recorded.
 	isRemoved := volume.IsExact && fenced.LengthSource == protocol.Authoritative &&
 		!slices.ContainsFunc(volume.Shards, func(shard state.Shard) bool { return shard.ID == replica.Shard })

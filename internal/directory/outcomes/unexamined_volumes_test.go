@@ -54,3 +54,27 @@ func TestNeedleCountOfARemovedWriteReplicaBlocksNoErasure(t *testing.T) {
 	isRemoved.Store(true)
 	require.NoError(t, f.recorder.examineWriteReplica(t.Context(), f.volume, replica))
 }
+
+func TestTornAppendKeepsAProvisionalVolumeUnexamined(t *testing.T) {
+	f, network := newFixture(t), rpctest.NewCluster(t)
+	replica := cluster.WriteReplica{Node: "a-2", Disk: 2, Shard: 5}
+	var isPurged atomic.Bool
+	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.FenceShard, func(context.Context, protocol.FenceRequest) (protocol.FenceResponse, error) {
+			return protocol.FenceResponse{LengthSource: protocol.Restarted}, nil
+		})
+		rpc.Handle(server, protocol.FindStoredNeedles, func(_ context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
+			if !isPurged.Load() {
+				response.Needles = request.Needles
+			}
+			return response, nil
+		})
+	})
+	f.recorder.Client = network.NewClient(cluster.SiteA, cluster.DirectoryRole)
+	f.recorder.State = storeFixture{f, cluster.Node{Name: replica.Node, Endpoint: store, Disks: []cluster.DiskID{replica.Disk}}}
+	f.sealVolume(0, 0)
+
+	require.ErrorContains(t, f.recorder.examineWriteReplica(t.Context(), f.volume, replica), "still unread")
+	isPurged.Store(true)
+	require.NoError(t, f.recorder.examineWriteReplica(t.Context(), f.volume, replica))
+}

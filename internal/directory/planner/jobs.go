@@ -55,7 +55,7 @@ func (l *layout) isCompactionDue() bool {
 // isPurgeDue reports whether a job has to purge the volume now.
 func (l *layout) isPurgeDue() bool {
 	if l.ForceCompact || l.CannotPatch {
-		return l.countGarbage(l.listDecodableShards(), l.purgeable) > 0
+		return l.countGarbage(l.listDecodableShards(), l.purgeable) > 0 || l.hasFailedUrgentPurge(l.kept)
 	}
 	purgeAt := l.getPurgeTime()
 	return !purgeAt.IsZero() && !l.Now.Before(purgeAt) && l.needsRewriteToPurge() && l.countUnpurged(l.listDecodableShards(), l.purgeable) > 0
@@ -83,7 +83,7 @@ func (l *layout) getPurgeUrgency() Urgency {
 	switch lateAt := l.getLatePurgeTime(); {
 	case !lateAt.IsZero() && !l.Now.Before(lateAt):
 		return UrgencyLatePurge
-	case l.ForceCompact, l.CannotPatch && l.hasPendingErasure(l.kept, l.countMarkedNeedles()):
+	case l.ForceCompact, l.hasFailedUrgentPurge(l.kept):
 		return UrgencyRequested
 	}
 	return l.getScheduledUrgency()
@@ -105,7 +105,10 @@ func (l *layout) planDegradedPurge() (*Job, time.Time) {
 		return isAvailable(l.Disks[stored.Disk]) && l.hasUnpurged(stored, l.purgeable)
 	})
 	switch {
-	case purgeAt.IsZero() || !l.needsRewriteToPurge() || len(unpurged) == 0 || l.countShards(isAvailable) < l.requiredCount:
+	case l.countShards(isAvailable) < l.requiredCount:
+		return nil, time.Time{}
+	case l.hasFailedUrgentPurge(l.filterKept(func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })):
+	case purgeAt.IsZero() || !l.needsRewriteToPurge() || len(unpurged) == 0:
 		return nil, time.Time{}
 	case l.Now.Before(purgeAt):
 		return nil, purgeAt

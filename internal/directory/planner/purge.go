@@ -81,6 +81,11 @@ func (l *layout) hasPendingErasure(shards []state.Shard, markCount uint32) bool 
 	})
 }
 
+// hasFailedUrgentPurge reports whether an erasure or a repeated purge of one of shards is left to a job.
+func (l *layout) hasFailedUrgentPurge(shards []state.Shard) bool {
+	return l.CannotPatch && (l.hasPendingErasure(shards, l.countMarkedNeedles()) || slices.ContainsFunc(shards, l.Volume.NeedsRepeatedPurge))
+}
+
 // needsRewriteToPurge reports whether a due purge is left to a job.
 func (l *layout) needsRewriteToPurge() bool {
 	measured := l.getMeasurement()

@@ -222,3 +222,48 @@ func TestEraseMarkAppliesAfterACompactionHasDroppedTrash(t *testing.T) {
 	s.input.Tombstones.AddMany([]uint32{2, uint32(cluster.NeedleKey{Sequence: 2}.GetEraseMark().Sequence)})
 	require.Equal(t, 1, s.runPurges())
 }
+
+func TestParityIsStaleWhileADataFragmentLags(t *testing.T) {
+	for _, hasOtherParity := range []bool{true, false} {
+		s := newPurgeSite(t, 8)
+		shards := s.getVolume().Shards
+		recordShards := func(purged map[int][]uint32) {
+			command := state.RecordPurge{Volume: s.getVolume().Volume.ID}
+			for fragment, needles := range purged {
+				summary := metadata.NewPurgeSummary(roaring.BitmapOf(needles...))
+				command.Shards = append(command.Shards, state.PurgedShard{Shard: shards[fragment].GetKey(), Process: cluster.ProcessID(shards[fragment].Disk), Purged: summary})
+			}
+			s.machine.MustApply(command)
+		}
+		recordShards(map[int][]uint32{4: {1, 2, 3}, 5: {1, 2, 3}})
+		require.False(t, slices.ContainsFunc(s.getVolume().Shards, s.getVolume().IsStaleParity))
+		recordShards(map[int][]uint32{1: {30}, 4: {1, 2, 3, 30}})
+		volume := s.getVolume()
+		require.False(t, volume.IsStaleParity(volume.Shards[4]))
+		stale := volume.Shards[5]
+		if hasOtherParity {
+			stale.HasLostPurge = false // as if the leader had crashed before its record
+		} else {
+			volume.ForgetShards(shards[4].GetKey())
+		}
+		require.True(t, volume.IsStaleParity(stale))
+	}
+}
+
+func TestFailedPatchesAreRewrittenAfterACompactionHasDroppedTrash(t *testing.T) {
+	for _, isHolderDown := range []bool{false, true} {
+		s := newPurgeSite(t, 8)
+		s.input.ForceCompact = true
+		s.runPurges()
+		s.input.ForceCompact, s.input.Trash = false, roaring.BitmapOf(1)
+		s.input.Tombstones.AddMany([]uint32{2, uint32(cluster.NeedleKey{Sequence: 2}.GetEraseMark().Sequence)})
+		s.runPurges()
+		s.reportShard(5, func(report *metadata.ShardReport) { report.Purged = metadata.PurgeSummary{} })
+		if s.input.CannotPatch = true; isHolderDown {
+			s.editDisk(s.getVolume().Shards[3].Disk, func(disk *planner.Disk) { disk.Availability = planner.Unreachable })
+		}
+		job := s.decideNext().Job
+		require.NotNil(t, job)
+		require.Equal(t, planner.UrgencyRequested, job.Urgency)
+	}
+}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -21,9 +23,19 @@ func (v *Volume) sumPurgedData(stripe *cluster.Stripe) (sum metadata.PurgeSummar
 	return sum
 }
 
-// IsStaleParity reports whether a shard still encodes a needle that its data fragment has purged. It decodes nothing in that range.
+// IsStaleParity reports whether a shard may still encode a needle that its data fragment has purged. It decodes nothing in that range.
 func (v *Volume) IsStaleParity(stored Shard) bool {
-	return stored.Fragment >= cluster.DataFragments && stored.Purged.Lacks(v.sumPurgedData(stored.Stripe))
+	if stored.Fragment < cluster.DataFragments {
+		return false
+	}
+	sum := v.sumPurgedData(stored.Stripe)
+	if stored.Purged.Count <= sum.Count || sum.Count == 0 {
+		return stored.Purged.Lacks(sum)
+	}
+	// A data fragment lags or is lost, so the sum proves nothing.
+	return stored.HasLostPurge || slices.ContainsFunc(v.Shards, func(other Shard) bool {
+		return other.IsInLayout(stored.Stripe) && other.Fragment >= cluster.DataFragments && stored.Purged.Lacks(other.Purged)
+	})
 }
 
 // NeedsRepeatedPurge reports whether a shard has missed or lost a purge.

@@ -29,9 +29,27 @@ func (c RecordPurge) applyTo(t *transaction) error {
 	if err == nil {
 		// The next process of a disk reports what it finds there.
 		c.Shards = slices.DeleteFunc(c.Shards, func(purged PurgedShard) bool { return !t.isDiskCurrent(purged.Shard.Disk, purged.Process) })
-		t.updateVolume(volume, c.EditVolume)
+		t.updateVolume(volume, func(volume *Volume) {
+			if c.EditVolume(volume); t.meta.ClusterVersion >= cluster.Version5 {
+				c.markAbsentParity(volume)
+			}
+		})
 	}
 	return err
+}
+
+// markAbsentParity sets HasLostPurge for each parity fragment that a data fragment's purge has left out.
+func (c RecordPurge) markAbsentParity(volume *Volume) {
+	isPurged := func(stored Shard) bool {
+		return slices.ContainsFunc(c.Shards, func(purged PurgedShard) bool { return purged.Shard == stored.GetKey() })
+	}
+	for index, parity := range volume.Shards {
+		if parity.Fragment >= cluster.DataFragments && !isPurged(parity) && slices.ContainsFunc(volume.Shards, func(data Shard) bool {
+			return data.IsInLayout(parity.Stripe) && data.Fragment < cluster.DataFragments && data.Purged.Count > 0 && isPurged(data)
+		}) {
+			volume.Shards[index].HasLostPurge = true
+		}
+	}
 }
 
 // EditVolume applies the command to a record.

@@ -37,7 +37,7 @@ const (
 func encodeIndexFile(super superblock, contents *contents) []byte {
 	encoded := make([]byte, 0, indexFileHeaderSize+4*(len(contents.badNeedles)+1+len(contents.partsAndManifests))+contents.index.GetEncodedSize()+checksumSize)
 	encoded = append(append(encoded, indexFileMagic...), 1, 0, 0, 0, 0)
-	if contents.isOpen {
+	if contents.isOpen || contents.hasTornTail { // only the scan after a checkpoint finds a torn block
 		encoded[4] = 1
 	}
 	encoded = endian.AppendUint32(encoded, uint32(contents.intactEnd))

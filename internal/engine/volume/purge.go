@@ -82,7 +82,7 @@ func (sh *Shard) PurgeNeedles(ctx context.Context, needles *roaring.Bitmap, pari
 	}
 	intended := *sh.contents.Load()
 	intended.intent = &purgeIntent{purged: roaring.Or(intended.listPurged(), needles), blocks: editor.listBlocks()}
-	if err := editor.pace.runOperation(iosched.SyncAccess, func() error { return sh.savePurgeState(intended) }); err != nil {
+	if err := editor.pace.runOperation(iosched.SyncAccess, func() error { return sh.writeIndexFile(&intended) }); err != nil {
 		return err
 	}
 	sh.contents.Store(&intended)
@@ -148,12 +148,7 @@ func (sh *Shard) applyIntent(pace boundPacer) error {
 	applied.intent = nil
 	applied.setPurged(intent.purged)
 	sh.contents.Store(&applied)
-	return pace.runOperation(iosched.SyncAccess, func() error { return sh.savePurgeState(applied) })
-}
-
-func (sh *Shard) savePurgeState(saved contents) error {
-	saved.isOpen = saved.hasTornTail // only the scan after a checkpoint finds a torn block
-	return sh.writeIndexFile(&saved)
+	return pace.runOperation(iosched.SyncAccess, func() error { return sh.writeIndexFile(&applied) })
 }
 
 // recoverIntent completes an interrupted purge. If that fails, the shard serves what verifies, and has to be replaced.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +36,11 @@ func TestTornAppendIsReportedUntilItIsPurged(t *testing.T) {
 				require.Equal(t, isExpected, shard.HasTornTail())
 			}
 			requireTornTail(true)
+			requireTornTail(true)
+			damage, err := shard.verifyIndexFile()
+			require.NoError(t, errors.Join(damage, err))
+			requireTornTail(true)
+			require.NoError(t, shard.writeIndexFile(shard.contents.Load()), "as ForgetAttempts and a repair do")
 			requireTornTail(true)
 			require.NoError(t, shard.PurgeTornTail())
 			require.False(t, shard.HasTornTail())

@@ -221,6 +221,9 @@ func (sh *Shard) verifyIndexFile() (damage, err error) {
 		return damage, nil
 	}
 	current := sh.contents.Load()
+	if current.hasTornTail { // the mount has kept an older checkpoint, or none, and PurgeTornTail replaces it
+		return nil, nil
+	}
 	if damage == nil && !bytes.Equal(stored, encodeIndexFile(sh.super, current)) {
 		damage = fmt.Errorf("%w: index file differs from the index in memory", ErrCorrupt)
 	}

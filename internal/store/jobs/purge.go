@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 const (
@@ -27,8 +28,15 @@ const (
 type purgeBatch struct {
 	needles *roaring.Bitmap
 	// extents is ascending and disjoint. For parity they are whole blocks.
-	extents   []index.Extent
+	extents []index.Extent
+	// byteCount counts the whole blocks of the data file that the intent holds.
 	byteCount int64
+}
+
+// purgedRecord locates one needle of a purge.
+type purgedRecord struct {
+	index.Extent
+	sequence uint32
 }
 
 // shardPurge is one call of protocol.PurgeShard.
@@ -38,6 +46,8 @@ type shardPurge struct {
 	shard   *store.Shard
 	// holders is nil unless the shard is a parity fragment.
 	holders *source.Set
+	// blanks has the needles that every batch of parity encodes as blank records, because no data fragment can supply them.
+	blanks *roaring.Bitmap
 }
 
 // purgeShard serves protocol.PurgeShard.
@@ -49,14 +59,15 @@ func (r *Runner) purgeShard(ctx context.Context, request protocol.PurgeShardRequ
 	defer shard.PatchMutex.Unlock()
 	purge, needles := shardPurge{Runner: r, request: request, shard: shard}, request.Needles.ToBitmap()
 	if info := shard.GetInfo(); info.Form == cluster.ParityFragment {
-		purge.holders = r.sources.OpenSet(source.Options{
-			Volume: info.Volume, Salt: info.Salt, Priority: request.Priority, Holders: request.Holders, ReportBadNeedle: r.sources.ReportBadNeedle,
-		})
-		purge.holders.UseLowMemory()
+		purge.openHolders()
 		needles.Or(purge.holders.ListPurgedNeedles(ctx, info.Stripe))
+		purge.blanks = purge.holders.ListUnreadableNeedles(ctx, info.Stripe)
 	}
 	batches, err := planPurgeBatches(shard, needles)
-	for _, batch := range batches {
+	for position, batch := range batches {
+		if position > 0 && purge.holders != nil {
+			purge.openHolders() // a decode needs this shard's current purged needles
+		}
 		if err = purge.purgeBatch(ctx, batch); err != nil {
 			break
 		}
@@ -67,13 +78,17 @@ func (r *Runner) purgeShard(ctx context.Context, request protocol.PurgeShardRequ
 	return protocol.PurgeShardResponse{Purged: metadata.NewNeedleSet(shard.ListPurgedNeedles().Clone())}, err
 }
 
+func (p *shardPurge) openHolders() {
+	info := p.shard.GetInfo()
+	p.holders = p.sources.OpenSet(source.Options{
+		Volume: info.Volume, Salt: info.Salt, Priority: p.request.Priority, Holders: p.request.Holders, ReportBadNeedle: p.sources.ReportBadNeedle,
+	})
+	p.holders.UseLowMemory()
+}
+
 // planPurgeBatches divides those of needles that the shard still stores, in the order of their offsets.
-func planPurgeBatches(shard *store.Shard, needles *roaring.Bitmap) (batches []purgeBatch, _ error) {
-	type record struct {
-		index.Extent
-		sequence uint32
-	}
-	var records []record
+func planPurgeBatches(shard *store.Shard, needles *roaring.Bitmap) ([]purgeBatch, error) {
+	var records []purgedRecord
 	needles.RemoveRange(uint64(shard.GetState().End), roaring.MaxRange)
 	for sequence := range roaring.Values(roaring.AndNot(needles, shard.ListPurgedNeedles())) {
 		extent, err := shard.LocateRecord(cluster.Sequence(sequence))
@@ -85,25 +100,34 @@ func planPurgeBatches(shard *store.Shard, needles *roaring.Bitmap) (batches []pu
 		case shard.GetInfo().Form == cluster.ParityFragment:
 			extent = shard.RoundToParityBlocks(extent)
 		}
-		records = append(records, record{extent, sequence})
+		records = append(records, purgedRecord{extent, sequence})
 	}
-	slices.SortStableFunc(records, func(left, right record) int { return cmp.Compare(left.Offset, right.Offset) })
-	for _, next := range records {
-		if len(batches) == 0 || batches[len(batches)-1].byteCount+next.Length > maxPurgeBatchBytes {
-			batches = append(batches, purgeBatch{needles: roaring.New()})
-		}
-		batches[len(batches)-1].addNeedle(next.sequence, next.Extent)
-	}
-	return batches, nil
+	return groupPurgeBatches(records), nil
 }
 
-func (b *purgeBatch) addNeedle(sequence uint32, extent index.Extent) {
-	b.needles.Add(sequence)
-	b.byteCount += extent.Length
-	if last := len(b.extents) - 1; last >= 0 && extent.Offset <= b.extents[last].End() {
-		b.extents[last].Length = max(b.extents[last].End(), extent.End()) - b.extents[last].Offset
+func groupPurgeBatches(records []purgedRecord) (batches []purgeBatch) {
+	slices.SortStableFunc(records, func(left, right purgedRecord) int { return cmp.Compare(left.Offset, right.Offset) })
+	for _, next := range records {
+		start := next.Offset - next.Offset%vfs.DirectAlignment
+		blocks := index.Extent{Offset: start, Length: index.RoundUpToBlock(next.End()) - start}
+		if len(batches) == 0 || batches[len(batches)-1].byteCount+blocks.Length > maxPurgeBatchBytes {
+			batches = append(batches, purgeBatch{needles: roaring.New()})
+		}
+		batches[len(batches)-1].addNeedle(next, blocks)
+	}
+	return batches
+}
+
+func (b *purgeBatch) addNeedle(record purgedRecord, blocks index.Extent) {
+	b.needles.Add(record.sequence)
+	last := len(b.extents) - 1
+	if last >= 0 {
+		blocks.Length -= min(max(index.RoundUpToBlock(b.extents[last].End())-blocks.Offset, 0), blocks.Length)
+	}
+	if b.byteCount += blocks.Length; last >= 0 && record.Offset <= b.extents[last].End() {
+		b.extents[last].Length = max(b.extents[last].End(), record.End()) - b.extents[last].Offset
 	} else {
-		b.extents = append(b.extents, extent)
+		b.extents = append(b.extents, record.Extent)
 	}
 }
 
@@ -134,7 +158,7 @@ func (p shardPurge) purgeBatch(ctx context.Context, batch purgeBatch) (err error
 // encodeParity computes the blocks from verified records, and not as a difference. So it needs neither the old parity nor
 // the purged needles, and also repairs stale parity.
 func (p shardPurge) encodeParity(ctx context.Context, indexes volume.StripeIndexes, batch purgeBatch) (parity []volume.Patch, _ error) {
-	p.holders.UseBlankRecords(roaring.Or(p.shard.ListPurgedNeedles(), batch.needles))
+	p.holders.UseBlankRecords(roaring.FastOr(p.shard.ListPurgedNeedles(), p.blanks, batch.needles))
 	for _, extent := range batch.extents {
 		if err := source.ProduceWindows(ctx, p.holders, indexes, extent, func(offset int64, produced source.Window) error {
 			parity = append(parity, volume.Patch{Offset: offset, Data: slices.Clone(produced[p.shard.GetInfo().Fragment].Bytes)})

@@ -392,3 +392,20 @@ func TestParityReportsADuplicateThatItStillEncodes(t *testing.T) {
 	require.NoError(t, parity.purgeShard(holders, 0))
 	require.Empty(t, findContents())
 }
+
+func TestStaleParityIsPurgedInSeveralBatches(t *testing.T) {
+	c := newTestCluster(t)
+	for range 8 {
+		c.addRecord(4<<20 + 100_000)
+	}
+	holders := c.addStripe(siteA)
+	for _, holder := range slices.Backward(holders[:5]) {
+		require.NoError(t, holder.purgeShard(holders, 0, 2))
+	}
+	survivors := slices.Clone(holders)
+	survivors[3] = nil
+	require.NoError(t, holders[5].purgeShard(survivors))
+	require.Equal(t, holders[4].getShard().GetReport().Purged, holders[5].getShard().GetReport().Purged)
+	survivors[4] = nil
+	require.NoError(t, c.decodeNeedle(holders[5], survivors, 6))
+}

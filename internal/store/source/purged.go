@@ -26,6 +26,21 @@ func (s *Set) ListPurgedNeedles(ctx context.Context, stripe cluster.Stripe) *roa
 	return purged
 }
 
+// ListUnreadableNeedles is ListPurgedNeedles without the needles that a lagging data fragment still has.
+func (s *Set) ListUnreadableNeedles(ctx context.Context, stripe cluster.Stripe) *roaring.Bitmap {
+	unreadable := s.ListPurgedNeedles(ctx, stripe)
+	for shard := range s.iterateFragments(ctx, stripe) {
+		if shard.report.Info.Form == cluster.ParityFragment || unreadable.IsEmpty() {
+			continue
+		}
+		if table, err := shard.loadTable(ctx, int(shard.report.Info.Fragment)); err == nil {
+			stored := roaring.Flip(table.purged, uint64(table.index.GetFirst()), uint64(table.index.GetEnd()))
+			unreadable.AndNot(stored)
+		}
+	}
+	return unreadable
+}
+
 // UseBlankRecords makes each AreaReader produce blank records for purged, without reading them. None may be open.
 func (s *Set) UseBlankRecords(purged *roaring.Bitmap) {
 	s.blanks, s.blankSummary = purged, metadata.NewPurgeSummary(purged)
