@@ -137,7 +137,7 @@ func New(options Options) (*Service, error) {
 		Directory: options.Directory, PeerDirectory: options.PeerDirectory, Objects: s.Objects,
 		VerifyID: s.Routes.VerifyID, FindKey: s.Routes.FindKey, Link: s.Link, Log: s.deleteLog, Tenants: s.Tenants,
 	}
-	s.collector = names.NewCollector(options.Directory, s.deleteGarbage, options.Logger)
+	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
 	s.nameResolver = named.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()

@@ -177,6 +177,8 @@ type TableWrite struct {
 	// GuardKey names the only row that could bind the replaced IDs, if a rollback loses this write and a disk later brings
 	// it back. The IDs that this row has are not collected.
 	GuardKey []byte `cbor:"GuardKey,omitempty"`
+	// GarbageTag, unless empty, queues a row of garbage with that Tag, which names further work for the collector.
+	GarbageTag string `cbor:"GarbageTag,omitempty"`
 	// RequiredVersion is the caller's TableWitness.SharedVersion.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 }

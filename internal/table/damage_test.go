@@ -62,6 +62,7 @@ func TestMemberThatCannotOpenItsTableRejoinsIfTheOthersFormAQuorum(t *testing.T)
 func TestLeaderThatCannotReadItsTableRejoins(t *testing.T) {
 	runWithPair(t, 3, func(t *testing.T, f *fixture) {
 		f.writeNames(7)
+		time.Sleep(outboxTrimDelay) // repeated pushes would fill the cache
 		f.StopSite(cluster.SiteA)
 		var failingMember atomic.Pointer[tabletest.Member]
 		for _, member := range f.Members[cluster.SiteA] {

@@ -53,7 +53,7 @@ func (l *leader) getGarbagePrefix() []byte {
 // newGarbageRow orders the queue by the wall time, on which only the latency of the collection depends.
 func (l *leader) newGarbageRow(request protocol.TableWrite, ids []string) protocol.TableRow {
 	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), uint64(l.options.Clock.GetWallTime().UnixMilli()))
-	return protocol.TableRow{Key: append(key, request.ID.Nonce[:]...), ObjectIDs: ids, Value: request.GuardKey}
+	return protocol.TableRow{Key: append(key, request.ID.Nonce[:]...), Tag: request.GarbageTag, ObjectIDs: ids, Value: request.GuardKey}
 }
 
 // runGarbageQueue measures the delay within the epoch, from when the peer has confirmed a version.
@@ -107,7 +107,7 @@ func (l *leader) readDueGarbage(limit int) (dueRows []protocol.TableRow, _ error
 				break
 			}
 			if row.ObjectIDs, err = omitBoundIDs(view, row); err == nil {
-				dueRows = append(dueRows, protocol.TableRow{Key: row.Key, HashRange: row.HashRange, ObjectIDs: row.ObjectIDs})
+				dueRows = append(dueRows, protocol.TableRow{Key: row.Key, HashRange: row.HashRange, Tag: row.Tag, ObjectIDs: row.ObjectIDs})
 			}
 		}
 		return err

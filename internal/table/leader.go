@@ -72,6 +72,7 @@ func (m *member) leadEpoch(term context.Context, isRolledBack bool) bool {
 	loops.Go(l.runVerification)
 	loops.Go(l.runMaintenance)
 	loops.Go(l.runGarbageQueue)
+	loops.Go(l.runComparison)
 	loops.Wait()
 	return errors.Is(context.Cause(l.lifetime), errRolledBack)
 }

@@ -260,7 +260,7 @@ func newPartID(sequence int) objectid.ID {
 
 // collectGarbage runs a collector in site a, and returns the IDs that it has passed to a delete with the result deleteErr.
 func (f *fixture) collectGarbage(deleteErr error) (deletedIDs []objectid.ID) {
-	collector := names.NewCollector(f.directories[cluster.SiteA], func(_ context.Context, ids []objectid.ID) error {
+	collector := names.NewCollector(f.clients[cluster.SiteA], func(_ context.Context, ids []objectid.ID) error {
 		deletedIDs = append(deletedIDs, ids...)
 		return deleteErr
 	}, slog.New(slog.DiscardHandler))

@@ -28,7 +28,7 @@ const (
 
 var (
 	errNoLeader   = errcode.Errorf(errcode.Unavailable, "the name table has no leader")
-	errNotMerged  = errcode.Errorf(errcode.Unavailable, "the name table is new or was rolled back, and has not merged the other site's names yet")
+	errNotMerged  = protocol.ErrTableNotMerged
 	errUnverified = errcode.Errorf(errcode.Unavailable, "the name table is checking whether it was rolled back")
 	errRolledBack = errors.New("the name table was rolled back")
 )

@@ -145,7 +145,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 	if isGrowing && !request.IsExclusive && (l.isFull() || l.isPeerFull.Load()) {
 		return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{IsTableFull: true}}, nil
 	}
-	if replacedIDs = slices.DeleteFunc(replacedIDs, func(id string) bool { return isBound[id] }); len(replacedIDs) > 0 {
+	if replacedIDs = slices.DeleteFunc(replacedIDs, func(id string) bool { return isBound[id] }); len(replacedIDs) > 0 || request.GarbageTag != "" {
 		replaceRow(protocol.TableRow{}, l.newGarbageRow(request, replacedIDs))
 	}
 	return write, nil

@@ -5,8 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -41,7 +43,29 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	require.Equal(t, 200, listing.status)
 	knownbug.ExpectFailure(t, "listing-shows-taken-down-key", func(t require.TestingT) { require.NotContains(t, listing.body, "videos/1.mp4") })
 	f.cluster.SetLinkCut([2]bool{})
+	f.sendSigned("PUT", "/copy", "", "X-Amz-Copy-Source", "takedown/videos/1.mp4").requireResult(404, "NoSuchKey")
 	takeDownUntil(",never_issued,") // follows the run that deletes the key
 	require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
 	require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<KeyCount>0</KeyCount>")
+}
+
+func checkS3DeletedPart(t *testing.T, f *s3Fixture) {
+	upload, err := f.sites[0].CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")})
+	require.NoError(t, err)
+	path := "/key?uploadId=" + *upload.UploadId
+	etag := f.sendSigned("PUT", path+"&partNumber=1", "text").requireResult(200, "").header.Get("ETag")
+	table := f.cluster.NewNameClient(cluster.SiteB)
+	bucket, err := table.GetBucket(t.Context(), *f.bucket)
+	require.NoError(t, err)
+	parts, _, err := table.ListParts(t.Context(), bucket, "key", *upload.UploadId, 0, 1)
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the part is taken down through the gateway of the completion", func() error {
+		_, err := f.cluster.GetShell().TryCommand("admin", "takedown", parts[0].ID.String(), "--url", f.urls[1])
+		return err
+	})
+	completion := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+	f.sendSigned("POST", path, completion).requireResult(400, "InvalidPart")
+	f.sendSigned("PUT", path+"&partNumber=1", "text").requireResult(200, "")
+	require.Contains(t, f.sendSigned("POST", path, completion).body, "<CompleteMultipartUploadResult")
+	require.Equal(t, "text", f.getText("key"))
 }

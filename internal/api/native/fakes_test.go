@@ -194,6 +194,7 @@ type fakeDirectory struct {
 	// followed is what FollowRoutes sends, once. current is what LookupNeedle answers.
 	followed, current cluster.Route
 	deleteBatches     [][]cluster.NeedleKey
+	deleteRequests    []metadata.DeleteRequest
 	deleteFailure     error
 	copyLinks         []metadata.CopyLink
 	hasMorePages      bool
@@ -261,6 +262,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 		d.withLock(func() {
 			if err = d.deleteFailure; err == nil {
 				d.copyLinks = append(d.copyLinks, request.CopyLinks...)
+				d.deleteRequests = append(d.deleteRequests, request.Requests...)
 				d.deleteBatches = append(d.deleteBatches, request.Needles)
 				for _, key := range request.Needles {
 					deleteEverywhere(key)

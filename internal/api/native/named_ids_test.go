@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/trash"
@@ -25,6 +28,26 @@ func TestObjectOfANameIsNeitherReadNorDeletedByItsID(t *testing.T) {
 	require.False(t, f.isAppendDeleted(0))
 	require.NoError(t, f.Trash.DeleteObjects(t.Context(), trash.DeleteRequest{IDs: []string{id.String()}, IsUnbound: true})[0])
 	require.True(t, f.isAppendDeleted(0))
+	directory := f.directories[cluster.SiteA]
+	directory.withLock(func() {
+		require.Len(t, directory.deleteRequests, 1)
+		require.Empty(t, directory.deleteRequests[0].IDs, "the delete history omits named IDs")
+	})
+}
+
+func TestStoredObjectsAreConfirmedOnlyIfEachSiteHasThem(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{})
+	for name, stores := range map[string][]*fakeStore{"own": f.stores[:], "other": {f.remoteStore}} {
+		ids := []objectid.ID{f.uploadObject(10).id, f.uploadObject(manifest.PartSize + 1).id}
+		waittest.WaitUntil(t, "both sites confirm the objects", func() bool { return f.Objects.ConfirmObjects(t.Context(), ids) == nil })
+		for _, store := range stores {
+			store.records.Clear()
+		}
+		for _, id := range ids {
+			require.Equal(t, errcode.Unavailable, errcode.GetCode(f.Objects.ConfirmObjects(t.Context(), []objectid.ID{id})), "without the %s site", name)
+		}
+	}
 }
 
 func TestNamedObjectIsDiscardedOnlyAfterARefusalOfTheTable(t *testing.T) {

@@ -35,7 +35,10 @@ func (r *request) loadCopySource() (source names.Object, isDestination bool, _ e
 		return source, false, err
 	}
 	read := request{API: r.API, ctx: r.ctx, credential: r.credential, bucketName: bucketName, key: key, route: &route{mayBePublic: true}}
-	if source, err = read.loadObject(); err == nil && r.evaluateReadConditions(headerCopySource+"-", source) != fasthttp.StatusOK {
+	if source, err = read.loadObject(); err == nil {
+		err = r.named.CheckContent(r.ctx, bucketName, source)
+	}
+	if err == nil && r.evaluateReadConditions(headerCopySource+"-", source) != fasthttp.StatusOK {
 		err = errPreconditionFailed
 	}
 	return source, bucketName == r.bucketName && key == r.key, err
@@ -61,10 +64,11 @@ func (r *request) copyObject() error {
 	default:
 		metadata = attributes(source.Attributes).selectMetadata()
 	}
-	// A change of metadata must not undo an overwrite or a delete that is acknowledged during the copy.
-	isGuarded := isDestination && condition == names.Condition{}
-	if isGuarded {
-		condition.IfETag = source.ETag
+	isGuarded := isDestination && condition.IfETag == ""
+	if isDestination {
+		if condition, err = guardSelfCopy(condition, source); err != nil {
+			return r.explainWriteError(err)
+		}
 	}
 	reader := r.server.Objects.NewContentReader(r.ctx, source.IDs...)
 	defer reader.Close()
@@ -76,6 +80,15 @@ func (r *request) copyObject() error {
 		return newError(fasthttp.StatusConflict, "ConditionalRequestConflict", "the object was replaced during its copy")
 	}
 	return err
+}
+
+// guardSelfCopy returns the condition of a copy onto its source, which must not undo an overwrite or a delete that is
+// acknowledged meanwhile. It fails if the source contradicts requested.
+func guardSelfCopy(requested names.Condition, source names.Object) (names.Condition, error) {
+	if requested.IfAbsent || requested.IfETag != "" && requested.IfETag != source.ETag {
+		return requested, names.ErrPreconditionFailed
+	}
+	return names.NewUnchangedCondition(source), nil
 }
 
 func (r *request) copyPart() error {

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
@@ -115,9 +116,27 @@ func (r *request) assembleObject(requested []requestedPart, etag string, expecte
 	if err != nil {
 		return object, err
 	}
+	if err := r.confirmParts(parts); err != nil {
+		return object, err
+	}
 	stored := attributes(upload.Attributes).selectMetadata().appendChecksum(combined).appendField(attributeUploadID, upload.ID)
 	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, ModifiedAt: r.server.Objects.ExpiryClock.GetCorrectedTime()}
 	return object, r.named.CompleteUpload(r.ctx, r.bucket, upload.ID, object, parts, condition)
+}
+
+// confirmParts checks the bytes, because a part's row outlasts a takedown, a substitution and, in a backup, its garbage.
+func (r *request) confirmParts(parts []names.Part) error {
+	var ids []objectid.ID
+	for _, part := range parts {
+		if part.ID.Size > 0 {
+			ids = append(ids, part.ID)
+		}
+	}
+	err := r.server.Objects.ConfirmObjects(r.ctx, ids)
+	if errors.Is(err, errcode.ErrDeleted) {
+		return newBadRequest("InvalidPart", "the content of a listed part is deleted; upload the parts again")
+	}
+	return err
 }
 
 func selectParts(uploaded []names.Part, requested []requestedPart) (parts []names.Part, size int64, _ error) {

@@ -18,49 +18,68 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-func TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1)
-		client := tabletest.NewClients(pair)[cluster.SiteA]
-		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
-		require.NoError(t, err)
-		const writeCount = 40
-		for index := range writeCount { // the client learns the bases of both groups
-			require.NoError(t, client.DeleteObject(t.Context(), bucket, fmt.Sprint(index), names.Condition{}))
-		}
-		var discardedSequences sync.Map
-		resolver := named.NewResolver(client, func(_ context.Context, id objectid.ID) { discardedSequences.Store(id.Needle.Sequence, true) }, slog.New(slog.DiscardHandler))
-		go resolver.Run(t.Context())
+// stageFailedWrites passes writes of unknown outcome to a resolver, whose process may restart before it runs.
+// It returns a check that exactly the objects without a name are discarded.
+func stageFailedWrites(t *testing.T, restartsResolver bool) (requireExactDiscards func(require.TestingT)) {
+	pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1)
+	client := tabletest.NewClients(pair)[cluster.SiteA]
+	bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
+	require.NoError(t, err)
+	const writeCount = 40
+	for index := range writeCount { // the client learns the bases of both groups
+		require.NoError(t, client.DeleteObject(t.Context(), bucket, fmt.Sprint(index), names.Condition{}))
+	}
+	var discardedSequences sync.Map
+	newResolver := func() *named.Resolver {
+		return named.NewResolver(client, func(_ context.Context, id objectid.ID) { discardedSequences.Store(id.Needle.Sequence, true) }, slog.New(slog.DiscardHandler))
+	}
+	resolver := newResolver()
 
-		// The writes whose home is site a commit there, and the others reach no leader.
-		pair.StopSite(cluster.SiteB)
-		var writes sync.WaitGroup
-		for index := range cluster.Sequence(writeCount) {
-			writes.Go(func() {
-				id := objectid.ID{Needle: cluster.NeedleKey{Volume: 1, Sequence: index}, Size: 1, MediaCode: 1}
-				err := client.PutObject(t.Context(), bucket, names.Object{Name: fmt.Sprint(int(index)), IDs: []objectid.ID{id}}, names.Condition{})
-				if pending, isPending := errors.AsType[*names.PendingWriteError](err); isPending {
-					resolver.AddBinding(id, pending)
-				}
-			})
-		}
-		writes.Wait()
-		pair.StartSite(cluster.SiteB)
-		time.Sleep(time.Minute)
-
-		boundCount := 0
-		for index := range cluster.Sequence(writeCount) {
-			_, _, err := client.GetObject(t.Context(), bucket.Name, fmt.Sprint(int(index)))
-			if _, isDiscarded := discardedSequences.Load(index); isDiscarded {
-				require.ErrorIs(t, err, names.ErrObjectNotFound)
-			} else {
-				require.NoError(t, err)
-				boundCount++
+	// The writes whose home is site a commit there, and the others reach no leader.
+	pair.StopSite(cluster.SiteB)
+	var writes sync.WaitGroup
+	for index := range cluster.Sequence(writeCount) {
+		writes.Go(func() {
+			id := objectid.ID{Needle: cluster.NeedleKey{Volume: 1, Sequence: index}, Size: 1, MediaCode: 1}
+			err := client.PutObject(t.Context(), bucket, names.Object{Name: fmt.Sprint(int(index)), IDs: []objectid.ID{id}}, names.Condition{})
+			if pending, isPending := errors.AsType[*names.PendingWriteError](err); isPending {
+				resolver.AddBinding(id, pending)
 			}
+		})
+	}
+	writes.Wait()
+	if restartsResolver {
+		resolver = newResolver()
+	}
+	go resolver.Run(t.Context())
+	time.Sleep(10 * time.Second)
+	pair.StartSite(cluster.SiteB)
+	time.Sleep(time.Minute)
+
+	var unbound, discarded []cluster.Sequence
+	for index := range cluster.Sequence(writeCount) {
+		if _, _, err := client.GetObject(t.Context(), bucket.Name, fmt.Sprint(int(index))); err != nil {
+			require.ErrorIs(t, err, names.ErrObjectNotFound)
+			unbound = append(unbound, index)
 		}
-		require.NotContains(t, []int{0, writeCount}, boundCount)
+		if _, isDiscarded := discardedSequences.Load(index); isDiscarded {
+			discarded = append(discarded, index)
+		}
+	}
+	require.NotContains(t, []int{0, writeCount}, len(unbound))
+	return func(t require.TestingT) { require.Equal(t, unbound, discarded) }
+}
+
+func TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, false)(t) })
+}
+
+func TestUnboundObjectIsDiscardedAfterARestartOfItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "unbound-s3-object-outlives-delete", stageFailedWrites(t, true))
 	})
 }

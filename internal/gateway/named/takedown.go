@@ -70,11 +70,7 @@ func (t Trash) takeDownName(ctx context.Context, text string) (protocol.ObjectOu
 			return outcome, nil
 		}
 	}
-	// An overwrite with the same content has the same ETag, but other IDs.
-	condition := names.Condition{IfETag: object.ETag}
-	if len(ids) > 0 {
-		condition.IfID = object.IDs[0]
-	}
+	condition := names.NewUnchangedCondition(object)
 	err = t.Names.RunWrite(ctx, func(ctx context.Context) error { return t.Names.DeleteObject(ctx, bucket, name, condition) })
 	if err == nil || errors.Is(err, names.ErrObjectNotFound) {
 		outcome.State, outcome.Detail = protocol.ObjectDeleted, strings.Join(ids, " ")

@@ -5,6 +5,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -31,13 +32,19 @@ func decodeBucket(name string, row protocol.TableRow) (Bucket, error) {
 
 // replaceBucketRow returns false unless the row has revision, which is empty for an absent row.
 func (c *Client) replaceBucketRow(ctx context.Context, revision string, row protocol.TableRow) (bool, error) {
+	return c.commitBucketWrite(ctx, newBucketWrite(revision, row))
+}
+
+func newBucketWrite(revision string, row protocol.TableRow) protocol.TableWrite {
 	condition := protocol.TableCondition{Kind: protocol.TagEquals, Key: row.Key, Tag: revision}
 	if revision == "" {
 		condition.Kind = protocol.RowIsAbsent
 	}
-	failedCondition, err := c.writeRows(ctx, protocol.TableWrite{
-		Hash: protocol.HashTableKey(row.Key), Conditions: []protocol.TableCondition{condition}, Rows: []protocol.TableRow{row},
-	})
+	return protocol.TableWrite{Hash: protocol.HashTableKey(row.Key), Conditions: []protocol.TableCondition{condition}, Rows: []protocol.TableRow{row}}
+}
+
+func (c *Client) commitBucketWrite(ctx context.Context, write protocol.TableWrite) (bool, error) {
+	failedCondition, err := c.writeRows(ctx, write)
 	return err == nil && failedCondition == 0, err
 }
 
@@ -145,12 +152,30 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket Bucket) error {
 				return err
 			}
 		}
-		if isDeleted, err := c.replaceBucketRow(ctx, revision, protocol.TableRow{Key: makeBucketKey(bucket.Name), IsDeleted: true}); err != nil {
+		deletion := newBucketWrite(revision, protocol.TableRow{Key: makeBucketKey(bucket.Name), IsDeleted: true})
+		deletion.GarbageTag = fmt.Sprintf(deletedBucketFormat, current.ID, current.Name)
+		if isDeleted, err := c.commitBucketWrite(ctx, deletion); err != nil {
 			return err
 		} else if isDeleted {
 			return c.abortAllUploads(ctx, current)
 		}
 	}
+}
+
+// deletedBucketFormat is that of the protocol.TableWrite.GarbageTag of a bucket's deletion: its ID and its name.
+const deletedBucketFormat = "%x %q"
+
+// abortOrphanedUploads finishes a DeleteBucket that may have been interrupted. A restored backup can have both its
+// garbageTag and the bucket.
+func (c *Client) abortOrphanedUploads(ctx context.Context, garbageTag string) error {
+	var bucket Bucket
+	if _, err := fmt.Sscanf(garbageTag, deletedBucketFormat, &bucket.ID, &bucket.Name); err != nil {
+		return fmt.Errorf("a row of the garbage queue has the tag %q: %w", garbageTag, err)
+	}
+	if _, _, err := c.refreshBucket(ctx, bucket); !errors.Is(err, ErrBucketNotFound) {
+		return err
+	}
+	return c.abortAllUploads(ctx, bucket)
 }
 
 func (c *Client) checkBucketEmpty(ctx context.Context, bucket Bucket) error {

@@ -24,6 +24,8 @@ const (
 	roundDelay = 100 * time.Millisecond
 	// RemoteReadDelay is how long a read stays within the site. It outlasts a transfer of leadership.
 	RemoteReadDelay = 500 * time.Millisecond
+	// refusedReadTimeout ends a read that only the other site could serve. It is below the balancers' 3 s.
+	refusedReadTimeout = 2 * time.Second
 )
 
 // group locates the members of one Raft group.
@@ -87,9 +89,15 @@ func (r *memberRotation) getRetryDelay(isCallPending bool) time.Duration {
 	return roundDelay/2 + rand.N(roundDelay)
 }
 
+// needsOtherSite reports whether a group's refusal lasts until it has the other site's rows.
+func needsOtherSite(err error) bool {
+	refusal, isCoded := errors.AsType[*errcode.Error](err)
+	return isCoded && (refusal.Code == errcode.NamesLost || refusal.Message == protocol.ErrTableNotMerged.Error())
+}
+
 // callGroup calls members until one gives an answer that another could not improve, or ctx ends. isOnlyAttempt means
 // that no other member can have executed the request.
-func callGroup[Request, Response any](ctx context.Context, plan callPlan, method protocol.Method[Request, Response], request Request) (_ Response, isOnlyAttempt bool, _ error) {
+func callGroup[Request, Response any](ctx context.Context, plan callPlan, method protocol.Method[Request, Response], request Request) (none Response, isOnlyAttempt bool, _ error) {
 	type outcome struct {
 		endpoint cluster.Endpoint
 		response Response
@@ -136,6 +144,10 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 	var fallback *memberRotation
 	var lastErr error
 	var lossErrBySite [2]error
+	var refusalTimeout <-chan time.Time
+	describeFailure := func(cause error) error {
+		return fmt.Errorf("%s: no member of the name table answered: %w", method.Name, errors.Join(cause, cmp.Or(cmp.Or(lossErrBySite[:]...), lastErr)))
+	}
 	for needsToken, hasUnknownOutcome := plan.policy != nil, false; ; {
 		select {
 		case <-timer.C:
@@ -167,14 +179,18 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 				result.recordSuccess()
 				return result.response, !hasUnknownOutcome && len(pending) == 0, result.err
 			}
+			if refusalTimeout == nil && plan.fallback != nil && result.endpoint.Site == plan.group.members.Site && needsOtherSite(result.err) {
+				refusalTimeout = time.After(refusedReadTimeout - time.Since(startedAt))
+			}
 			if lastErr == nil || code != errcode.NotLeader {
 				lastErr = result.err
 			}
 			needsToken, hasUnknownOutcome = false, hasUnknownOutcome || code != errcode.NotLeader
 			timer.Reset(rotation.getRetryDelay(len(pending) > 0))
+		case <-refusalTimeout:
+			return none, false, describeFailure(nil)
 		case <-ctx.Done():
-			var none Response
-			return none, false, fmt.Errorf("%s: no member of the name table answered: %w", method.Name, errors.Join(context.Cause(ctx), cmp.Or(cmp.Or(lossErrBySite[:]...), lastErr)))
+			return none, false, describeFailure(context.Cause(ctx))
 		}
 	}
 }

@@ -19,15 +19,16 @@ const (
 
 // Collector deletes the objects of the garbage queue, when the response to a heartbeat asks for that.
 type Collector struct {
+	table         *Client
 	directory     *rpc.DirectoryClient
 	deleteObjects func(context.Context, []objectid.ID) error
 	logger        *slog.Logger
 	signal        wakeup.Signal
 }
 
-// NewCollector takes the directory of the gateway's site. deleteObjects returns nil once both sites have the tombstones.
-func NewCollector(directory *rpc.DirectoryClient, deleteObjects func(context.Context, []objectid.ID) error, logger *slog.Logger) *Collector {
-	return &Collector{directory: directory, deleteObjects: deleteObjects, logger: logger, signal: wakeup.NewSignal()}
+// NewCollector takes a client of one pair. deleteObjects returns nil once both sites have the tombstones.
+func NewCollector(table *Client, deleteObjects func(context.Context, []objectid.ID) error, logger *slog.Logger) *Collector {
+	return &Collector{table: table, directory: table.pairs[0].groups[table.site].members, deleteObjects: deleteObjects, logger: logger, signal: wakeup.NewSignal()}
 }
 
 // HandleHeartbeat does not block.
@@ -61,6 +62,9 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 	var ids []objectid.ID
 	for _, row := range rows {
 		rowIDs, err := parseObjectIDs(row)
+		if err == nil && row.Tag != "" {
+			err = c.table.abortOrphanedUploads(ctx, row.Tag)
+		}
 		if err != nil {
 			return 0, err
 		}

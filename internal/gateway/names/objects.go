@@ -32,6 +32,15 @@ func (t *transaction) addCondition(condition protocol.TableCondition, failure er
 	t.Conditions, t.failures = append(t.Conditions, condition), append(t.failures, failure)
 }
 
+// NewUnchangedCondition holds while the name has object. An overwrite with the same content has its ETag, but other IDs.
+func NewUnchangedCondition(object Object) Condition {
+	condition := Condition{IfETag: object.ETag}
+	if len(object.IDs) > 0 {
+		condition.IfID = object.IDs[0]
+	}
+	return condition
+}
+
 func (t *transaction) addObjectCondition(key []byte, condition Condition) {
 	if condition.IfPresent || condition.IfETag != "" {
 		t.addCondition(protocol.TableCondition{Kind: protocol.RowExists, Key: key}, ErrObjectNotFound)

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** 17 bytes and one outbox entry for each election, from cluster version 5 on. A snapshot from before a rebuild under version 4 now gives 503 until `accept-name-loss`, although nothing is lost.
 
 **Test.** `TestCurrentDisksEndALossInBothSites`, and the simulator's kind `returning-disks`.
+
+The leaders now also compare their rows in the background, and repair a difference whatever its cause: `TestComparisonRepairsRowsThatNoMarkReveals`.

@@ -1,0 +1,57 @@
+package table_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+func TestReadEndsEarlyIfOnlyTheUnreachableSiteCouldServeIt(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		f.StopSite(cluster.SiteB)
+		// The nodes' mark reveals a rollback, so the group waits for a merge.
+		witness := f.getNodeWitness(cluster.SiteA)
+		witness.Mark.Epoch++
+		f.Members[cluster.SiteA][0].ExchangeWitness(witness)
+		time.Sleep(5 * time.Second)
+		startedAt := time.Now()
+		_, err := f.clients[cluster.SiteA].GetBucket(t.Context(), f.bucket.Name)
+		require.ErrorContains(t, err, "has not merged")
+		require.LessOrEqual(t, time.Since(startedAt), 2*time.Second)
+	})
+}
+
+func TestReadDoesNotMissWhatAnEarlierReadReturned(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		readIDs := func(site cluster.Site) ([]string, error) {
+			response, err := rpc.CallDirectory(t.Context(), f.directories[site], protocol.ReadTable, protocol.TableRead{Ranges: protocol.AllHashRanges, Keys: [][]byte{[]byte("key")}})
+			if err != nil {
+				return nil, err
+			}
+			return response.Rows[0].ObjectIDs, nil
+		}
+		base := f.writeInSiteA(protocol.WriteBase{}, protocol.TableWrite{})
+		f.writeInSiteA(base, newBinding("key", newPartID(1)))
+		f.StopSite(cluster.SiteB)
+		f.writeInSiteA(base, newBinding("key", newPartID(2)))
+		firstIDs, firstErr := readIDs(cluster.SiteA)
+		f.StopSite(cluster.SiteA)
+		f.StartSite(cluster.SiteB)
+		_, err := rpc.CallDirectory(t.Context(), f.directories[cluster.SiteB], protocol.ConfirmDisks, protocol.Empty{})
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		secondIDs, secondErr := readIDs(cluster.SiteB)
+		require.NoError(t, secondErr)
+		knownbug.ExpectFailure(t, "s3-read-misses-earlier-read", func(t require.TestingT) {
+			if firstErr == nil { // a refusal is correct too
+				require.Equal(t, firstIDs, secondIDs)
+			}
+		})
+	})
+}
