@@ -60,7 +60,7 @@ func checkS3DeletedPart(t *testing.T, f *s3Fixture) {
 	parts, _, err := table.ListParts(t.Context(), bucket, "key", *upload.UploadId, 0, 1)
 	require.NoError(t, err)
 	harness.WaitUntil(t, "the part is taken down through the gateway of the completion", func() error {
-		_, err := f.cluster.GetShell().TryCommand("admin", "takedown", parts[0].ID.String(), "--url", f.urls[1])
+		_, err := f.cluster.GetShell().TryCommand("admin", "takedown", parts[0].ID.String(), "--url", f.urls[1], "--token", f.cluster.GetDescription().AdminToken)
 		return err
 	})
 	completion := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
