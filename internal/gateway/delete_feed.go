@@ -23,5 +23,9 @@ func (s *Service) ReadDeleteFeed(ctx context.Context, grant auth.Grant, cursor s
 	}
 	ctx, cancel := context.WithTimeout(ctx, deleteFeedTimeout)
 	defer cancel()
-	return rpc.CallDirectory(ctx, s.Directory, protocol.ReadDeleteFeed, request)
+	page, err := rpc.CallDirectory(ctx, s.Directory, protocol.ReadDeleteFeed, request)
+	if errcode.GetCode(err) == errcode.LinkDown && s.Link.CheckLink() == nil { // this site is late, or the other has lost the cursor's records
+		return rpc.CallDirectory(ctx, s.Trash.PeerDirectory, protocol.ReadDeleteFeed, request)
+	}
+	return page, err
 }

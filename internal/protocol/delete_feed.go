@@ -3,7 +3,7 @@ package protocol
 import "github.com/mipic/haystore/internal/cluster"
 
 // ReadDeleteFeed returns the deletes after a cursor. It fails with errcode.Conflict if it might skip one, and with
-// errcode.Invalid for a cursor that the cluster has not issued.
+// errcode.Invalid for a cursor that the cluster has not issued. errcode.LinkDown means that only the other site can answer.
 var ReadDeleteFeed = NewDirectoryMethod[DeleteFeedRequest, DeleteFeedPage]("ReadDeleteFeed", AllowNodes|LeaderOnly)
 
 // LatestFeedCursor starts after all committed deletes.

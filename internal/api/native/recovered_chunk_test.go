@@ -42,4 +42,5 @@ func TestRecoveredObjectInheritsTheLinkToUnknownChunks(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, protocol.ObjectRecovered, outcomes[0].State, outcomes[0].Detail)
 	waittest.WaitUntil(t, "the recovered object is linked to an unknown chunk", f.hasUnknownChunkLink)
+	require.Len(t, f.directories[0].listCopyLinks(original.Needle), 1, "the original is linked to the recovered object")
 }

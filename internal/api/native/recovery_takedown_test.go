@@ -58,6 +58,7 @@ func TestRecoveryDiscardsItsObjectAfterAConcurrentTakedown(t *testing.T) {
 			require.NoError(t, err)
 			require.NotEqual(t, original.Needle, discarded.Needle)
 			waittest.WaitUntil(t, "the new object is deleted", func() bool { return f.directories[0].tombstones.hasNeedle(discarded.Needle) })
+			require.True(t, f.isUnacknowledged(1), "the record finds it if the links are not committed")
 		})
 	}
 }

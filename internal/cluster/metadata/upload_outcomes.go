@@ -89,4 +89,6 @@ type Duplicate struct {
 	Needle cluster.NeedleKey `cbor:"Needle"`
 	// Winner is zero if the record can prove nothing about Needle.
 	Winner cluster.NeedleKey `cbor:"Winner,omitzero"`
+	// NeedsRequest is set if Winner may be unacknowledged. Its tombstone then counts only with a client's request in the delete history.
+	NeedsRequest bool `cbor:"NeedsRequest,omitempty" since:"5"`
 }

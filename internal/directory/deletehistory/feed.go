@@ -1,6 +1,7 @@
 package deletehistory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -17,6 +18,8 @@ const feedPageIDCount = 2000
 
 var errFeedGap = errcode.Errorf(errcode.Conflict, "deletes after the cursor may be missing, because of a restore, a rollback, a rebuild or the limits of the delete history; "+
 	"get a new cursor with cursor="+protocol.LatestFeedCursor+", then purge everything")
+
+var errFeedLate = errcode.Errorf(errcode.LinkDown, "the cursor is ahead of the deletes that this site has received from the other")
 
 // ReadFeed serves protocol.ReadDeleteFeed.
 func (s Service) ReadFeed(ctx context.Context, request protocol.DeleteFeedRequest) (page protocol.DeleteFeedPage, err error) {
@@ -57,12 +60,17 @@ func ReadFeedPage(view state.View, request protocol.DeleteFeedRequest) (protocol
 			err = errFeedGap
 		}
 	}
+	var lateErr error
 	for site, head := range summary.FeedHeads {
-		if err == nil {
-			err = r.readSite(cluster.Site(site), &cursor.Sites[site], head)
+		switch position := &cursor.Sites[site]; {
+		case err != nil:
+		case cluster.Site(site) != meta.Incarnation.GetSite() && position.Last.Sequence > head.Sequence && !position.coversHead(head):
+			lateErr = errFeedLate // only the other site can tell whether the cursor is on its branch
+		default:
+			err = r.readSite(cluster.Site(site), position, head)
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, lateErr); err != nil {
 		return protocol.DeleteFeedPage{}, err
 	}
 	// The second key is the first that was imported, so a site that this one has replaced has it too.

@@ -24,8 +24,10 @@ type feedFixture struct {
 	sites       [2]*statetest.Machine
 	key         cluster.Key
 	deleteCount int
-	keySeed     byte
-	request     protocol.DeleteFeedRequest
+	// forwardCount counts the pages for which a late site asked the other.
+	forwardCount int
+	keySeed      byte
+	request      protocol.DeleteFeedRequest
 }
 
 func newFeedFixture(t *testing.T) *feedFixture {
@@ -67,6 +69,10 @@ func (f *feedFixture) rebuildSite(site int) {
 func (f *feedFixture) readFeed(site int) (ids []string, hasGap bool) {
 	for {
 		page, err := ReadFeedPage(f.sites[site].View, f.request)
+		if errcode.GetCode(err) == errcode.LinkDown { // as a gateway does
+			page, err = ReadFeedPage(f.sites[1-site].View, f.request)
+			f.forwardCount++
+		}
 		if errcode.GetCode(err) == errcode.Conflict {
 			return ids, true
 		}
@@ -150,9 +156,6 @@ func TestSimulatedFeedNeverSkipsADelete(t *testing.T) {
 						sites[1-site] = sites[1-site] || sites[site]
 					}
 				case step < 11:
-					if !hasLosses { // a site that lags by two epochs reports a gap
-						f.sites[site].SendOutbox(f.sites[1-site])
-					}
 					f.sites[site].MustApply(state.NewBeginEpoch())
 				case step < 12 && hasLosses:
 					f.trimHistory(site, random.Int64N(500))
@@ -162,7 +165,11 @@ func TestSimulatedFeedNeverSkipsADelete(t *testing.T) {
 						sites[site] = sites[1-site]
 					}
 				default:
+					forwardCount := f.forwardCount
 					ids, hasGap := f.readFeed(site)
+					if f.forwardCount != forwardCount {
+						site = 1 - site
+					}
 					for _, id := range ids {
 						delete(undelivered, id)
 					}
@@ -178,4 +185,18 @@ func TestSimulatedFeedNeverSkipsADelete(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLateSiteReportsNoGapAfterAnElection(t *testing.T) {
+	f := newFeedFixture(t)
+	f.deleteObjects(0, 1, 0)
+	f.sites[0].SendOutbox(f.sites[1])
+	f.sites[0].MustApply(state.NewBeginEpoch())
+	f.deleteObjects(0, 1, 0)
+	f.request.Cursor = protocol.LatestFeedCursor
+	f.requireFeed(0)
+	_, err := ReadFeedPage(f.sites[1].View, f.request)
+	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
+	f.sites[0].SendOutbox(f.sites[1])
+	f.requireFeed(1, f.deleteObjects(1, 1, 0)...)
 }

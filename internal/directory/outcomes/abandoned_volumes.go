@@ -22,7 +22,7 @@ import (
 
 const (
 	maxConcurrentVolumes = 16
-	// maxRestoredTail bounds the needles that are read of an earlier incarnation's volume, whose count may be a backup's.
+	// maxRestoredTail bounds the needles that are read of a volume that the directories had lost, together with its count.
 	maxRestoredTail = 1024
 )
 
@@ -65,7 +65,7 @@ func (r *Recorder) settleVolume(ctx context.Context, id cluster.VolumeID) error 
 	request.Volume, request.Start = volume.VolumeSyncRecord, volume.SettledCount
 	request.Volume.AcceptedLoss = volume.AcceptedLoss.Union(deleted) // is read unless it is erased
 	request.Volume.Unanswered = 0                                    // a later pass reads the needles of a longer write replica
-	if id.GetIncarnation() != r.State.GetMeta().Incarnation {
+	if id.GetIncarnation() != r.State.GetMeta().Incarnation && volume.Volume.WriterProcess == 0 {
 		request.Start = max(request.Start, volume.FinalLength-min(volume.FinalLength, maxRestoredTail))
 	}
 	if request.Start < volume.FinalLength { // write replicas differ in their last needles

@@ -51,7 +51,7 @@ func (r *Recorder) findWinners(ctx context.Context) error {
 	return err
 }
 
-// verifyWinners omits the duplicates whose Winner is not settled yet, and clears each Winner that may be unacknowledged. Its
+// verifyWinners omits the duplicates whose Winner is not settled yet, and sets NeedsRequest if it may be unacknowledged. Its
 // gateway may have revoked that one, so its tombstone is no proof of a client's delete.
 func verifyWinners(view state.View, needles []metadata.UnacknowledgedNeedle, duplicates []metadata.Duplicate) (verified []metadata.Duplicate, _ error) {
 	meta, err := view.GetMeta()
@@ -76,14 +76,17 @@ func verifyWinners(view state.View, needles []metadata.UnacknowledgedNeedle, dup
 		})
 		switch incarnation := duplicate.Winner.Volume.GetIncarnation(); {
 		case duplicate.Winner == cluster.NeedleKey{}:
-		case isRecorded, volume != nil && volume.IsExpired():
+		case volume != nil && volume.IsExpired():
 			duplicate.Winner = cluster.NeedleKey{}
-		case incarnation != meta.Incarnation && incarnation != meta.Peer: // a restore or a rollback may have lost the record
-			duplicate.Winner = cluster.NeedleKey{}
+		case isRecorded, incarnation != meta.Incarnation && incarnation != meta.Peer: // a restore or a rollback may have lost the record
+			duplicate.NeedsRequest = true
 		case volume == nil || volume.SettledCount <= duplicate.Winner.Sequence:
 			continue
-		case volume.ReportedCount <= duplicate.Winner.Sequence:
-			duplicate.Winner = cluster.NeedleKey{}
+		default:
+			duplicate.NeedsRequest = volume.ReportedCount <= duplicate.Winner.Sequence
+		}
+		if duplicate.NeedsRequest && meta.ClusterVersion < cluster.Version5 { // an older member would ignore the field
+			duplicate = metadata.Duplicate{Needle: duplicate.Needle}
 		}
 		verified = append(verified, duplicate)
 	}
@@ -111,17 +114,24 @@ func (r *Recorder) discardDuplicates(ctx context.Context) error {
 		duplicates, next, err := view.ListDuplicates(r.nextDuplicate, pageSize)
 		r.nextDuplicate = next
 		garbage := garbageCache{}
+		var unproven []metadata.Duplicate
 		for _, duplicate := range duplicates {
 			tombstones, winnerErr := view.GetTombstones(duplicate.Winner.Volume, 0)
 			hasEnded, needleErr := garbage.isGarbage(view, duplicate.Needle)
 			if err = errors.Join(err, winnerErr, needleErr); !hasEnded && tombstones.Contains(uint32(duplicate.Winner.Sequence)) {
-				discards, hasEnded = append(discards, duplicate.Needle), true
+				if hasEnded = true; !duplicate.NeedsRequest {
+					discards = append(discards, duplicate.Needle)
+				} else if !tombstones.Contains(uint32(duplicate.Winner.GetDiscardMark().Sequence)) {
+					unproven = append(unproven, duplicate)
+				}
 			}
 			if hasEnded {
 				ended = append(ended, metadata.Duplicate{Needle: duplicate.Needle})
 			}
 		}
-		return err
+		proven, historyErr := selectRequestedDuplicates(view, unproven)
+		discards = append(discards, proven...)
+		return errors.Join(err, historyErr)
 	})
 	if err != nil || len(ended) == 0 {
 		return err

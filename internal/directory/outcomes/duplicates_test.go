@@ -10,7 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // Needle 1 was revoked and discarded, needle 0 was acknowledged, and holders with old logs name needle 1 again.
@@ -86,7 +85,24 @@ func TestDeleteOfAnUnreportedWinnerDiscardsItsDuplicate(t *testing.T) {
 	require.NoError(t, f.recorder.discardDuplicates(t.Context()))
 	tombstones, err := f.local.GetTombstones(f.volume, 0)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "unreported-winner-keeps-duplicate", func(t require.TestingT) {
-		require.Equal(t, []uint32{0, 1}, tombstones.ToArray())
-	})
+	require.Equal(t, []uint32{0, 1}, tombstones.ToArray())
+}
+
+func TestDeleteOfADisconnectedWinnerDiscardsItsDuplicate(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		f := newFixture(t)
+		f.sendReport(1, keyedOrigin, 0)
+		f.sendReport(2, metadata.UploadOrigin{}, 1)
+		require.NoError(t, f.recorder.findWinners(t.Context()))
+		if isRevoked {
+			f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1), f.getKey(1).GetDiscardMark()}))
+		}
+		clientDelete := state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)})
+		clientDelete.Requests = []metadata.DeleteRequest{{IDs: objectid.AppendUnsigned(nil, objectid.FromHeader(f.getHeader(1)))}}
+		f.local.MustApply(clientDelete)
+		require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+		tombstones, err := f.local.GetTombstones(f.volume, 0)
+		require.NoError(t, err)
+		require.Equal(t, !isRevoked, tombstones.Contains(0))
+	}
 }

@@ -151,7 +151,9 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		}
 		err = cmp.Or(service.ExpiryClock.ConfirmExpiry(u.ExpiresUnix), ErrNotFound)
 	}
-	if err == nil {
+	if err == nil && u.ObjectID != "" {
+		u.discardRecordedChunks(ctx) // the completion may have had an unknown outcome
+	} else if err == nil {
 		// If the idempotency record has no object of the upload or does not answer, the client resumes at Offset.
 		if id, recordErr := u.findUnrecordedObject(ctx); recordErr == nil {
 			err = u.recordObject(ctx, id, "", nil)

@@ -172,3 +172,15 @@ func TestEraseReportsAnIncompleteSearch(t *testing.T) {
 	outcome, _ := f.eraseObject(t)
 	require.True(t, outcome.NeedsRepeat)
 }
+
+func TestLiveCopyKeepsAnErasurePendingUntilItIsConfirmed(t *testing.T) {
+	f := newFakeErasureSite()
+	recovered := f.object
+	f.hasRecord, recovered.Needle = true, cluster.NeedleKey{Volume: linkedVolume, Sequence: 9}
+	f.copyLinks = []metadata.CopyLink{{Object: f.object.Needle, CopyID: recovered.FormatUnsigned()}}
+	outcome, _ := f.eraseObject(t)
+	require.Contains(t, outcome.Detail, "confirm-in-use")
+	f.links = []metadata.CopyLink{newInUseLink(recovered)}
+	outcome, _ = f.eraseObject(t)
+	require.Equal(t, protocol.ObjectErased, outcome.State)
+}

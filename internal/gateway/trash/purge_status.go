@@ -118,11 +118,9 @@ func (s *Service) checkLinks(ctx context.Context, verified []verifiedID, links [
 	for index, checked := range copies {
 		switch checked.outcome.State {
 		case protocol.ObjectLive:
-			signed, err := s.Objects.SignRecordedID(checked.FormatUnsigned())
-			if err != nil {
+			if err := s.reportLiveCopy(ctx, owners[index], checked.ID); err != nil {
 				return nil, err
 			}
-			owners[index].markPending("its upload left the copy %s: wait, or delete that ID unless your application uses it", signed)
 		case protocol.ObjectPending:
 			owners[index].markPending("its upload left a copy in volume %s: %s", checked.Needle.Volume, checked.outcome.Detail)
 		case protocol.ObjectErased:
@@ -136,6 +134,19 @@ func (s *Service) checkLinks(ctx context.Context, verified []verifiedID, links [
 		}
 	}
 	return indirectLinks, nil
+}
+
+// reportLiveCopy makes owner pending, unless an administrator has confirmed that the application uses copyID.
+func (s *Service) reportLiveCopy(ctx context.Context, owner verifiedID, copyID objectid.ID) error {
+	inUseLink := newInUseLink(copyID)
+	links, err := callDirectory(ctx, s.Directory, protocol.ListGroupLinks, []cluster.NeedleKey{inUseLink.Object})
+	if err != nil || slices.Contains(links, inUseLink) {
+		return err
+	}
+	signed, err := s.Objects.SignRecordedID(inUseLink.CopyID)
+	owner.markPending("its upload left the copy %s: wait, or delete that ID unless your application uses it. "+
+		"If it is a recovered object that should stay, run \"admin confirm-in-use %[1]s\"", signed)
+	return err
 }
 
 func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids []verifiedID, areCopies bool) ([]metadata.CopyLink, error) {

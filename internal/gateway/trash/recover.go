@@ -14,6 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -91,14 +92,19 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	if err != nil {
 		return err
 	}
+	entry := upload.DeferOutcome()
+	defer func() { entry.RecordOutcome(id.outcome.State == protocol.ObjectRecovered) }()
+	links := []metadata.CopyLink{{Object: id.Needle, CopyID: recovered.FormatUnsigned()}}
 	// A takedown follows only direct links, so the new object also gets those of the original.
-	err = s.Objects.Deletion.CommitCopies(ctx, recovered.Needle, append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID)...)
+	for _, copied := range append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID) {
+		links = append(links, metadata.CopyLink{Object: recovered.Needle, CopyID: copied.FormatUnsigned()})
+	}
+	err = s.Objects.Deletion.CommitLinks(ctx, links)
 	if err == nil {
 		err = s.checkTakedownMark(ctx, id.Needle) // a takedown may have completed during the copy
 	}
 	if err != nil {
 		ctx = context.WithoutCancel(ctx)
-		_ = s.Objects.Deletion.CommitCopies(ctx, id.Needle, recovered) // the request fails anyway
 		s.Objects.Deletion.DiscardNeedlesDurably(ctx, s.Objects.ListNeedles(ctx, []objectid.ID{recovered})...)
 		return err
 	}

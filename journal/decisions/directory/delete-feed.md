@@ -15,7 +15,7 @@ A cursor is the last position in each site's records, so it means the same in bo
 | the next number is missing or trimmed, or the cursor's number has another epoch | 410 |
 | a delete has no record, or a record arrives behind its site's head after a rollback | 410, once for each cursor |
 | the cursor is ahead, in the head's epoch or the next | it is moved back to the head, and the consumer may get repeats |
-| the cursor is ahead by more epochs | 410, although the site may only be late |
+| the cursor is ahead by more epochs | the gateway asks the other site, which numbered those records; 503 during a cut |
 
 The numbers count all tenants' deletes, so the cursor is encrypted under a directory key.
 
