@@ -25,7 +25,7 @@ confirmed its fence, or after "haystore admin confirm-unreachable". Repeating th
 	var request protocol.SubstituteSiteRequest
 	command.Flags().StringSliceVar(&request.Members, "directory", nil, "RPC `addresses` of the standby's directory members, comma-separated")
 	command.Flags().BoolVar(&request.IsCheck, "check", false, "only check that the standby could take over")
-	command.Flags().BoolVar(&request.IsForced, "force", false, "give up the S3 names that only the old site may have")
+	command.Flags().BoolVar(&request.IsForced, "force", false, "give up the S3 names and volumes that only the old site may have")
 	isWaiting := command.Flags().Bool("wait", false, "return once uploads are accepted")
 	_ = command.MarkFlagRequired("directory")
 	command.MarkFlagsMutuallyExclusive("check", "wait")

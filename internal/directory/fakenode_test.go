@@ -129,6 +129,7 @@ func (n *fakeNode) startProcess() {
 	})
 	stopServer := n.network.ServeListener(listener, n.site, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
+		rpc.Handle(server, protocol.PingAnyGeneration, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 		rpc.Handle(server, protocol.CheckAttempts, n.checkAttempts)
 		rpc.Handle(server, protocol.FenceShard, n.fenceShard)
 		rpc.Handle(server, protocol.ConfirmShards, n.confirmShards)

@@ -57,6 +57,8 @@ type testCluster struct {
 
 type testSite struct {
 	*testCluster
+	// network issues the credentials of the site's generation.
+	network *rpctest.Cluster
 	site    cluster.Site
 	members []*testMember
 	nodes   []*fakeNode
@@ -92,14 +94,7 @@ func (c *testCluster) openListener(address string) net.Listener {
 func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount int) (siteA, siteB *testSite) {
 	c := &testCluster{t: t, network: rpctest.NewMemoryCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.ShardID]metadata.ShardReport{}}
 	for site := range cluster.Site(2) {
-		s := &testSite{testCluster: c, site: site}
-		for range memberCount {
-			member := &testMember{listener: c.openListener("127.0.0.1:0")}
-			address := member.listener.Addr().String()
-			s.members, s.addresses, s.relayAddresses = append(s.members, member), append(s.addresses, address), append(s.relayAddresses, c.startRelay(address))
-		}
-		s.client = rpc.NewDirectoryClient(c.network.NewClient(site, cluster.NodeRole), site, s.addresses)
-		c.sites[site] = s
+		c.sites[site] = c.newSite(site, 0, memberCount)
 	}
 	for _, s := range c.sites {
 		s.bootstrapDirectory()
@@ -122,6 +117,17 @@ func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount 
 		}
 	}
 	return c.sites[0], c.sites[1]
+}
+
+func (c *testCluster) newSite(site cluster.Site, generation cluster.SiteGeneration, memberCount int) *testSite {
+	s := &testSite{testCluster: c, network: c.network.SelectGeneration(generation), site: site}
+	for range memberCount {
+		member := &testMember{listener: c.openListener("127.0.0.1:0")}
+		address := member.listener.Addr().String()
+		s.members, s.addresses, s.relayAddresses = append(s.members, member), append(s.addresses, address), append(s.relayAddresses, c.startRelay(address))
+	}
+	s.client = rpc.NewDirectoryClient(s.network.NewClient(site, cluster.NodeRole), site, s.addresses)
+	return s
 }
 
 // startRelay forwards connections to target. One that carries bytes while the link is cut stays silent for good.
@@ -179,8 +185,8 @@ func (s *testSite) bootstrapDirectory() {
 
 func (s *testSite) startMember(member *testMember) {
 	member.registry = prometheus.NewRegistry()
-	options := member.options
-	options.Client, options.Registerer = s.network.NewClient(s.site, cluster.DirectoryRole), member.registry
+	options, process := member.options, s.network.NewProcess(s.site, cluster.DirectoryRole)
+	options.Client, options.Registerer = process.NewClient(s.site, cluster.DirectoryRole), member.registry
 	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, s.site.GetPeer(), s.sites[s.site.GetPeer()].relayAddresses)
 	options.Directory = rpc.NewDirectoryClient(options.Client, s.site, s.addresses)
 	running, err := directory.Open(options)
@@ -188,7 +194,7 @@ func (s *testSite) startMember(member *testMember) {
 	if member.listener == nil {
 		member.listener = s.openListener(options.Endpoint.Address)
 	}
-	stopServer := s.network.ServeListener(member.listener, s.site, cluster.DirectoryRole, running.RegisterHandlers)
+	stopServer := process.ServeListener(member.listener, s.site, cluster.DirectoryRole, running.RegisterHandlers)
 	ctx, cancel := context.WithCancel(context.Background())
 	exited := make(chan error, 1)
 	go func() { exited <- running.Run(ctx) }()

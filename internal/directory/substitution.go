@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/substitution"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -11,6 +12,7 @@ import (
 func newSubstitutionCoordinator(l *leader) *substitution.Coordinator {
 	return &substitution.Coordinator{
 		Member: l.generations, Link: l.sender.Link, FollowVersion: l.upgrades.FollowPeer, StartOperation: l.StartOperation,
+		VersionLimit:  cluster.Version(l.options.Config.MaxClusterVersion),
 		LostRegisters: substitution.NewLostRegisters(l.term, l.generations),
 		DescribeSite:  func() protocol.SiteStatus { return l.describeSite(protocol.SiteStatusRequest{}) },
 	}

@@ -56,6 +56,9 @@ func (l *leader) runWhenUpgraded(loop func()) func() {
 func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatRequest) (protocol.HeartbeatResponse, error) {
 	receivedAt := time.Now()
 	l.heartbeatAt.Store(&receivedAt)
+	if err := l.state.CheckGeneration(); err != nil {
+		return protocol.HeartbeatResponse{}, errcode.Errorf(errcode.Retired, "%v", err)
+	}
 	l.options.Client.GetCredentials().RaisePeerGeneration(request.PeerGeneration) // the state may be rolled back or restored
 	l.time.RecordWallClock(request.Node.Machine, request.UnixMilli)
 	if err := l.upgrades.AdmitNode(request.Node.Name, request.Build); err != nil {

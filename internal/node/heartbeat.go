@@ -33,6 +33,8 @@ type heartbeater struct {
 	witness   historyWitness
 	reporters []func(*protocol.HeartbeatRequest)
 	handlers  []func(protocol.HeartbeatRequest, protocol.HeartbeatResponse)
+	// retire takes each refusal with errcode.Retired.
+	retire func(cause error)
 }
 
 // run returns nil when ctx ends, or an error if the directory keeps refusing a node that it never accepted.
@@ -81,6 +83,9 @@ func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, h.directory, protocol.Heartbeat, request)
+	if errcode.GetCode(err) == errcode.Retired {
+		h.retire(err)
+	}
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	n.heartbeater = heartbeater{clock: p.Clock, directory: p.directory, logger: p.logger, node: cluster.Node{
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
+	n.heartbeater.retire = n.retireRoles
 	waitUntilIdle, err := p.NewIdleWait()
 	if err != nil {
 		return err
@@ -110,7 +111,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	n.registerReplication()
 	defer n.openRegisters(plan.registerLimit)()
 	operatorMux := p.newOperatorMux(func() bool {
-		return n.isStoreReady() && n.registers.Table.IsReady() && !n.registers.Table.AwaitsRefill()
+		return n.server.GetRefusal() == nil && n.isStoreReady() && n.registers.Table.IsReady() && !n.registers.Table.AwaitsRefill()
 	})
 	publicHandler, serveAdmin, err := n.splitAdminListener(operatorMux)
 	if err != nil {
@@ -153,6 +154,14 @@ func (n *node) getPublicURL() (string, error) {
 		host, _, _ = net.SplitHostPort(n.endpoint.Address)
 	}
 	return cmp.Or(n.config.URL, scheme+replaceWildcardHost(n.config.HTTPListen, host)), nil
+}
+
+// retireRoles ends the service to peers and clients at once, although the leases and caches are still valid.
+func (n *node) retireRoles(cause error) {
+	n.server.RefuseCalls(cause)
+	if n.gateway != nil {
+		n.gateway.RefuseRequests(cause)
+	}
 }
 
 func (n *node) isStoreReady() bool { return n.store == nil || n.store.IsReady() }

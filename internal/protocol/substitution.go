@@ -28,7 +28,7 @@ type SubstituteSiteRequest struct {
 	Members []string `cbor:"Members" json:"directory_members"`
 	// IsCheck changes nothing.
 	IsCheck bool `cbor:"IsCheck,omitempty" json:"check,omitempty"`
-	// IsForced gives up the names that only the replaced site may have.
+	// IsForced gives up the names and volumes that only the replaced site may have.
 	IsForced bool `cbor:"IsForced,omitempty" json:"force,omitempty"`
 }
 
@@ -47,6 +47,8 @@ type StandbyDescription struct {
 	Status     SiteStatus             `cbor:"Status"`
 	// CallbackProblem says why the leader cannot call the survivor.
 	CallbackProblem string `cbor:"CallbackProblem,omitempty"`
+	// VersionLimit is the leader's directory.max_cluster_version, or zero.
+	VersionLimit cluster.Version `cbor:"VersionLimit,omitempty"`
 }
 
 // StandbyCallTimeout bounds each step of the check of a standby.

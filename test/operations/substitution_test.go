@@ -25,7 +25,7 @@ func TestRunbookSubstituteSite(t *testing.T) {
 	standby := c.StartStandby(cluster.SiteB, 2)
 	c.WaitForStandby(cluster.SiteB, standby)
 	c.PopulateCluster(6) // the drill has left site b in place
-	deleted := c.UploadObject(url, 1000)
+	deleted, kept := c.UploadObject(url, 1000), c.UploadObject(url, 1000)
 	registers := c.CreateRegisters(url, 8)
 	signalReplaced := func(signal syscall.Signal) {
 		for _, process := range replaced {
@@ -57,7 +57,17 @@ func TestRunbookSubstituteSite(t *testing.T) {
 	})
 	signalReplaced(syscall.SIGCONT)
 	c.DeleteObject(url, deleted)
-	_, err := replacedTable.GetBucket(t.Context(), bucket.Name)
+	harness.WaitUntil(t, "the fenced site refuses a read in spite of its leases", func() error {
+		if read := c.Client.GetObject(replaced[0].URL, kept); read.Reply.Status != http.StatusServiceUnavailable || !strings.Contains(read.Reply.Message, "has been replaced") {
+			return errors.New(read.String())
+		}
+		return nil
+	})
+	readiness, err := http.Get(replaced[0].URL + "/readyz")
+	require.NoError(t, err)
+	require.NoError(t, readiness.Body.Close())
+	require.Equal(t, http.StatusServiceUnavailable, readiness.StatusCode)
+	_, err = replacedTable.GetBucket(t.Context(), bucket.Name)
 	require.Error(t, err)
 	require.NotErrorIs(t, err, names.ErrBucketNotFound)
 	require.False(t, c.TryUpload(replaced[0].URL, 1000).IsAcknowledged())

@@ -33,6 +33,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"deletes-precede-fence": {replaceText("internal/directory/substitution/member.go", "if !replaced.IsFenced &&", "if !BUG && !replaced.IsFenced &&")},
 	"fenced-site-grants-leases": {
 		replaceText("internal/directory/replicated/marks.go", "return s.CheckGeneration()", "if BUG { return nil }; return s.CheckGeneration()"),
+		replaceText("internal/directory/version_gate.go", "l.state.CheckGeneration(); err != nil", "l.state.CheckGeneration(); !BUG && err != nil"),
 	},
 	"fenced-site-serves-names": {replaceText("internal/table/verification.go", "case meta.IsFenced:", "case !BUG && meta.IsFenced:")},
 

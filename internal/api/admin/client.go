@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
@@ -32,6 +33,7 @@ type Client struct {
 	groups []*nodeGroup
 	// groupsBySite has the groups in the order in which they are tried: a site's own nodes need no link.
 	groupsBySite [2][]*nodeGroup
+	survey       atomic.Pointer[generationSurvey]
 }
 
 // NewClient returns a client for a cluster with at least one node.
@@ -92,7 +94,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	outcomes := make(chan outcome, len(c.groups))
 	for _, group := range c.groups {
 		calls.Go(func() {
-			status, err := send[Status](ctx, c, []*nodeGroup{group}, request{method: http.MethodGet, path: "/status", timeout: statusTimeout})
+			status, err := send[Status](ctx, c, []*nodeGroup{group}, request{method: http.MethodGet, path: statusPath, timeout: statusTimeout})
 			outcomes <- outcome{status, err}
 		})
 	}

@@ -24,9 +24,7 @@ func (s *server) serveStatus(r *http.Request) (any, error) {
 		checkLink = s.CheckLink
 	}
 	_ = checkLink() // an idle gateway has no health status until it has probed
-	status := Status{ReportedBy: s.NodeName}
-	credentials := s.client.GetCredentials()
-	status.Generations[s.site], status.Generations[s.site.GetPeer()] = credentials.Identity.Generation, credentials.GetPeerGeneration()
+	status := Status{ReportedBy: s.NodeName, Generations: s.getGenerations()}
 	var calls sync.WaitGroup
 	for index := range status.Sites {
 		site := cluster.Site(index)

@@ -4,6 +4,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,8 +21,9 @@ import (
 )
 
 const (
-	apiPath  = "/v1/admin"
-	sitePath = apiPath + "/sites/{site}"
+	apiPath    = "/v1/admin"
+	statusPath = "/status"
+	sitePath   = apiPath + "/sites/{site}"
 	// callTimeout covers an election in the directory.
 	callTimeout = 5 * time.Second
 	// auditTimeout covers a leader's first audit, which reads the records of every disk.
@@ -57,8 +59,9 @@ type endpoint struct {
 }
 
 var endpoints = []endpoint{
-	{"GET " + apiPath + "/status", statusTimeout, (*server).serveStatus},
+	{"GET " + apiPath + statusPath, statusTimeout, (*server).serveStatus},
 	{"GET " + apiPath + directoryContactPath, directoryContactTimeout, (*server).serveDirectoryContact},
+	{"GET " + apiPath + generationsPath, directoryContactTimeout, (*server).serveGenerations},
 	{"GET " + apiPath + "/objects", listTimeout, (*server).serveObjects},
 	{"POST " + apiPath + "/takedowns", auditTimeout, bindTrash(Trash.TakeDownObjects)},
 	{"POST " + apiPath + "/erasure-checks", purgeTimeout, bindTrash(Trash.CheckPurge)},
@@ -126,7 +129,7 @@ func (s *server) serveEndpoint(e endpoint, w http.ResponseWriter, r *http.Reques
 	defer cancel()
 	r = r.WithContext(context.WithValue(ctx, clientClosedKey{}, httpserver.GetClientClosedCheck(r.Context())))
 	var result any
-	err := checkClientIsWaiting(r)
+	err := cmp.Or(checkClientIsWaiting(r), s.checkGenerations(r))
 	if err == nil {
 		result, err = e.serve(s, r)
 	}
@@ -162,6 +165,8 @@ func classifyError(err error) (status int, code string) {
 		return http.StatusServiceUnavailable, codeNoGateway
 	}
 	switch errcode.GetCode(err) {
+	case errcode.Retired:
+		return http.StatusServiceUnavailable, codeOldGeneration
 	case errcode.Invalid:
 		return http.StatusBadRequest, "invalid"
 	case errcode.Conflict:

@@ -108,8 +108,11 @@ func (c *Client) probeNode(ctx context.Context, url string) error {
 }
 
 // sendToGroup sends r to one live node of group, and decodes the response into result. It skips the nodes that lack a
-// gateway if r needs one.
+// gateway if r needs one, and those that would pass r to a replaced site.
 func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, result any) error {
+	if r.path != statusPath { // GetStatus compares the generations of its answers
+		ctx = context.WithValue(ctx, generationsKey{}, c.findGenerations(ctx))
+	}
 	for candidates := group; ; {
 		index, err := c.findLiveNode(ctx, candidates)
 		if err != nil {
@@ -117,7 +120,7 @@ func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, r
 		}
 		urls := candidates.urls
 		err = c.sendToNode(ctx, urls[index], r, result)
-		if response, isResponse := errors.AsType[*Error](err); isResponse && response.Code == codeNoGateway && len(urls) > 1 {
+		if response, isResponse := errors.AsType[*Error](err); isResponse && (response.Code == codeNoGateway || response.Code == codeOldGeneration) && len(urls) > 1 {
 			candidates = &nodeGroup{urls: slices.Concat(urls[index+1:], urls[:index])}
 			continue
 		}
@@ -145,6 +148,9 @@ func (c *Client) sendToNode(ctx context.Context, url string, r request, result a
 		return err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	if known, _ := ctx.Value(generationsKey{}).(siteGenerations); known != (siteGenerations{}) {
+		httpRequest.Header.Set(generationsHeader, fmt.Sprintf(generationsFormat, known[0], known[1]))
+	}
 	response, err := c.http.Do(httpRequest)
 	if err != nil {
 		return err

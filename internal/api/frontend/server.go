@@ -5,6 +5,7 @@ package frontend
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -41,6 +42,7 @@ type Server struct {
 
 	traffic    *traffic
 	logLimiter *rate.Limiter
+	refusal    atomic.Pointer[Error]
 }
 
 // New assembles a gateway and its server.
@@ -84,10 +86,19 @@ func (s *Server) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	s.Service.FillHeartbeat(request)
 }
 
+// RefuseRequests answers every later request with 503 and cause, except for /healthz and those of operators.
+func (s *Server) RefuseRequests(cause error) {
+	s.refusal.Store(NewError(ErrUnavailable.Status, ErrUnavailable.Code, cause.Error()))
+}
+
 func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
 	start, api := time.Now(), s.SelectAPI(request)
 	s.Link.PollIfOverdue()
 	op := api.GetOperation(request)
+	if refusal := s.refusal.Load(); refusal != nil && string(request.Path()) != "/healthz" && !isOperatorRequest(request.Path()) {
+		s.finishRequest(request, api, op, start, refusal)
+		return
+	}
 	if op.IsWrite() {
 		s.Link.BeginRequest()
 		defer s.Link.EndRequest()

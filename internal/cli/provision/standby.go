@@ -39,8 +39,9 @@ func listBundles(clusterDirectory string) ([]bundle, error) {
 	return bundles, err
 }
 
-// CreateStandby adds the bundles of the next generation of site to clusterDirectory. members has the RPC addresses of its directory.
-func CreateStandby(clusterDirectory string, site cluster.Site, members []string) (generation cluster.SiteGeneration, _ error) {
+// CreateStandby adds the bundles of a generation of site to clusterDirectory: requested, or the next one if that is zero.
+// members has the RPC addresses of its directory.
+func CreateStandby(clusterDirectory string, site cluster.Site, requested cluster.SiteGeneration, members []string) (generation cluster.SiteGeneration, _ error) {
 	if err := validation.CheckAddresses("--directory", members); err != nil {
 		return 0, err
 	}
@@ -58,7 +59,10 @@ func CreateStandby(clusterDirectory string, site cluster.Site, members []string)
 			membersBySite[target.Site], err = slices.Compact(slices.Sorted(slices.Values(append(seeds, membersBySite[target.Site]...)))), errors.Join(err, readErr)
 		}
 	}
-	membersBySite[site] = members
+	if requested != 0 && requested < generation {
+		return 0, fmt.Errorf("--generation is %d, expected at least %d", requested, generation)
+	}
+	generation, membersBySite[site] = max(generation, requested), members
 	added := []bundle{{site, cluster.NodeRole, generation}, {site, cluster.DirectoryRole, generation}}
 	files, issueErr := issueCertificates(authority, added)
 	if err = errors.Join(err, issueErr); err != nil {

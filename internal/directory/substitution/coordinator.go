@@ -30,6 +30,8 @@ type Coordinator struct {
 	Link *sitestream.Link
 	// FollowVersion commits the other site's cluster version.
 	FollowVersion func(context.Context, cluster.Version) error
+	// VersionLimit is directory.max_cluster_version, or zero.
+	VersionLimit cluster.Version
 	// StartOperation serves protocol.StartOperation.
 	StartOperation func(context.Context, protocol.StartOperationRequest) (protocol.Operation, error)
 	DescribeSite   func() protocol.SiteStatus
@@ -113,27 +115,37 @@ func (c *Coordinator) countOpenVolumes() int64 { return c.State.GetMeta().Volume
 
 // recordCompletion sets metadata.Deployment.IsComplete once no volume lacks all its shards.
 func (c *Coordinator) recordCompletion(ctx context.Context) error {
-	own, isComplete := c.GetOwnDeployment(), false
+	own := c.GetOwnDeployment()
 	if !own.IsActive || own.IsComplete || !c.State.GetMeta().IsImported() {
 		return nil
 	}
-	err := c.State.View(func(view state.View) error {
-		ids, err := view.ListPendingWorkIDs(c.firstUncheckedVolume, maxCheckedVolumes)
-		for _, c.firstUncheckedVolume = range ids {
-			volume, err := view.GetVolume(c.firstUncheckedVolume)
-			if err != nil || volume != nil && !volume.Empty && volume.NeedsOtherSite() {
-				return err
-			}
-		}
-		isComplete = len(ids) < maxCheckedVolumes
-		return err
-	})
-	if err != nil || !isComplete {
+	absent, next, err := c.findAbsentVolume(c.firstUncheckedVolume)
+	if c.firstUncheckedVolume = max(c.firstUncheckedVolume, next); err != nil || absent != nil || next != 0 {
 		return err
 	}
 	c.Logger.Info("the substitute has every volume, and takes reads")
 	own.IsComplete = true
 	return c.commitRecords(ctx, own)
+}
+
+// findAbsentVolume looks for a volume that only the other site can serve, among maxCheckedVolumes records from start on.
+// next is the last checked ID, or zero once all are checked and none is absent.
+func (c *Coordinator) findAbsentVolume(start cluster.VolumeID) (absent *state.Volume, next cluster.VolumeID, _ error) {
+	err := c.State.View(func(view state.View) error {
+		ids, err := view.ListPendingWorkIDs(start, maxCheckedVolumes)
+		for _, next = range ids {
+			volume, err := view.GetVolume(next)
+			if err != nil || volume != nil && !volume.Empty && volume.NeedsOtherSite() {
+				absent = volume
+				return err
+			}
+		}
+		if len(ids) < maxCheckedVolumes {
+			next = 0
+		}
+		return err
+	})
+	return absent, next, err
 }
 
 // ListWarnings describes the steps that are pending.

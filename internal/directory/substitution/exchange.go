@@ -37,7 +37,7 @@ func (c *Coordinator) ExchangeDeployments(ctx context.Context, report protocol.D
 func (c *Coordinator) mergeReport(ctx context.Context, report protocol.DeploymentReport) error {
 	peerSite, merged := c.PeerDirectory.Site, c.getDeployments().MergeRecords(report.Deployments...)
 	switch sender := report.Deployments.FindDeployment(peerSite, report.Generation); {
-	case len(report.Deployments) == 0 || c.isStandby(merged):
+	case len(report.Deployments) == 0 || c.isStandby(merged) || !c.isChosen(merged):
 		return nil
 	case sender.Generation == max(merged.GetCurrent(peerSite).Generation, c.getCredentials().GetPeerGeneration()):
 		if err := c.FollowVersion(ctx, report.ClusterVersion); err != nil {

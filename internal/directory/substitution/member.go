@@ -55,6 +55,13 @@ func (m *Member) isStandby(deployments metadata.Deployments) bool {
 	return m.getCredentials().Identity.Generation > deployments.GetCurrent(m.Directory.Site).Generation
 }
 
+// isChosen reports whether the record of this generation, which may have been issued twice, is about this directory.
+// A rebuilt or restored one has another incarnation, but the heartbeats of its nodes have ended its time as a standby.
+func (m *Member) isChosen(deployments metadata.Deployments) bool {
+	credentials := m.getCredentials()
+	return !credentials.IsStandby() || m.State.GetMeta().HasKey(deployments.FindDeployment(m.Directory.Site, credentials.Identity.Generation).FirstDirectory)
+}
+
 // IsIncomplete reports whether this is a substitute that would read some volume over the link.
 func (m *Member) IsIncomplete() bool {
 	own := m.GetOwnDeployment()

@@ -3,6 +3,7 @@ package substitution
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,17 +43,20 @@ func (c *Coordinator) SubstituteSite(ctx context.Context, request protocol.Subst
 		report, err = c.checkStandby(ctx, standby)
 	}
 	previous := c.getPeerDeployment()
-	switch tableProblem := c.getTableProblem(); {
-	case !request.IsCheck && standby.Generation > 0 && standby.Generation == previous.Generation:
+	switch {
+	case !request.IsCheck && c.isCurrentPeer(standby):
 		return report, nil // the commit ends the term, so even the first command is repeated
 	case ctx.Err() != nil:
 		return report, context.Cause(ctx)
 	case err != nil:
 		return report, errcode.Errorf(errcode.Conflict, "the standby for site %s is not ready: %v", site, err)
-	case tableProblem != "" && !request.IsForced:
-		return report, errcode.Errorf(errcode.Conflict, "site %s may lack names that only site %s has, which --force gives up: %s", c.Directory.Site, site, tableProblem)
-	case request.IsCheck:
-		return report, nil
+	}
+	losses, err := c.listLosses()
+	if err == nil && len(losses) > 0 && !request.IsForced {
+		err = errcode.Errorf(errcode.Conflict, "site %s lacks data that site %s may have, which --force gives up: %s", c.Directory.Site, site, strings.Join(losses, "; "))
+	}
+	if report.Warnings = append(report.Warnings, losses...); err != nil || request.IsCheck {
+		return report, err
 	}
 	c.Logger.Warn("substituting the other site", "site", site, "generation", standby.Generation, "members", request.Members)
 	previous.Members = c.PeerDirectory.ListAddresses()
@@ -74,6 +78,29 @@ func (c *Coordinator) checkSurvivor() error {
 	return nil
 }
 
+// isCurrentPeer reports whether standby is the directory that has replaced the other site, and not another of its generation.
+func (c *Coordinator) isCurrentPeer(standby protocol.StandbyDescription) bool {
+	peer, incarnation := c.getPeerDeployment(), standby.Status.Directory.Incarnation
+	return standby.Generation > 0 && standby.Generation == peer.Generation && (incarnation == peer.FirstDirectory || incarnation == c.State.GetMeta().Peer)
+}
+
+// listLosses describes what a fence of the other site would make unavailable. It reads the volumes' committed records,
+// because a new leader has no resync status yet.
+func (c *Coordinator) listLosses() (losses []string, _ error) {
+	if problem := c.getTableProblem(); problem != "" {
+		losses = append(losses, "S3 names may be lost: "+problem)
+	}
+	absent, next, err := c.findAbsentVolume(0)
+	for err == nil && absent == nil && next != 0 {
+		absent, next, err = c.findAbsentVolume(next)
+	}
+	if absent != nil {
+		losses = append(losses, fmt.Sprintf("site %s has yet to copy volumes from site %s, such as %s, which are unreadable after the switch until the old disks are reused",
+			c.Directory.Site, c.PeerDirectory.Site, absent.Volume.ID))
+	}
+	return losses, err
+}
+
 // getTableProblem returns "" if this site's name table has every acknowledged write.
 func (c *Coordinator) getTableProblem() string {
 	if table := c.DescribeSite().Directory.Table; table != nil {
@@ -87,7 +114,7 @@ func (c *Coordinator) DescribeStandby(ctx context.Context, survivorMembers []str
 	if len(survivorMembers) == 0 {
 		return description, errcode.Errorf(errcode.Invalid, "the request has no address")
 	}
-	description = protocol.StandbyDescription{Generation: c.getCredentials().Identity.Generation, Status: c.DescribeSite()}
+	description = protocol.StandbyDescription{Generation: c.getCredentials().Identity.Generation, Status: c.DescribeSite(), VersionLimit: c.VersionLimit}
 	survivor := rpc.NewDirectoryClient(c.Directory.Client, c.PeerDirectory.Site, survivorMembers)
 	if _, err := callDirectory(ctx, survivor, protocol.ExchangeDeployments, protocol.DeploymentReport{}); err != nil {
 		description.CallbackProblem = err.Error()
@@ -101,14 +128,14 @@ func (c *Coordinator) checkStandby(ctx context.Context, standby protocol.Standby
 	switch {
 	case standby.Generation == 0 || standby.Generation < current:
 		return report, fmt.Errorf("its generation is %d, expected more than %d: deploy it from the bundles of \"haystore init standby\"", standby.Generation, current)
+	case standby.Generation == current && !c.isCurrentPeer(standby):
+		return report, fmt.Errorf("generation %d belongs to another directory: deploy it from the bundles of \"haystore init standby --generation %d\"", current, current+1)
+	case standby.VersionLimit != 0 && standby.VersionLimit < c.State.GetMeta().ClusterVersion:
+		return report, fmt.Errorf("its directory.max_cluster_version is %d, expected 0 or at least %d", standby.VersionLimit, c.State.GetMeta().ClusterVersion)
 	case standby.Generation > current && standby.Status.Directory.Imported:
 		return report, fmt.Errorf("generation %d has imported the state of another directory", standby.Generation)
 	case standby.CallbackProblem != "":
 		return report, fmt.Errorf("it cannot call site %s: %s", c.Directory.Site, standby.CallbackProblem)
-	}
-	if resync := c.DescribeSite().Resync; resync != nil {
-		report.Warnings = append(report.Warnings, fmt.Sprintf("site %s has yet to copy %d volumes from site %s; after the switch they are unreadable until that site's old disks are reused",
-			c.Directory.Site, resync.VolumeCount, c.Directory.Site.GetPeer()))
 	}
 	for _, member := range standby.Status.Directory.Members {
 		if err := c.checkBuild(member.Build); !member.Live {

@@ -52,7 +52,7 @@ func (c *Cluster) createStandby(site cluster.Site, nodeCount int) ([]processLayo
 		return nil, err
 	}
 	c.layout = extended
-	if issued, err := provision.CreateStandby(c.getPath(secretsDirectoryName), site, c.listMemberAddresses(site, generation)); err != nil {
+	if issued, err := provision.CreateStandby(c.getPath(secretsDirectoryName), site, 0, c.listMemberAddresses(site, generation)); err != nil {
 		return nil, err
 	} else if issued != generation {
 		return nil, fmt.Errorf("the new bundles have generation %d, expected %d", issued, generation)

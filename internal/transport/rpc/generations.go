@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
@@ -26,6 +27,19 @@ func (o Options) verifyServerGeneration(state tls.ConnectionState) error {
 func (s *Stream) closeAtEnd(lifetime context.Context) {
 	socket := s.socket
 	s.cancelClose = context.AfterFunc(lifetime, func() { _ = socket.Close() })
+}
+
+// RefuseCalls makes every later call fail with the message of cause.
+func (s *Server) RefuseCalls(cause error) {
+	s.refusal.Store(&errcode.Error{Code: errcode.Unavailable, Message: cause.Error()})
+}
+
+// GetRefusal returns nil before RefuseCalls.
+func (s *Server) GetRefusal() error {
+	if refusal := s.refusal.Load(); refusal != nil {
+		return refusal
+	}
+	return nil
 }
 
 func (s *Server) checkCallerGeneration(method protocol.Descriptor, caller identity.Identity) error {

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 type generationNode struct {
@@ -60,4 +62,19 @@ func TestOnlyCurrentGenerationsReachEachOther(t *testing.T) {
 	waittest.WaitUntil(t, "the substitute is reachable", func() bool { return countDirections(survivor, standby) == 2 })
 	waittest.WaitUntil(t, "the connections of the replaced site are closed", func() bool { return countDirections(survivor, replaced) == 0 })
 	require.Zero(t, countDirections(replaced, standby))
+}
+
+func TestServerRefusesCallsOnOpenConnections(t *testing.T) {
+	testCluster := rpctest.NewCluster(t)
+	var running *rpc.Server
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		running = server
+		rpc.Handle(server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
+	})
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
+	_, err := rpc.Call(t.Context(), client, endpoint, protocol.Ping, protocol.Empty{})
+	require.NoError(t, err)
+	running.RefuseCalls(errors.New("the site is replaced"))
+	_, err = rpc.Call(t.Context(), client, endpoint, protocol.Ping, protocol.Empty{})
+	require.ErrorContains(t, err, "the site is replaced")
 }

@@ -1,11 +1,13 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -33,6 +35,7 @@ type Server struct {
 	logger       *slog.Logger
 	handlers     map[string]handler
 	hungHandlers hungHandlerCounts
+	refusal      atomic.Pointer[errcode.Error]
 }
 
 type handler struct {
@@ -179,7 +182,7 @@ func (s *Server) dispatchCall(ctx context.Context, request frame, caller identit
 
 func (s *Server) runHandler(ctx context.Context, request frame, caller identity.Identity, stream *Stream) (reply frame, run func(*Stream), err error) {
 	registered, exists := s.handlers[request.name]
-	switch generationErr := s.checkCallerGeneration(registered.Descriptor, caller); {
+	switch generationErr := cmp.Or(s.GetRefusal(), s.checkCallerGeneration(registered.Descriptor, caller)); {
 	case !exists:
 		err = errcode.Errorf(errcode.Unavailable, "this process does not serve method %q", request.name)
 	case !IsAllowed(registered.Descriptor, s.options.Credentials.Identity, caller):

@@ -1,9 +1,10 @@
-# `substitute-site --check` gave no warning although only the replaced site had the old objects
+# `substitute-site` fenced the only site that had the old objects, without `--force`
 
 Status: fixed
 
-- **Found by:** a model that substituted site b, and then site a during b's resync. The check said "can replace site a". After the switch, the objects of four volumes got 503 in both sites.
-  Nothing was lost: all were readable once the second substitute had site a's old disks.
+- **Found by:** a model that substituted site b, and then site a during b's resync. The older objects then got 503 in both sites until site a's old disks were reused.
 - **Cause:** the check covered the survivor's directory and names, but not its volumes.
-- **Fix:** it warns while the survivor has a resync, and the runbook names the case. The switch is not refused, because uploads need it if that site is really lost.
-- **Test:** `TestStandbyCheckWarnsDuringTheSurvivorsResync`.
+- **First fix, which failed:** a warning. Without `--check` it was printed after the commit, and it came from the leader's memory, which is empty after an election.
+- **Fix:** the command reads the committed records, and needs `--force` if a volume has no shard in the survivor.
+- **Cost:** it reads the records of the volumes with pending work. A survivor that has lost both replicas of a volume needs `--force` too.
+- **Test:** `TestSubstitutionNeedsForceWhileTheSurvivorLacksAVolume`.

@@ -25,14 +25,17 @@ type Cluster struct {
 
 	t           testing.TB
 	authority   *identity.Authority
-	serverCount atomic.Int64
+	serverCount *atomic.Int64
+	generation  cluster.SiteGeneration
+	// credentials, if set, are those of all clients and servers.
+	credentials *identity.Credentials
 }
 
 // NewCluster returns a cluster with a new ID and authority.
 func NewCluster(t testing.TB) *Cluster {
 	authority, err := identity.NewAuthority(identity.NewClusterID())
 	require.NoError(t, err)
-	return &Cluster{t: t, authority: authority}
+	return &Cluster{t: t, authority: authority, serverCount: new(atomic.Int64)}
 }
 
 // NewMemoryCluster is NewCluster without sockets, which suits testing/synctest.
@@ -42,13 +45,34 @@ func NewMemoryCluster(t testing.TB) *Cluster {
 	return c
 }
 
-// NewOptions returns default options with new credentials.
-func (c *Cluster) NewOptions(site cluster.Site, role cluster.Role) rpc.Options {
-	pair, err := c.authority.IssueKeyPair(site, role)
+// SelectGeneration returns a view of the cluster that issues the credentials of generation.
+func (c *Cluster) SelectGeneration(generation cluster.SiteGeneration) *Cluster {
+	view := *c
+	view.generation = generation
+	return &view
+}
+
+// NewProcess returns a view of the cluster whose clients and servers share their credentials, and so their peer generation.
+func (c *Cluster) NewProcess(site cluster.Site, role cluster.Role) *Cluster {
+	view := *c
+	view.credentials = c.issueCredentials(site, role)
+	return &view
+}
+
+func (c *Cluster) issueCredentials(site cluster.Site, role cluster.Role) *identity.Credentials {
+	if c.credentials != nil {
+		return c.credentials
+	}
+	pair, err := c.authority.IssueForGeneration(site, c.generation, role)
 	require.NoError(c.t, err)
 	credentials, err := identity.NewCredentials(c.authority.Certificate, pair)
 	require.NoError(c.t, err)
-	options := rpc.Options{Credentials: credentials, PlaintextSiteData: c.PlaintextSiteData}
+	return credentials
+}
+
+// NewOptions returns default options with new credentials.
+func (c *Cluster) NewOptions(site cluster.Site, role cluster.Role) rpc.Options {
+	options := rpc.Options{Credentials: c.issueCredentials(site, role), PlaintextSiteData: c.PlaintextSiteData}
 	if c.Network != nil {
 		options.Dial = c.Network.Dial
 	}

@@ -1,0 +1,23 @@
+package provision
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+func TestStandbyGenerationCanBeRaisedButNotReused(t *testing.T) {
+	output, members := t.TempDir(), []string{"s0:7000", "s1:7000", "s2:7000"}
+	_, err := CreateCluster(output, [2][]string{members, members})
+	require.NoError(t, err)
+	generation, err := CreateStandby(output, cluster.SiteB, 3, members)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, generation)
+	_, err = CreateStandby(output, cluster.SiteB, 3, members)
+	require.ErrorContains(t, err, "expected at least 4")
+	generation, err = CreateStandby(output, cluster.SiteB, 0, members)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, generation)
+}
