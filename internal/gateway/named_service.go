@@ -11,7 +11,7 @@ func (s *Service) NewNamedService() *named.Service {
 }
 
 func (s *Service) newNameClient() *names.Client {
-	return names.NewClient(names.Options{Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness})
+	return names.NewClient(names.Options{Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness, RetriesLinkDown: true})
 }
 
 // NewNamedTrash returns Trash with takedowns of names.

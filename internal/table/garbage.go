@@ -50,9 +50,9 @@ func (l *leader) getGarbagePrefix() []byte {
 	return []byte{protocol.GarbageKeyPrefix, byte(l.options.Endpoint.Site)}
 }
 
-// newGarbageRow orders the queue by the wall time, on which only the latency of the collection depends.
+// newGarbageRow orders the queue by the versions, in which its rows become due.
 func (l *leader) newGarbageRow(request protocol.TableWrite, ids []string) protocol.TableRow {
-	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), uint64(l.options.Clock.GetWallTime().UnixMilli()))
+	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), l.machine.GetMeta().Version)
 	return protocol.TableRow{Key: append(key, request.ID.Nonce[:]...), Tag: request.GarbageTag, ObjectIDs: ids, Value: request.GuardKey}
 }
 

@@ -58,6 +58,8 @@ func (c *Client) CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error
 		return Bucket{}, err
 	}
 	bucket.ID, bucket.Generation, bucket.CreatedAt = rand.Uint64(), 0, time.UnixMilli(time.Now().UnixMilli())
+	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
+	defer cancel()
 	for {
 		if isCreated, err := c.replaceBucketRow(ctx, "", encodeBucket(bucket)); err != nil || isCreated {
 			return bucket, err
@@ -125,6 +127,8 @@ func (c *Client) ListBuckets(ctx context.Context, isListed func(Bucket) bool, li
 
 // UpdateBucketSettings implements Table.
 func (c *Client) UpdateBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
+	defer cancel()
 	for {
 		current, revision, err := c.refreshBucket(ctx, bucket)
 		if err == nil {
@@ -139,9 +143,19 @@ func (c *Client) UpdateBucketSettings(ctx context.Context, bucket Bucket, update
 	}
 }
 
-// DeleteBucket implements Table. It fences the bucket's generation in every group, so that no write can follow the check
-// for objects. A write that meets a fence starts the next generation, which makes this attempt fail.
+// DeleteBucket implements Table.
 func (c *Client) DeleteBucket(ctx context.Context, bucket Bucket) error {
+	if err := c.deleteBucketRow(ctx, bucket); err != nil {
+		return err
+	}
+	return c.abortAllUploads(ctx, bucket)
+}
+
+// deleteBucketRow fences the bucket's generation in every group, so that no write can follow the check
+// for objects. A write that meets a fence starts the next generation, which makes this attempt fail.
+func (c *Client) deleteBucketRow(ctx context.Context, bucket Bucket) error {
+	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
+	defer cancel()
 	for {
 		current, revision, err := c.refreshBucket(ctx, bucket)
 		if err != nil {
@@ -154,10 +168,8 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket Bucket) error {
 		}
 		deletion := newBucketWrite(revision, protocol.TableRow{Key: makeBucketKey(bucket.Name), IsDeleted: true})
 		deletion.GarbageTag = fmt.Sprintf(deletedBucketFormat, current.ID, current.Name)
-		if isDeleted, err := c.commitBucketWrite(ctx, deletion); err != nil {
+		if isDeleted, err := c.commitBucketWrite(ctx, deletion); err != nil || isDeleted {
 			return err
-		} else if isDeleted {
-			return c.abortAllUploads(ctx, current)
 		}
 	}
 }

@@ -53,6 +53,12 @@ func (g *group) includesLiveLeader(endpoints []cluster.Endpoint) bool {
 type callPlan struct {
 	group, fallback *group
 	policy          *hedge.Policy
+	retriesLinkDown bool
+}
+
+// isRetryable reports whether another member, or a later attempt, may answer better than with code.
+func (p callPlan) isRetryable(code errcode.Code) bool {
+	return code == errcode.Unavailable || code == errcode.NotLeader || code == errcode.Overloaded && p.policy != nil || code == errcode.LinkDown && p.retriesLinkDown
 }
 
 // memberRotation yields the members of a group in turn, from the preferred one on.
@@ -175,7 +181,7 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 				if lossErrBySite[result.endpoint.Site] = result.err; plan.fallback == nil || lossErrBySite[result.endpoint.Site.GetPeer()] != nil {
 					return result.response, false, result.err
 				}
-			} else if code != errcode.Unavailable && code != errcode.NotLeader && (code != errcode.Overloaded || plan.policy == nil) {
+			} else if !plan.isRetryable(code) {
 				result.recordSuccess()
 				return result.response, !hasUnknownOutcome && len(pending) == 0, result.err
 			}

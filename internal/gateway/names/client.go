@@ -21,6 +21,8 @@ import (
 const (
 	// callTimeout outlasts an election.
 	callTimeout = 5 * time.Second
+	// conflictTimeout ends an operation that concurrent writes make start over again and again.
+	conflictTimeout = 2 * callTimeout
 	// Together these leave a quarter of a connection's calls to the directory, which shares it.
 	maxConcurrentLookups = 256
 	maxConcurrentScans   = 64
@@ -42,6 +44,9 @@ type Options struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// Witness is the node's. If it is nil, the client remembers only its own writes.
 	Witness *Witness
+	// RetriesLinkDown repeats a write that the other site has not confirmed, as during its election. It is for callers
+	// that cancel their writes when the link is cut.
+	RetriesLinkDown bool
 }
 
 // Client implements Table. It caches no row.
@@ -49,6 +54,7 @@ type Client struct {
 	site                   cluster.Site
 	pairs                  []*pairClient
 	lookups, scans, writes *semaphore.Weighted
+	retriesLinkDown        bool
 }
 
 var _ Table = (*Client)(nil)
@@ -68,6 +74,7 @@ func NewClient(options Options) *Client {
 	site := options.Directory.Site
 	pair.Members[site], pair.Members[site.GetPeer()] = options.Directory, options.PeerDirectory
 	client := NewClientForPairs(site, []Pair{pair})
+	client.retriesLinkDown = options.RetriesLinkDown
 	client.pairs[0].witness = cmp.Or(options.Witness, client.pairs[0].witness)
 	return client
 }
@@ -127,7 +134,7 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 	request.RequiredVersion = pair.witness.getRecord().Version
 	_, _ = rand.Read(request.ID.Nonce[:]) // never fails
 	for request.ID.Base = *pair.bases[home].Load(); ; {
-		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home]}, protocol.WriteTable, request)
+		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home], retriesLinkDown: c.retriesLinkDown}, protocol.WriteTable, request)
 		if err != nil {
 			return 0, &PendingWriteError{cause: err, id: request.ID, hash: request.Hash}
 		}

@@ -57,6 +57,8 @@ func (t *transaction) addObjectCondition(key []byte, condition Condition) {
 }
 
 func (c *Client) commitTransaction(ctx context.Context, bucket Bucket, t *transaction) error {
+	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
+	defer cancel()
 	for {
 		// A hedged attempt may still be encoding the previous conditions.
 		t.Conditions = append([]protocol.TableCondition{newFenceCondition(bucket, t.Hash)}, t.Conditions[1:]...)

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 	sysvfs "github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/table"
 	"github.com/mipic/haystore/internal/testing/waittest"
@@ -31,6 +32,8 @@ type Pair struct {
 	Members [2][]*Member
 	// Config applies to the members that start later.
 	Config table.Config
+	// Clock does so too.
+	Clock clock.Clock
 
 	t       testing.TB
 	network *rpctest.Cluster
@@ -166,7 +169,7 @@ func (m *Member) newOptions() directory.Options {
 		config.MemberNames = append(config.MemberNames, other.Name)
 	}
 	return directory.Options{
-		Config: config, FS: m.Disk, FileSystem: sysvfs.OS{}, DataDirectory: m.DataDirectory, Name: m.Name,
+		Config: config, Clock: m.pair.Clock, FS: m.Disk, FileSystem: sysvfs.OS{}, DataDirectory: m.DataDirectory, Name: m.Name,
 		Endpoint: cluster.Endpoint{Site: m.site, Address: m.Address}, Members: m.pair.listAddresses(m.site), Logger: slog.New(slog.DiscardHandler),
 	}
 }
