@@ -30,7 +30,7 @@ type PushSequencer struct {
 func (s *PushSequencer) CommitPush(ctx context.Context, push metadata.SyncBatch, appliedSequence uint64, commit func(onQueued func()) error) error {
 	firstSequence, lastSequence := uint64(math.MaxUint64), uint64(0)
 	for _, record := range push.SyncRecords.DeleteRecords {
-		if record.Site == push.Sender.Incarnation.GetSite() {
+		if record.Site == push.Sender.Incarnation.GetSite() && record.Position.Sequence != 0 {
 			firstSequence, lastSequence = min(firstSequence, record.Position.Sequence), max(lastSequence, record.Position.Sequence)
 		}
 	}

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
 )
 
 // prefixDeleteFeed is followed by a site and a metadata.FeedPosition.Sequence, and holds a DeleteFeedEntry.
@@ -20,12 +23,22 @@ func (t *transaction) numberHistoryRecords(added *metadata.SyncRecords) {
 	summary, err := t.view.GetHistorySummary()
 	t.recordError(err)
 	head := summary.FeedHeads[t.meta.Incarnation.GetSite()]
-	for index := range added.DeleteRecords {
-		added.DeleteRecords[index].Position = metadata.FeedPosition{Sequence: head.Sequence + uint64(index) + 1, Epoch: max(t.meta.EpochStart, 1)}
+	for index, record := range added.DeleteRecords {
+		if t.meta.ClusterVersion < cluster.Version5 || !isGarbageOfNames(record) {
+			head = metadata.FeedPosition{Sequence: head.Sequence + 1, Epoch: max(t.meta.EpochStart, 1)}
+			added.DeleteRecords[index].Position = head
+		}
 	}
 	if added.HistoryStartUnixMilli != 0 { // a cursor that knows an earlier loss must notice this one
 		added.HistoryStartUnixMilli = max(added.HistoryStartUnixMilli, summary.LossUnixMilli+1)
 	}
+}
+
+// isGarbageOfNames reports whether record has only objects of replaced names. Neither the feed nor a recovery returns
+// those, so it gets no number and is not stored. It still travels with its tombstones, to lower the usage.
+func isGarbageOfNames(record metadata.DeleteRecord) bool {
+	ids, _ := objectid.ParseUnsignedList(record.Request.IDs) // the proposer has validated them
+	return !record.Request.IsTakedown && !slices.ContainsFunc(ids, func(id objectid.ID) bool { return !id.IsNamed() })
 }
 
 // indexHistoryRecord takes a new record. One that lands behind the head outside a full scan comes from another branch of

@@ -85,6 +85,9 @@ func (t *transaction) mergeHistory(syncRecords metadata.SyncRecords) (added []me
 	t.recordError(err)
 	summary := previous
 	for _, record := range syncRecords.DeleteRecords {
+		if record.Position.Sequence == 0 && isGarbageOfNames(record) {
+			continue
+		}
 		encoded, err := cbor.Marshal(record)
 		t.recordError(err)
 		digest := sha256.Sum256(encoded)

@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** The garbage queue's deletes were recorded, although neither the feed nor `recover` returns named objects.
 
-**Fix.** The gateway omits named IDs from the history. Its own delete log still has them.
+**Fix.** From cluster version 5 on, the directories neither number nor store a record that has only named IDs and is no takedown.
+
+**What failed.** The gateway first omitted those IDs from its request. The tenants' usage then never fell, because it is computed from the same records.
 
 **Cost.** None.
 
-**Test.** `TestObjectOfANameIsNeitherReadNorDeletedByItsID`.
+**Test.** `TestGarbageOfNamesLowersTheUsageAndStaysOutOfTheHistory`.
