@@ -33,9 +33,9 @@ func newCreateKeyCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 	command.Flags().Float64Var(&request.Rate, "rate", 0, "limit at each gateway, in requests per second")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {
 		request.Tenant, request.Secret = arguments[0], auth.GenerateKeySecret()
-		change, err := changeInEitherSite(ctx, session, func(site cluster.Site) (admin.KeyChange, bool, error) {
+		change, err := changeInEitherSite(ctx, session, func(site cluster.Site) (admin.KeyChange, admin.Replication, error) {
 			change, err := session.client.CreateKey(ctx, site, request)
-			return change, change.IsInBothSites, err
+			return change, change.Replication, err
 		})
 		if errors.Is(err, errPartialChange) { // a repeat would create another key
 			fmt.Fprintln(session.progress, "warning:", err)
@@ -80,9 +80,9 @@ func newRevokeKeyCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 		} else if !strings.HasPrefix(accessKey, auth.KeyAccessKeyPrefix) {
 			return errors.New(`expected a key from "admin key create"; to revoke a token of a file, remove its line`)
 		}
-		change, err := changeInEitherSite(ctx, session, func(site cluster.Site) (admin.KeyChange, bool, error) {
+		change, err := changeInEitherSite(ctx, session, func(site cluster.Site) (admin.KeyChange, admin.Replication, error) {
 			change, err := session.client.RevokeKey(ctx, site, accessKey)
-			return change, change.IsInBothSites, err
+			return change, change.Replication, err
 		})
 		if (err == nil || errors.Is(err, errPartialChange)) && *printsJSON {
 			return errors.Join(err, writeIndentedJSON(session.output, change))

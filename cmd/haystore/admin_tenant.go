@@ -89,9 +89,9 @@ func newSetTenantCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 		} else if settings == (protocol.TenantSettings{}) {
 			return errors.New("expected --private, --quota, --max-age or --rotate-url-secret")
 		}
-		change, err := changeInEitherSite(ctx, session, func(site cluster.Site) (admin.TenantChange, bool, error) {
+		change, err := changeInEitherSite(ctx, session, func(site cluster.Site) (admin.TenantChange, admin.Replication, error) {
 			change, err := session.client.UpdateTenant(ctx, site, arguments[0], settings)
-			return change, change.IsInBothSites, err
+			return change, change.Replication, err
 		})
 		if err != nil && !errors.Is(err, errPartialChange) {
 			return err

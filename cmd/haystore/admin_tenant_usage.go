@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -24,8 +25,15 @@ func newTenantUsageCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 			return fmt.Errorf("tenant %q does not exist", command.Flags().Arg(0))
 		case *printsJSON:
 			return writeIndentedJSON(session.output, usage)
-		case !usage[0].IsAccurate:
-			fmt.Fprintln(session.progress, "warning: these figures are estimates until the directories have recounted the objects")
+		}
+		var estimatedNames []string
+		for _, tenant := range usage {
+			if !tenant.IsAccurate {
+				estimatedNames = append(estimatedNames, tenant.Name)
+			}
+		}
+		if len(estimatedNames) > 0 {
+			fmt.Fprintf(session.progress, "warning: the figures of %s are estimates until both directories are up and have recounted the objects\n", strings.Join(estimatedNames, ", "))
 		}
 		table := tabwriter.NewWriter(session.output, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "TENANT\tOBJECTS\tBYTES\tQUOTA")

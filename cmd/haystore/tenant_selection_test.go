@@ -62,7 +62,7 @@ func TestRecoveryByTokenNameNeedsATenantIfSeveralUseThatName(t *testing.T) {
 
 func TestRevocationSucceedsOnlyOnceBothSitesHaveIt(t *testing.T) {
 	f := startClientFixture(t)
-	for _, test := range []struct{ isConfirmed, isSiteBReachable bool }{{false, false}, {true, false}, {false, true}} {
+	for _, test := range []struct{ isConfirmed, isSiteBReachable, isFencePending bool }{{false, false, false}, {true, false, false}, {false, true, false}, {false, true, true}} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.Contains(r.URL.Path, "/sites/b/") && !test.isSiteBReachable {
 				w.WriteHeader(http.StatusServiceUnavailable)
@@ -71,10 +71,10 @@ func TestRevocationSucceedsOnlyOnceBothSitesHaveIt(t *testing.T) {
 				fmt.Fprint(w, "[]")
 				return
 			}
-			fmt.Fprintf(w, `{"in_both_sites": %t, "url_secret": "new-secret"}`, test.isConfirmed)
+			fmt.Fprintf(w, `{"in_both_sites": %t, "fence_pending": %t, "url_secret": "new-secret"}`, test.isConfirmed, test.isFencePending)
 		}))
 		t.Cleanup(node.Close)
-		isComplete := test.isConfirmed || test.isSiteBReachable
+		isComplete := test.isConfirmed || test.isSiteBReachable && !test.isFencePending
 		output, _, err := f.runCommand("", "admin", "key", "revoke", "HS00", "--url", node.URL)
 		require.Equal(t, isComplete, err == nil, "error: %v", err)
 		require.Equal(t, isComplete, strings.Contains(output, "within 60 s"))

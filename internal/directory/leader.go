@@ -162,10 +162,6 @@ func (l *leader) syncRegisterLayout(_ context.Context, report protocol.RegisterR
 	return l.registers.SyncLayout(report)
 }
 
-func (l *leader) exchangeRegisterLogPosition(_ context.Context, position protocol.RegisterLogPosition) (int64, error) {
-	return l.registerLogPositions.ExchangePosition(position), nil
-}
-
 // handleAsLeader registers a handler whose context ends with the call or the term. What it proposes therefore
 // commits in the term whose soft state it used, or not at all.
 func handleAsLeader[Request, Response any](d *Directory, server *rpc.Server, method protocol.Method[Request, Response],

@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -30,12 +30,54 @@ func TestUsageOfASmallTenantIsCorrectOrMarkedInaccurate(t *testing.T) {
 		var usage metadata.ClusterUsage
 		waittest.WaitUntil(t, "the published usage includes the report", func() bool {
 			usage = mustCall(site, protocol.ListTenants, protocol.Empty{}).Usage
-			return usage.SumByTenant()[smallTenant].ObjectCount > 0
+			return usage.SumByTenant()[smallTenant].ObjectCount > 0 && usage[site.site.GetPeer()].IsKnown
 		})
-		knownbug.ExpectFailure(t, "small-tenant-usage-is-wrong", func(t require.TestingT) {
-			if usage[site.site].IsAccurate {
-				require.EqualValues(t, smallCount, usage.SumByTenant()[smallTenant].ObjectCount)
-			}
-		})
+		require.False(t, usage.IsAccurateFor(smallTenant))
+		require.True(t, usage.IsAccurateFor(cluster.DefaultTenant))
+	})
+}
+
+// objectUsage is that of the one object in the tests below.
+var objectUsage = []metadata.UsageCounter{{Usage: metadata.Usage{ObjectCount: 1, ByteCount: 10}}}
+
+func (s *testSite) reportOneObject() {
+	volume := s.nodes[0].openVolume(1, 1, 1, 1)
+	count := metadata.SettledCount{Volume: volume.ID, NeedleCount: 1, Usage: []metadata.UsageRange{{End: 1, Counters: objectUsage}}}
+	mustCall(s, protocol.ReportOutcomes, protocol.OutcomeReport{Writer: volume.WriterProcess, Counts: []metadata.SettledCount{count}})
+}
+
+func (s *testSite) hasUsage(expectedCount int64, isAccurate bool) bool {
+	response, err := callSite(s, protocol.ListTenants, protocol.Empty{})
+	return err == nil && response.Usage.SumByTenant()[cluster.DefaultTenant].ObjectCount == expectedCount && response.Usage.IsAccurateFor(cluster.DefaultTenant) == isAccurate
+}
+
+func (s *testSite) awaitUsage(expectedCount int64, isAccurate bool) {
+	s.t.Helper()
+	waittest.WaitUntil(s.t, "the usage is published", func() bool { return s.hasUsage(expectedCount, isAccurate) })
+}
+
+func TestUsageIsAnEstimateWhileTheOtherDirectoryIsDown(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		siteB.reportOneObject()
+		siteA.awaitUsage(1, true)
+		siteB.stopDirectory()
+		time.Sleep(45 * time.Second)
+		require.True(t, siteA.hasUsage(1, false))
+		siteB.startMembers(siteB.members)
+		siteA.awaitUsage(1, true)
+	})
+}
+
+func TestRestoreKeepsTheUsageAsAnEstimate(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		siteA.reportOneObject()
+		siteB.reportOneObject()
+		siteA.awaitUsage(2, true)
+		siteA.saveBackup()()
+		time.Sleep(30 * time.Second)
+		require.True(t, siteA.hasUsage(2, false))
+		require.True(t, siteB.hasUsage(2, false))
 	})
 }

@@ -36,7 +36,9 @@ func (n *node) splitAdminListener(operatorHandler http.Handler) (public http.Han
 	for _, path := range healthPaths {
 		mux.Handle(path, operatorHandler)
 	}
-	return mux, stage{func(ctx context.Context) error { return n.serveWithoutGateway(ctx, listener, operatorHandler) }}, nil
+	return mux, stage{func(ctx context.Context) error {
+		return n.serveWithoutGateway(ctx, listener, markAdminListener(operatorHandler))
+	}}, nil
 }
 
 // serveUnknownPath has its own code, so that a client with a wrong base URL does not take an object for deleted.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster"
@@ -130,7 +129,7 @@ func (p *process) newOperatorMux(isReady func() bool) *http.ServeMux {
 	}
 	mux.HandleFunc("GET /readyz", serveReadiness)
 	mux.HandleFunc("GET /startupz", serveReadiness)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /metrics", newMetricsHandler(p.registry, p.secrets.tokens))
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+path, p.secrets.tokens.RequireAdmin(handler))
 	}

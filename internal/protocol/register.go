@@ -19,7 +19,7 @@ var (
 	FetchRegisterLayout = NewNodeMethod[uint64, RegisterLayoutUpdate]("FetchRegisterLayout", AllowLocalNode)
 	// SyncRegisterLayout reports a node's registers and fetches the layout, from cluster version 3 on.
 	SyncRegisterLayout = NewDirectoryMethod[RegisterReport, RegisterLayoutUpdate]("SyncRegisterLayout", AllowLocalNode|LeaderOnly)
-	// ExchangeRegisterLogPosition returns the greatest SyncedUnix that the leader's process has been sent for the log.
+	// ExchangeRegisterLogPosition returns the greatest SyncedUnix that the directory has committed, or the leader's process has been sent, for the log.
 	ExchangeRegisterLogPosition = NewDirectoryMethod[RegisterLogPosition, int64]("ExchangeRegisterLogPosition", AllowNodes|LeaderOnly)
 )
 

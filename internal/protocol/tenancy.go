@@ -63,4 +63,6 @@ type TenantRequest struct {
 type TenancyChange struct {
 	Records       metadata.TenancyRecords `cbor:"Records"`
 	IsInBothSites bool                    `cbor:"IsInBothSites"`
+	// IsFencePending is set while a replaced site may still use the previous records.
+	IsFencePending bool `cbor:"IsFencePending,omitempty"`
 }

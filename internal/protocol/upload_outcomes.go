@@ -35,6 +35,11 @@ type OutcomeReport struct {
 	Needles []metadata.UnacknowledgedNeedle `cbor:"Needles,omitempty"`
 	// Uncertainty is set by the leader, to the objects of Needles whose effect on the usage is unknown.
 	Uncertainty metadata.Usage `cbor:"Uncertainty,omitzero"`
+	// TenantUncertainty is Uncertainty by tenant.
+	TenantUncertainty []metadata.UsageCounter `cbor:"TenantUncertainty,omitempty" since:"5"`
+	// UnsettledUsage sums the writer's acknowledged objects beyond Counts, which an unfinished upload may hold back for days.
+	// The leader keeps it in memory.
+	UnsettledUsage []metadata.UsageCounter `cbor:"UnsettledUsage,omitempty" since:"5"`
 }
 
 // ListLinks returns the links from the groups to Needles, without those whose IDs are malformed.

@@ -245,6 +245,7 @@ func checkUsageAndQuota(t *testing.T, f *tenantFixture) {
 	f.requireStatus(http.StatusForbidden, key.Secret, http.MethodPost, "/v1/objects", strings.Repeat("x", 1000))
 	_, err := f.newS3Client(key).PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("limited"), Key: new("key"), Body: bytes.NewReader(make([]byte, 1000))})
 	require.ErrorContains(t, err, "QuotaExceeded")
+	checkOverwriteAtTheQuota(t, f)
 }
 
 func checkStoredCacheControl(t *testing.T, f *tenantFixture) {
@@ -272,7 +273,7 @@ func checkRevocationSurvivesCutAndRestore(t *testing.T, f *tenantFixture) {
 	f.SaveBackup()
 	f.uploadText(f.GetDescription().Token, "after the backup")
 	f.SetLinkCut([2]bool{true, true})
-	f.GetShell().RequireRefusal("only one site has the change", "admin", "key", "revoke", leaked.AccessKey, "--only-site", "a")
+	f.GetShell().RequireRefusal("a site lacks the change", "admin", "key", "revoke", leaked.AccessKey, "--only-site", "a")
 	f.waitForStatus(http.StatusUnauthorized, leaked.Secret, http.MethodGet, object, "")
 	_, err := f.newS3Client(leaked).ListBuckets(t.Context(), nil)
 	require.ErrorContains(t, err, "InvalidAccessKeyId")

@@ -47,8 +47,8 @@ type Key struct {
 type KeyChange struct {
 	Key
 	// Secret is the bearer token and the S3 secret key. Only the creation returns it.
-	Secret        string `json:"secret,omitempty"`
-	IsInBothSites bool   `json:"in_both_sites"`
+	Secret string `json:"secret,omitempty"`
+	Replication
 }
 
 func (a KeyAttributes) formatAttributes() []string {
@@ -87,7 +87,7 @@ func describeKeyChange(change protocol.TenancyChange, err error) (any, error) {
 		return nil, err
 	}
 	record := change.Records.Credentials[0]
-	return KeyChange{describeKey(record), record.Secret, change.IsInBothSites}, nil
+	return KeyChange{describeKey(record), record.Secret, describeReplication(change)}, nil
 }
 
 func listKeys(r *http.Request, directory *rpc.DirectoryClient) (any, error) {

@@ -38,8 +38,19 @@ type Tenant struct {
 type TenantChange struct {
 	Tenant
 	// URLSecret is set if the request has changed it.
-	URLSecret     string `json:"url_secret,omitempty"`
-	IsInBothSites bool   `json:"in_both_sites"`
+	URLSecret string `json:"url_secret,omitempty"`
+	Replication
+}
+
+// Replication says which sites may lack a change of a tenant or a key.
+type Replication struct {
+	IsInBothSites bool `json:"in_both_sites"`
+	// IsFencePending is set while a replaced site may still serve clients without the change.
+	IsFencePending bool `json:"fence_pending,omitempty"`
+}
+
+func describeReplication(change protocol.TenancyChange) Replication {
+	return Replication{change.IsInBothSites, change.IsFencePending}
 }
 
 func describeTenant(record metadata.Tenant) Tenant {
@@ -80,7 +91,7 @@ func changeTenant(r *http.Request, directory *rpc.DirectoryClient) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	return TenantChange{describeTenant(change.Records.Tenants[0]), settings.URLSecret, change.IsInBothSites}, nil
+	return TenantChange{describeTenant(change.Records.Tenants[0]), settings.URLSecret, describeReplication(change)}, nil
 }
 
 // getBaseRevision returns the request's revision, or else one that was current while its client still waited. Either

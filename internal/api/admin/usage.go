@@ -20,16 +20,16 @@ type TenantUsage struct {
 	ObjectCount int64  `json:"objects"`
 	ByteCount   int64  `json:"bytes"`
 	QuotaBytes  int64  `json:"quota_bytes"`
-	// IsAccurate is false while a recount is due or in progress.
+	// IsAccurate is false while the tenant's figures are an estimate.
 	IsAccurate bool `json:"accurate"`
 }
 
 func listUsage(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 	response, err := rpc.CallDirectory(r.Context(), directory, protocol.ListTenants, protocol.Empty{})
-	totals, isAccurate := response.Usage.SumByTenant(), response.Usage[cluster.SiteA].IsAccurate && response.Usage[cluster.SiteB].IsAccurate
+	totals := response.Usage.SumByTenant()
 	var usage []TenantUsage
 	for _, tenant := range response.Tenants {
-		usage = append(usage, TenantUsage{tenant.Name, totals[tenant.ID].ObjectCount, totals[tenant.ID].ByteCount, tenant.QuotaBytes.Value, isAccurate})
+		usage = append(usage, TenantUsage{tenant.Name, totals[tenant.ID].ObjectCount, totals[tenant.ID].ByteCount, tenant.QuotaBytes.Value, response.Usage.IsAccurateFor(tenant.ID)})
 	}
 	return usage, err
 }

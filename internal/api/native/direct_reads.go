@@ -43,7 +43,8 @@ func (g *Gateway) rerouteRead(request *fasthttp.RequestCtx, id objectid.ID, byte
 	case isLocal && !g.Direct.AdmitRead(id.Needle, byteCount):
 		respondUncacheable(request, locations.StatusHot)
 	case !isLocal && followsRedirect && len(location.Holders) > 0:
-		redirect := locations.Redirect{Response: describeLocation(location, id), NeedsToken: g.isObjectPrivate(id)}
+		grant := g.getAdmissionGrant(request) // a holder can apply a rate or a priority only if it gets the token
+		redirect := locations.Redirect{Response: describeLocation(location, id), NeedsToken: g.isObjectPrivate(id) || grant.Rate > 0 || grant.IsBatch}
 		encoded, _ := json.Marshal(redirect) // cannot fail for this type
 		respondUncacheable(request, fasthttp.StatusTemporaryRedirect)
 		request.Response.Header.SetBytesV(locations.HeaderLocations, encoded)

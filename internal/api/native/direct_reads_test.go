@@ -1,6 +1,7 @@
 package native
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 
@@ -46,4 +47,17 @@ func TestGatewayThatDeletedAnObjectSendsItsReadToNoHolder(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, f.sendWithToken(http.MethodDelete, stored.path, nil).status)
 	f.getObject(stored, locations.HeaderRouting, locations.RoutingDirect).requireError(t, http.StatusNotFound, "not_found")
 	require.Equal(t, f.Node.Name, f.sendRequest(http.MethodGet, stored.path+"/gateway", nil).header.Get(headerGateway))
+}
+
+func TestRedirectAsksForATokenThatHasALimit(t *testing.T) {
+	f := newFixture(t, fixtureOptions{})
+	f.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	path := f.uploadObject(1).path
+	for attributes, expected := range map[string]bool{"": false, "rate=100": true, "priority=batch": true} {
+		f.replaceWriteToken(attributes)
+		var redirect locations.Redirect
+		received := f.sendWithToken(http.MethodGet, path, nil, locations.HeaderRouting, locations.RoutingDirect)
+		require.NoError(t, json.Unmarshal([]byte(received.header.Get(locations.HeaderLocations)), &redirect))
+		require.Equal(t, expected, redirect.NeedsToken, attributes)
+	}
 }

@@ -39,7 +39,7 @@ func (r *request) prepareUpload() error {
 	if err = cmp.Or(err, frontend.CheckBodyIsWhole(&r.http.Request.Header)); err != nil {
 		return err
 	}
-	if err := r.server.Tenants.CheckQuota(r.credential.TenantID, content.size); err != nil {
+	if err := r.checkQuota(content.size); err != nil {
 		return err
 	}
 	if r.hasParameter("uploadId") {
@@ -82,7 +82,7 @@ func (r *request) storeBody() error {
 
 // commitUpload returns once the prepared content and its row are durable in both sites.
 func (r *request) commitUpload() error {
-	if err := cmp.Or(checkSize(r.upload.size, r.getPutLimit()), r.server.Tenants.CheckQuota(r.credential.TenantID, r.upload.size), r.server.CheckLink()); err != nil {
+	if err := cmp.Or(checkSize(r.upload.size, r.getPutLimit()), r.checkQuota(r.upload.size), r.server.CheckLink()); err != nil {
 		return err
 	}
 	upload, err := r.server.AdmitUpload(r.http, r.credential.Grant, r.upload.size)
@@ -94,7 +94,7 @@ func (r *request) commitUpload() error {
 		if err := r.checkCredential(); err != nil || r.upload.size >= 0 {
 			return err
 		}
-		return r.server.Tenants.CheckQuota(upload.Tenant, size)
+		return r.checkQuota(size)
 	}
 	r.conn.BeginUpload(upload.GetFailure)
 	err = r.named.StoreAndBind(r.ctx, upload, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {

@@ -37,6 +37,9 @@ func hidesV2Parameter(value string) bool {
 func (r *request) formatV2Resource() (string, error) {
 	resource, separator := escapePath(r.path), "?"
 	for _, name := range slices.Sorted(maps.Keys(r.query)) {
+		if r.hasParameter("uploadId") && (name == "max-parts" || name == "part-number-marker") {
+			continue // version 2 does not sign them, and they only narrow ListParts
+		}
 		value := r.query[name]
 		if !isV2Parameter(name) || hidesV2Parameter(value) {
 			return "", newAccessDenied("Signature Version 2 cannot sign query parameter %q with this value; use version 4", name)

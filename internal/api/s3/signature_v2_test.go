@@ -13,8 +13,9 @@ func TestV2ResourceHasOneReading(t *testing.T) {
 		return r.formatV2Resource()
 	}
 	for query, expected := range map[string]string{
-		"uploads":                 "uploads",
-		"uploadId=7&partNumber=1": "partNumber=1&uploadId=7",
+		"uploads": "uploads",
+		"uploadId=7&max-parts=5&part-number-marker=2":                    "uploadId=7",
+		"uploadId=7&partNumber=1":                                        "partNumber=1&uploadId=7",
 		"response-content-disposition=attachment%3Bfilename%3DQ%26A.pdf": "response-content-disposition=attachment;filename=Q&A.pdf",
 	} {
 		resource, err := formatResource(query)

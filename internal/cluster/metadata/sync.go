@@ -21,11 +21,13 @@ type SyncRecords struct {
 	HistoryStartUnixMilli int64 `cbor:"HistoryStartUnixMilli,omitempty" json:"HistoryStartUnixMilli,omitempty" since:"4"`
 	// FeedHeads has, in a scan, the position of each site's last DeleteRecord, which may have been trimmed.
 	FeedHeads [2]FeedPosition `cbor:"FeedHeads,omitzero" json:"FeedHeads,omitzero" since:"4"`
+	// Usage has, in one page of a scan, the sums that the sender has published.
+	Usage *ClusterUsage `cbor:"Usage,omitempty" json:"Usage,omitempty" since:"5"`
 }
 
 // IsEmpty reports whether there is no sync record.
 func (r SyncRecords) IsEmpty() bool {
-	return len(r.Volumes)+len(r.Tombstones)+len(r.SkippedStores)+len(r.KnownDisks)+len(r.CopyLinks)+len(r.DeleteRecords) == 0 && r.HistoryStartUnixMilli == 0 && r.Tenancy.IsEmpty()
+	return len(r.Volumes)+len(r.Tombstones)+len(r.SkippedStores)+len(r.KnownDisks)+len(r.CopyLinks)+len(r.DeleteRecords) == 0 && r.HistoryStartUnixMilli == 0 && r.Tenancy.IsEmpty() && r.Usage == nil
 }
 
 // VolumeSyncRecord says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.

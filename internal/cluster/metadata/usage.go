@@ -13,8 +13,8 @@ const UsageBucketSeconds = 300
 
 // Usage is an amount of objects, or a change of it.
 type Usage struct {
-	ObjectCount int64 `cbor:"ObjectCount"`
-	ByteCount   int64 `cbor:"ByteCount"`
+	ObjectCount int64 `cbor:"ObjectCount" json:"ObjectCount"`
+	ByteCount   int64 `cbor:"ByteCount" json:"ByteCount"`
 }
 
 // Add returns the sum.
@@ -24,15 +24,15 @@ func (u Usage) Add(other Usage) Usage {
 
 // UsageKey identifies a counter.
 type UsageKey struct {
-	Tenant cluster.TenantID `cbor:"Tenant"`
+	Tenant cluster.TenantID `cbor:"Tenant" json:"Tenant"`
 	// ExpiryBucket is zero for permanent objects. The others have expired by its product with UsageBucketSeconds.
-	ExpiryBucket uint32 `cbor:"ExpiryBucket"`
+	ExpiryBucket uint32 `cbor:"ExpiryBucket" json:"ExpiryBucket"`
 }
 
 // UsageCounter is an element of UsageCounters.
 type UsageCounter struct {
-	Key   UsageKey `cbor:"Key"`
-	Usage Usage    `cbor:"Usage"`
+	Key   UsageKey `cbor:"Key" json:"Key"`
+	Usage Usage    `cbor:"Usage" json:"Usage"`
 }
 
 // UsageCounters sums objects.
@@ -63,14 +63,21 @@ type UsageRange struct {
 // SiteUsage sums the live objects in the volumes that one site has allocated.
 type SiteUsage struct {
 	// Counters has the ExpiryBucket 1 for all objects that expire.
-	Counters []UsageCounter `cbor:"Counters"`
-	// IsKnown is false until that site has published a sum, and IsAccurate while it needs a recount.
-	IsKnown    bool `cbor:"IsKnown"`
-	IsAccurate bool `cbor:"IsAccurate"`
+	Counters []UsageCounter `cbor:"Counters" json:"Counters"`
+	// IsKnown is false until that site has published a sum, and IsAccurate while it needs a recount or is out of date.
+	IsKnown    bool `cbor:"IsKnown" json:"IsKnown"`
+	IsAccurate bool `cbor:"IsAccurate" json:"IsAccurate"`
+	// UncertainTenants has those whose error may be large for their own usage, although it is small for the site's.
+	UncertainTenants []cluster.TenantID `cbor:"UncertainTenants,omitempty" json:"UncertainTenants,omitempty" since:"5"`
 }
 
 // ClusterUsage is indexed by the site.
 type ClusterUsage [2]SiteUsage
+
+// IsAccurateFor reports whether the total of tenant is more than an estimate.
+func (c ClusterUsage) IsAccurateFor(tenant cluster.TenantID) bool {
+	return !slices.ContainsFunc(c[:], func(site SiteUsage) bool { return !site.IsAccurate || slices.Contains(site.UncertainTenants, tenant) })
+}
 
 // SumByTenant hides a negative total, which occurs while a delete is counted before its upload.
 func (c ClusterUsage) SumByTenant() map[cluster.TenantID]Usage {

@@ -59,6 +59,7 @@ type Options struct {
 type Recorder struct {
 	Options
 	reportLimiter *rate.Limiter
+	unsettled     unsettledUsage
 	// These three are where the next pages of their loops start.
 	nextUndecided, nextDuplicate cluster.NeedleKey
 	nextRecord                   []byte
@@ -102,11 +103,14 @@ func (r *Recorder) CommitReport(ctx context.Context, report protocol.OutcomeRepo
 	if r.State.GetMeta().ClusterVersion < cluster.Version4 {
 		return protocol.Empty{}, r.commitVersion3Report(ctx, report)
 	}
+	r.unsettled.replaceCounters(report.Writer, report.UnsettledUsage) // before the commit, so that nothing counts twice
+	report.UnsettledUsage = nil
 	return protocol.Empty{}, r.settleNeedles(ctx, report)
 }
 
 // settleNeedles commits report without the origins of the discarded objects, which need no winner.
 func (r *Recorder) settleNeedles(ctx context.Context, report protocol.OutcomeReport) error {
+	uncertainty := metadata.UsageCounters{}
 	err := r.State.View(func(view state.View) error {
 		garbage := garbageCache{}
 		for index, needle := range report.Needles {
@@ -121,6 +125,7 @@ func (r *Recorder) settleNeedles(ctx context.Context, report protocol.OutcomeRep
 			// Only a writer knows that a tombstone is its own discard, which no counter has seen.
 			if needle.Origin.IsObject() && (!isDiscarded || len(report.Counts) > 0 && report.Counts[0].IsFromHeaders) {
 				report.Uncertainty = report.Uncertainty.Add(metadata.Usage{ObjectCount: 1, ByteCount: id.Size})
+				uncertainty.AddObject(id.Tenant, 0, id.Size, 1)
 			}
 			if isDiscarded && needle.Origin.ChunkOwner == 0 {
 				report.Needles[index].Origin = metadata.UploadOrigin{PartGroup: needle.Origin.PartGroup}
@@ -128,7 +133,7 @@ func (r *Recorder) settleNeedles(ctx context.Context, report protocol.OutcomeRep
 		}
 		return nil
 	})
-	if err == nil {
+	if report.TenantUncertainty = uncertainty.ListCounters(); err == nil {
 		_, err = r.State.Propose(ctx, state.SettleNeedles(report))
 	}
 	return err

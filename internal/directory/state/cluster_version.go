@@ -52,6 +52,8 @@ var kindVersions = map[string]cluster.Version{
 
 	"RecordTime":       cluster.Version4,
 	"RedateTombstones": cluster.Version4,
+
+	"RecordRegisterLog": cluster.Version5,
 }
 
 // GetKindVersion returns the first cluster version under which a kind of command is proposed.

@@ -79,6 +79,8 @@ const (
 	prefixUsageCounter = 'C'
 	prefixUsageStatus  = 'q'
 	prefixClusterUsage = 'G'
+
+	prefixRegisterLog = 'Y'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {

@@ -36,6 +36,7 @@ var CommandTypes = map[string]reflect.Type{
 	"RecordDuplicates":       reflect.TypeFor[RecordDuplicates](),
 	"RecordGarbage":          reflect.TypeFor[RecordGarbage](),
 	"RecordPurge":            reflect.TypeFor[RecordPurge](),
+	"RecordRegisterLog":      reflect.TypeFor[RecordRegisterLog](),
 	"RecordTableGroup":       reflect.TypeFor[RecordTableGroup](),
 	"RecordTime":             reflect.TypeFor[RecordTime](),
 	"RecountUsage":           reflect.TypeFor[RecountUsage](),

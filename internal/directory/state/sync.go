@@ -88,6 +88,7 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	t.mergeCopyLinks(c.SyncRecords.CopyLinks)
 	t.mergeHistory(c.SyncRecords)
 	t.mergeTenancy(c.SyncRecords.Tenancy)
+	t.importUsage(c.SyncRecords.Usage)
 	if c.Page != nil {
 		t.meta.Imported = c.Page.End
 		if t.meta.IsImported() && t.hasVolumes() {
@@ -220,6 +221,9 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 			return syncRecords, end, err
 		}
 		if syncRecords.SkippedStores, err = v.listRestoreRecords(makeKey(prefixSkippedStore)); err != nil {
+			return syncRecords, end, err
+		}
+		if syncRecords.Usage, err = v.exportUsage(); err != nil {
 			return syncRecords, end, err
 		}
 	}

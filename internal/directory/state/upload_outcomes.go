@@ -74,6 +74,7 @@ func (c SettleNeedles) applyTo(t *transaction) error {
 		t.appendOutbox(metadata.SyncRecords{CopyLinks: links})
 	}
 	t.addUncertainty(c.Uncertainty)
+	t.addTenantUncertainty(c.TenantUncertainty)
 	for _, count := range c.Counts {
 		switch volume := t.getVolume(count.Volume); {
 		case volume == nil || volume.IsSummary || volume.Volume.WriterProcess != c.Writer:

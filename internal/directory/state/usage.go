@@ -9,6 +9,9 @@ import (
 
 // Each site counts the objects in the volumes that it has allocated. See docs/design/tenancy.md.
 
+// UncertaintyGeneration is no generation of the usage. From cluster version 5, its counters have UsageStatus.Uncertainty by tenant.
+const UncertaintyGeneration = 1 << 62
+
 // UsageStatus describes the counters.
 type UsageStatus struct {
 	// Incarnation is that of the last InitializeUsage.
@@ -68,6 +71,29 @@ func (t *transaction) addUncertainty(amount metadata.Usage) {
 	}
 }
 
+func (t *transaction) addTenantUncertainty(counters []metadata.UsageCounter) {
+	if t.meta.ClusterVersion >= cluster.Version5 {
+		t.addToCounters(UncertaintyGeneration, counters)
+	}
+}
+
+// exportUsage returns nil if nothing is published, or a build of cluster version 4 may read the scan.
+func (v View) exportUsage() (*metadata.ClusterUsage, error) {
+	if meta, err := v.GetMeta(); err != nil || meta.ClusterVersion < cluster.Version5 {
+		return nil, err
+	}
+	return getRecord[metadata.ClusterUsage](v, makeKey(prefixClusterUsage))
+}
+
+// importUsage gives a restored directory estimates, from which the other site's InitializeUsage takes its seed.
+func (t *transaction) importUsage(usage *metadata.ClusterUsage) {
+	if usage != nil && t.getUsageStatus().Incarnation == 0 {
+		estimates := *usage
+		estimates[cluster.SiteA].IsAccurate, estimates[cluster.SiteB].IsAccurate = false, false
+		t.setRecord(makeKey(prefixClusterUsage), estimates)
+	}
+}
+
 func (t *transaction) addToCounters(generation uint64, counters []metadata.UsageCounter) {
 	for _, counter := range counters {
 		key := makeKey(prefixUsageCounter, generation, uint64(counter.Key.ExpiryBucket), uint64(counter.Key.Tenant))
@@ -91,6 +117,7 @@ func (t *transaction) countUploads(volume *Volume, ranges []metadata.UsageRange)
 		case volume.MayLackReports(t.meta):
 			for _, counter := range uploaded.Counters {
 				t.addUncertainty(counter.Usage)
+				t.addTenantUncertainty([]metadata.UsageCounter{{Key: metadata.UsageKey{Tenant: counter.Key.Tenant}, Usage: counter.Usage}})
 			}
 		default:
 			status := t.getUsageStatus()

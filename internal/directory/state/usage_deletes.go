@@ -64,7 +64,7 @@ func (t *transaction) listOwnObjects(records []metadata.DeleteRecord) (own []obj
 }
 
 func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample) (selected []objectid.ID) {
-	tombstones := map[cluster.VolumeID]*roaring.Bitmap{}
+	tombstones, unchecked := map[cluster.VolumeID]*roaring.Bitmap{}, metadata.UsageCounters{}
 	for _, id := range ids {
 		volume := id.Needle.Volume
 		if tombstones[volume] == nil && sample.ReadCount < maxTombstoneReadRate {
@@ -74,6 +74,7 @@ func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample
 		}
 		switch {
 		case tombstones[volume] == nil:
+			unchecked.AddObject(id.Tenant, 0, id.Size, 1)
 			if sample.Unchecked = sample.Unchecked.Add(metadata.Usage{ObjectCount: 1, ByteCount: id.Size}); 2*sample.RepeatCount < sample.CheckedCount {
 				selected = append(selected, id)
 			}
@@ -83,5 +84,9 @@ func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample
 			sample.CheckedCount, sample.RepeatCount = sample.CheckedCount+1, sample.RepeatCount+1
 		}
 	}
+	for key, usage := range unchecked {
+		unchecked[key] = DeleteSample{CheckedCount: sample.CheckedCount, RepeatCount: sample.RepeatCount, Unchecked: usage}.estimateUncertainty()
+	}
+	t.addTenantUncertainty(unchecked.ListCounters())
 	return selected
 }

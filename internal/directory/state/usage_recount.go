@@ -1,6 +1,8 @@
 package state
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -16,6 +18,9 @@ func (BeginRecount) applyTo(t *transaction) error {
 		return errcode.Errorf(errcode.Unavailable, "the directory has yet to fetch the usage from the other site")
 	} else if !status.IsRecounting {
 		t.deleteCounters(status.Generation + 1)
+		if t.meta.ClusterVersion >= cluster.Version5 {
+			t.deleteCounters(UncertaintyGeneration)
+		}
 		t.putUsageStatus(UsageStatus{Incarnation: status.Incarnation, Generation: status.Generation, IsRecounting: true})
 	}
 	return nil
@@ -35,6 +40,16 @@ type RecountUsage struct {
 	End cluster.NeedleKey `cbor:"End"`
 	// IsVolumeEnd is set if the writer's reports will count any later objects of the volume.
 	IsVolumeEnd bool `cbor:"IsVolumeEnd"`
+}
+
+// hasUnsettledTombstones reports whether a later report may add a deleted object from start on. Its delete has changed only
+// the old generation, so the recount must read that needle after the report.
+func hasUnsettledTombstones(volume *Volume, tombstones *roaring.Bitmap, start cluster.Sequence) bool {
+	end := cluster.FirstUploadFence
+	if volume.Sealed {
+		end = volume.FinalLength
+	}
+	return volume.TracksOutcomes && start < end && tombstones.IntersectsWithInterval(uint64(start), uint64(end))
 }
 
 func (c RecountUsage) applyTo(t *transaction) error {
@@ -59,7 +74,9 @@ func (c RecountUsage) applyTo(t *transaction) error {
 	}
 	t.addToCounters(status.Generation+1, counters.ListCounters())
 	// A report since the page was read leaves further needles to the next page.
-	if volume := t.getVolume(c.End.Volume); c.IsVolumeEnd && (volume == nil || volume.SettledCount <= c.End.Sequence) {
+	volume := t.getVolume(c.End.Volume)
+	awaitsReport := t.meta.ClusterVersion >= cluster.Version5 && volume != nil && hasUnsettledTombstones(volume, tombstones, c.End.Sequence)
+	if c.IsVolumeEnd && !awaitsReport && (volume == nil || volume.SettledCount <= c.End.Sequence) {
 		status.RecountCursor = cluster.NeedleKey{Volume: c.End.Volume + 1}
 		// A later report may add an object whose delete the recount has passed.
 		status.Uncertainty.ObjectCount += int64(tombstones.CardinalityInRange(uint64(c.End.Sequence), uint64(cluster.FirstUploadFence)))

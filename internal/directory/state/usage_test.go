@@ -101,3 +101,19 @@ func TestRecountIsExactUnderConcurrentReportsAndDeletes(t *testing.T) {
 	machine.MustApply(state.RecountUsage{Cursor: requireObjectCount(t, machine, 55).RecountCursor})
 	require.False(t, requireObjectCount(t, machine, 5).IsRecounting)
 }
+
+func TestRecountSkipsObjectsThatWereDeletedBeforeTheirReport(t *testing.T) {
+	machine, _ := statetest.NewPair(t)
+	machine.MustApply(state.InitializeUsage{})
+	volume := machine.MustApply(state.CreateVolume{}).Volume
+	report, ids := newUsageReport(volume, 2)
+	machine.MustApply(state.BeginRecount{})
+	machine.MustApply(newObjectDeletes(ids[0]))
+	machine.MustApply(state.RecountUsage{End: ids[0].Needle, IsVolumeEnd: true})
+	machine.MustApply(report)
+	if cursor := requireObjectCount(t, machine, 1).RecountCursor; cursor.Volume == volume {
+		machine.MustApply(state.RecountUsage{Cursor: cursor, IDs: objectid.AppendUnsigned(nil, ids...), End: cluster.NeedleKey{Volume: volume, Sequence: 2}, IsVolumeEnd: true})
+	}
+	machine.MustApply(state.RecountUsage{Cursor: requireObjectCount(t, machine, 1).RecountCursor})
+	require.False(t, requireObjectCount(t, machine, 1).IsRecounting)
+}

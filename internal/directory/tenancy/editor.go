@@ -39,7 +39,9 @@ func (e Editor) readWritableSet(ctx context.Context) (*metadata.TenancySet, erro
 // commitRecords succeeds without the other site, which then gets the records from the outbox.
 func (e Editor) commitRecords(ctx context.Context, records metadata.TenancyRecords) (protocol.TenancyChange, error) {
 	result, err := e.State.Propose(ctx, state.MergeTenancy(records))
-	return protocol.TenancyChange{Records: records, IsInBothSites: err == nil && e.Sender.AwaitConfirmation(ctx, result.OutboxEnd) == nil && e.CheckFence() == nil}, err
+	isConfirmed := err == nil && e.Sender.AwaitConfirmation(ctx, result.OutboxEnd) == nil
+	isFencePending := e.CheckFence() != nil
+	return protocol.TenancyChange{Records: records, IsInBothSites: isConfirmed && !isFencePending, IsFencePending: isFencePending}, err
 }
 
 // MergeRecords serves protocol.MergeTenancy.

@@ -62,18 +62,18 @@ func (r *Records) SyncTenancy(ctx context.Context, digests metadata.TenancyDiges
 	}
 	response.Records, response.Digests = set.ListDifferingRecords(digests), set.Digests
 	response.ClusterVersion = r.State.GetMeta().ClusterVersion
-	response.FreeBytes, err = r.getFreeBytes(ctx)
+	response.FreeBytes, err = r.getFreeBytes()
 	return response, err
 }
 
 // getFreeBytes has to follow readSet. The calls of one second share its result.
-func (r *Records) getFreeBytes(ctx context.Context) (map[cluster.TenantID]int64, error) {
+func (r *Records) getFreeBytes() (map[cluster.TenantID]int64, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.freeBytes != nil && time.Since(r.freeBytesTime) < time.Second {
 		return r.freeBytes, nil
 	}
-	usage, err := r.GetUsage(ctx, protocol.Empty{})
+	usage, err := r.readUsage()
 	if err != nil {
 		return nil, err
 	}
@@ -87,8 +87,15 @@ func (r *Records) getFreeBytes(ctx context.Context) (map[cluster.TenantID]int64,
 	return r.freeBytes, nil
 }
 
-// GetUsage serves protocol.GetUsage.
-func (r *Records) GetUsage(context.Context, protocol.Empty) (usage metadata.ClusterUsage, err error) {
+// GetUsage serves protocol.GetUsage. It is linearizable, so that a minority's old sums do not pass for current ones.
+func (r *Records) GetUsage(ctx context.Context, _ protocol.Empty) (usage metadata.ClusterUsage, _ error) {
+	if _, err := r.State.AwaitImportedBarrier(ctx); err != nil {
+		return usage, err
+	}
+	return r.readUsage()
+}
+
+func (r *Records) readUsage() (usage metadata.ClusterUsage, err error) {
 	err = r.State.View(func(view state.View) error {
 		usage, err = view.GetClusterUsage()
 		return err
@@ -103,6 +110,6 @@ func (r *Records) ListTenants(ctx context.Context, _ protocol.Empty) (response p
 		return response, err
 	}
 	response.Tenants = slices.SortedFunc(maps.Values(set.Tenants), func(left, right metadata.Tenant) int { return cmp.Compare(left.Name, right.Name) })
-	response.Usage, err = r.GetUsage(ctx, protocol.Empty{})
+	response.Usage, err = r.readUsage()
 	return response, err
 }

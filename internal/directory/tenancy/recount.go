@@ -38,7 +38,9 @@ func (m Meter) runRecounts(ctx context.Context) {
 		switch {
 		case err == nil && status.IsRecounting:
 			if err = m.recountPage(ctx, status); err == nil {
-				pause = recountPagePause
+				if next, _, _ := m.readStatus(); next.RecountCursor != status.RecountCursor { // otherwise it awaits a writer's report
+					pause = recountPagePause
+				}
 			} else if ctx.Err() == nil {
 				warnings.Do(func() { m.Logger.Warn("cannot recount the usage", "cursor", status.RecountCursor, "error", err) })
 			}

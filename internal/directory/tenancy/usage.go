@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
@@ -26,6 +28,10 @@ const (
 	scanPauseFactor = 50
 	// A recount is due once the uncertainty exceeds one part in maxErrorRatio of the site's usage.
 	maxErrorRatio = 200
+	// maxPeerUsageAge is the age beyond which the other site's sums are an estimate.
+	maxPeerUsageAge = 30 * time.Second
+	// maxCachedVolumeCount bounds the tombstones that one scan of the garbage holds.
+	maxCachedVolumeCount = 4096
 )
 
 // Meter sums and recounts the usage during one term of leadership.
@@ -46,6 +52,7 @@ func (m Meter) Run(ctx context.Context) {
 	var recounting sync.WaitGroup
 	defer recounting.Wait()
 	recounting.Go(func() { m.runRecounts(ctx) })
+	peerReadAt := time.Now()
 	for pause := time.Duration(0); ctx.Err() == nil; wakeup.Sleep(ctx, max(pause, publishInterval)) {
 		peerCtx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 		remote, peerErr := rpc.CallDirectory(peerCtx, m.Peer, protocol.GetUsage, protocol.Empty{})
@@ -53,7 +60,10 @@ func (m Meter) Run(ctx context.Context) {
 			peerErr = m.initializeCounters(ctx, remote)
 		}
 		start := time.Now()
-		command, err := m.sumCounters(ctx, remote[m.Peer.Site])
+		if remote[m.Peer.Site].IsKnown {
+			peerReadAt = start
+		}
+		command, err := m.sumCounters(ctx, remote[m.Peer.Site], start.Sub(peerReadAt) > maxPeerUsageAge)
 		if pause = min(scanPauseFactor*time.Since(start), time.Minute); command != nil && err == nil {
 			_, err = m.State.Propose(ctx, *command)
 		}
@@ -87,31 +97,77 @@ func (m Meter) initializeCounters(ctx context.Context, remote metadata.ClusterUs
 }
 
 // sumCounters returns nil if the published usage is current.
-func (m Meter) sumCounters(ctx context.Context, peer metadata.SiteUsage) (*state.PublishUsage, error) {
+func (m Meter) sumCounters(ctx context.Context, peer metadata.SiteUsage, isPeerStale bool) (*state.PublishUsage, error) {
 	status, published, err := m.readStatus()
 	if err != nil || status.Incarnation == 0 {
 		return nil, err
 	}
 	command := &state.PublishUsage{Usage: published, ExpiredBucket: uint32(max(m.GetExpiryUnixMilli(), 0) / 1000 / metadata.UsageBucketSeconds)}
-	site, sums, total := m.Peer.Site.GetPeer(), metadata.UsageCounters{}, metadata.Usage{}
+	site, sums := m.Peer.Site.GetPeer(), metadata.UsageCounters{}
 	addCounter := func(key metadata.UsageKey, usage metadata.Usage) {
 		if key.ExpiryBucket == 0 || key.ExpiryBucket > command.ExpiredBucket {
 			key.ExpiryBucket = min(key.ExpiryBucket, 1)
-			sums[key], total = sums[key].Add(usage), total.Add(usage)
+			sums[key] = sums[key].Add(usage)
 		}
 	}
-	err = errors.Join(m.State.View(func(view state.View) error { return view.ScanUsageCounters(status.Generation, addCounter) }), m.ScanGarbage(ctx, func(id objectid.ID) {
-		if id.Needle.Volume.GetIncarnation().GetSite() == site {
-			sums.AddObject(id.Tenant, 0, id.Size, -1)
-		}
-	}))
-	isCertain := status.Uncertainty.ObjectCount*maxErrorRatio <= total.ObjectCount && status.Uncertainty.ByteCount*maxErrorRatio <= total.ByteCount
-	command.Usage[site] = metadata.SiteUsage{Counters: sums.ListCounters(), IsKnown: true, IsAccurate: isCertain && !status.IsIncomplete && !status.IsRecounting}
+	err = m.State.View(func(view state.View) error { return view.ScanUsageCounters(status.Generation, addCounter) })
+	var total metadata.Usage
+	for _, usage := range sums {
+		total = total.Add(usage)
+	}
+	garbageErr := m.subtractGarbage(ctx, sums, m.State.View)
+	uncertainTenants, uncertaintyErr := m.listUncertainTenants(sums)
+	err = errors.Join(err, garbageErr, uncertaintyErr)
+	command.Usage[site] = metadata.SiteUsage{
+		Counters: sums.ListCounters(), IsKnown: true, UncertainTenants: uncertainTenants,
+		IsAccurate: isNegligible(status.Uncertainty, total) && !status.IsIncomplete && !status.IsRecounting,
+	}
 	if peer.IsKnown {
 		command.Usage[m.Peer.Site] = peer
+	} else if isPeerStale {
+		command.Usage[m.Peer.Site].IsAccurate = false
 	}
 	if reflect.DeepEqual(command.Usage, published) {
 		command = nil
 	}
 	return command, err
+}
+
+func isNegligible(uncertainty, usage metadata.Usage) bool {
+	return uncertainty.ObjectCount*maxErrorRatio <= usage.ObjectCount && uncertainty.ByteCount*maxErrorRatio <= usage.ByteCount
+}
+
+func (m Meter) listUncertainTenants(sums metadata.UsageCounters) (tenants []cluster.TenantID, _ error) {
+	err := m.State.View(func(view state.View) error {
+		return view.ScanUsageCounters(state.UncertaintyGeneration, func(key metadata.UsageKey, uncertainty metadata.Usage) {
+			if !isNegligible(uncertainty, sums[key].Add(sums[metadata.UsageKey{Tenant: key.Tenant, ExpiryBucket: 1}])) {
+				tenants = append(tenants, key.Tenant)
+			}
+		})
+	})
+	return tenants, err
+}
+
+// subtractGarbage skips the queued objects that have a tombstone, as after a takedown, since their deletes are counted.
+func (m Meter) subtractGarbage(ctx context.Context, sums metadata.UsageCounters, viewState func(func(state.View) error) error) (readErr error) {
+	tombstones := map[cluster.VolumeID]*roaring.Bitmap{}
+	err := m.ScanGarbage(ctx, func(id objectid.ID) {
+		volume := id.Needle.Volume
+		if volume.GetIncarnation().GetSite() == m.Peer.Site || readErr != nil {
+			return
+		}
+		if tombstones[volume] == nil {
+			if len(tombstones) >= maxCachedVolumeCount {
+				clear(tombstones)
+			}
+			readErr = viewState(func(view state.View) (err error) {
+				tombstones[volume], err = view.GetTombstones(volume, 0)
+				return err
+			})
+		}
+		if readErr == nil && !tombstones[volume].Contains(uint32(id.Needle.Sequence)) {
+			sums.AddObject(id.Tenant, 0, id.Size, -1)
+		}
+	})
+	return errors.Join(err, readErr)
 }

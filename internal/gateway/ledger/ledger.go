@@ -43,6 +43,9 @@ type Ledger struct {
 	appendedCounts     map[cluster.VolumeID]cluster.Sequence
 	usage              usageTable
 	tenantFailedCounts map[cluster.TenantID]int64
+	// unreportedBytes sums the objects that were acknowledged since the last delivered report.
+	unreportedBytes map[cluster.TenantID]int64
+	hasReportFailed atomic.Bool
 }
 
 // Entry is one append of an object, a manifest, a part or a chunk.
@@ -58,7 +61,7 @@ type Entry struct {
 func New(writer cluster.ProcessID, sendReport func(context.Context, protocol.OutcomeReport) error) *Ledger {
 	return &Ledger{
 		sendReport: sendReport, writer: writer, entries: map[*Entry]struct{}{}, appendedCounts: map[cluster.VolumeID]cluster.Sequence{},
-		usage: usageTable{}, tenantFailedCounts: map[cluster.TenantID]int64{},
+		usage: usageTable{}, tenantFailedCounts: map[cluster.TenantID]int64{}, unreportedBytes: map[cluster.TenantID]int64{},
 	}
 }
 
@@ -118,7 +121,9 @@ func (e *Entry) RecordOutcome(isAcknowledged bool) {
 		delete(l.entries, e)
 	}
 	if isAcknowledged && len(e.attempts) > 0 && e.origin.IsObject() {
-		l.usage.addObject(e.attempts[len(e.attempts)-1]) // only the last attempt can win
+		id := e.attempts[len(e.attempts)-1] // only the last attempt can win
+		l.usage.addObject(id)
+		l.unreportedBytes[id.Tenant] += id.Size
 	}
 }
 
@@ -208,14 +213,22 @@ func (l *Ledger) sendBatch(ctx context.Context, counts map[cluster.VolumeID]clus
 	for _, volume := range slices.Sorted(maps.Keys(counts))[:min(len(counts), protocol.MaxOutcomeBatch)] {
 		report.Counts = append(report.Counts, metadata.SettledCount{Volume: volume, NeedleCount: counts[volume], Usage: l.usage.listRanges(volume, counts[volume])})
 	}
+	report.UnsettledUsage = l.usage.sumUnsentObjects()
+	reportedBytes := maps.Clone(l.unreportedBytes)
 	l.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if err := l.sendReport(ctx, report); err != nil {
+	err := l.sendReport(ctx, report)
+	if l.hasReportFailed.Store(err != nil); err != nil {
 		return 0, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for tenant, byteCount := range reportedBytes {
+		if l.unreportedBytes[tenant] -= byteCount; l.unreportedBytes[tenant] == 0 {
+			delete(l.unreportedBytes, tenant)
+		}
+	}
 	for _, entry := range failed[:entryCount] {
 		delete(l.entries, entry)
 		l.countFailureLocked(entry, -1)

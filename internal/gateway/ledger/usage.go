@@ -40,6 +40,28 @@ func (t usageTable) listRanges(volume cluster.VolumeID, end cluster.Sequence) []
 	return slices.DeleteFunc(slices.Clone(usage.ranges), func(sent metadata.UsageRange) bool { return sent.End > end })
 }
 
+// sumUnsentObjects covers the objects that are in no range.
+func (t usageTable) sumUnsentObjects() []metadata.UsageCounter {
+	counters := metadata.UsageCounters{}
+	for _, usage := range t {
+		for _, id := range usage.objects {
+			counters.AddObject(id.Tenant, id.ExpiresUnix, id.Size, 1)
+		}
+	}
+	return counters.ListCounters()
+}
+
+// GetUnreportedBytes returns the size of the tenant's acknowledged objects that the directory has not heard of.
+// It is zero while reports succeed, since the usage then includes those objects in time.
+func (l *Ledger) GetUnreportedBytes(tenant cluster.TenantID) int64 {
+	if !l.hasReportFailed.Load() {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.unreportedBytes[tenant]
+}
+
 // removeRanges follows the commit of such a report.
 func (t usageTable) removeRanges(volume cluster.VolumeID, end cluster.Sequence) {
 	usage := t[volume]

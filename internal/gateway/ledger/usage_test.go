@@ -11,23 +11,30 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-func TestUsageRangeIsRepeatedUnchangedUntilItsReportSucceeds(t *testing.T) {
-	var ranges []metadata.UsageRange
-	f := &fixture{reportErr: errors.New("the response is lost")}
+func TestUsageBehindAnUnfinishedUploadIsReported(t *testing.T) {
+	const tenant, size = 7, 100
+	var last protocol.OutcomeReport
+	f := &fixture{reportErr: errors.New("no quorum")}
 	f.Ledger = New(1, func(_ context.Context, report protocol.OutcomeReport) error {
-		ranges = report.Counts[0].Usage
+		last = report
 		return f.reportErr
 	})
-	f.startAppend(0, 1).RecordOutcome(true)
-	f.startAppend(2).RecordOutcome(false)
-	part := f.NewEntry(metadata.UploadOrigin{PartGroup: 1})
-	part.AddAttempt(newID(3))
-	part.RecordOutcome(true)
+	slow, fast, id := f.startAppend(0), f.NewEntry(metadata.UploadOrigin{}), newID(1)
+	id.Tenant, id.Size = tenant, size
+	fast.AddAttempt(id)
+	fast.RecordOutcome(true)
 	f.sendOneReport()
-	f.startAppend(4).RecordOutcome(true)
+	require.EqualValues(t, size, f.GetUnreportedBytes(tenant))
+
 	f.reportErr = nil
 	f.sendOneReport()
-	oneObject := []metadata.UsageCounter{{Usage: metadata.Usage{ObjectCount: 1}}}
-	require.Equal(t, []metadata.UsageRange{{End: 4, Counters: oneObject}, {End: 5, Counters: oneObject}}, ranges)
-	require.Empty(t, f.usage)
+	expected := []metadata.UsageCounter{{Key: metadata.UsageKey{Tenant: tenant}, Usage: metadata.Usage{ObjectCount: 1, ByteCount: size}}}
+	require.Equal(t, expected, last.UnsettledUsage)
+	require.Empty(t, last.Counts[0].Usage)
+	require.Zero(t, f.GetUnreportedBytes(tenant))
+
+	slow.RecordOutcome(false)
+	f.sendOneReport()
+	require.Empty(t, last.UnsettledUsage)
+	require.Equal(t, expected, last.Counts[0].Usage[0].Counters)
 }

@@ -12,8 +12,13 @@ var ErrQuotaExceeded = errors.New("quota exceeded")
 
 // CheckQuota refuses an upload that does not fit into what was free at the last sync. size is negative if it is unknown.
 func (r *Registry) CheckQuota(id cluster.TenantID, size int64) error {
+	if r.leaseEnd.Load() == nil && r.isPolling.Load() { // the default tenant's tokens authenticate before the first sync
+		if _, err := r.lookUp(func() bool { return true }); err != nil {
+			return err
+		}
+	}
 	freeBytes, hasQuota := (*r.freeBytes.Load())[id]
-	if !hasQuota || max(size, 1) <= freeBytes {
+	if !hasQuota || size == 0 || max(size, 1) <= freeBytes {
 		return nil
 	}
 	tenant := r.records.Load().Tenants[id]

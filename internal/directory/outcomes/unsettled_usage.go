@@ -1,0 +1,47 @@
+package outcomes
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+)
+
+// unsettledUsageTTL exceeds the interval of a writer's reports. The objects of a dead writer are counted from their headers.
+const unsettledUsageTTL = 20 * time.Second
+
+// unsettledUsage has the last protocol.OutcomeReport.UnsettledUsage of each writer.
+type unsettledUsage struct {
+	mutex   sync.Mutex
+	writers map[cluster.ProcessID]writerUsage
+}
+
+type writerUsage struct {
+	counters   []metadata.UsageCounter
+	receivedAt time.Time
+}
+
+func (u *unsettledUsage) replaceCounters(writer cluster.ProcessID, counters []metadata.UsageCounter) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.writers == nil {
+		u.writers = map[cluster.ProcessID]writerUsage{}
+	}
+	u.writers[writer] = writerUsage{counters, time.Now()}
+}
+
+// ListUnsettledUsage returns the sums of the acknowledged objects that the committed counters lack.
+func (r *Recorder) ListUnsettledUsage() (counters []metadata.UsageCounter) {
+	u := &r.unsettled
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	maps.DeleteFunc(u.writers, func(_ cluster.ProcessID, usage writerUsage) bool {
+		return time.Since(usage.receivedAt) > unsettledUsageTTL
+	})
+	for _, usage := range u.writers {
+		counters = append(counters, usage.counters...)
+	}
+	return counters
+}

@@ -1,0 +1,22 @@
+package tenants
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+func TestQuotaIsUnknownBeforeTheFirstSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.RecordClusterVersion(cluster.Version4)
+		require.ErrorIs(t, f.CheckQuota(cluster.DefaultTenant, 1), ErrNoLease)
+		f.own.records.Store(newRecords(0))
+		time.Sleep(time.Minute)
+		require.NoError(t, f.CheckQuota(cluster.DefaultTenant, 1))
+	})
+}
