@@ -2,12 +2,20 @@ package directory
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/tenancy"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
+
+// tenancySaveTimeout is below the timeout of an admin request.
+const tenancySaveTimeout = 3 * time.Second
 
 func registerTenancyHandlers(d *Directory, server *rpc.Server) {
 	records := &tenancy.Records{State: d.state}
@@ -16,10 +24,10 @@ func registerTenancyHandlers(d *Directory, server *rpc.Server) {
 	rpc.Handle(server, protocol.GetUsage, records.GetUsage)
 	handleAsLeader(d, server, protocol.BeginRecount, bindEditor(records, tenancy.Editor.BeginRecount))
 	handleAsLeader(d, server, protocol.MergeTenancy, bindEditor(records, tenancy.Editor.MergeRecords))
-	handleAsLeader(d, server, protocol.CreateTenant, bindEditor(records, tenancy.Editor.CreateTenant))
-	handleAsLeader(d, server, protocol.UpdateTenant, bindEditor(records, tenancy.Editor.UpdateTenant))
-	handleAsLeader(d, server, protocol.CreateCredential, bindEditor(records, tenancy.Editor.CreateCredential))
-	handleAsLeader(d, server, protocol.RevokeCredential, bindEditor(records, tenancy.Editor.RevokeCredential))
+	handleAsLeader(d, server, protocol.CreateTenant, bindOperatorChange(records, tenancy.Editor.CreateTenant))
+	handleAsLeader(d, server, protocol.UpdateTenant, bindOperatorChange(records, tenancy.Editor.UpdateTenant))
+	handleAsLeader(d, server, protocol.CreateCredential, bindOperatorChange(records, tenancy.Editor.CreateCredential))
+	handleAsLeader(d, server, protocol.RevokeCredential, bindOperatorChange(records, tenancy.Editor.RevokeCredential))
 }
 
 func bindEditor[Request, Response any](records *tenancy.Records, edit func(tenancy.Editor, context.Context, Request) (Response, error),
@@ -27,6 +35,43 @@ func bindEditor[Request, Response any](records *tenancy.Records, edit func(tenan
 	return func(l *leader, ctx context.Context, request Request) (Response, error) {
 		return edit(tenancy.Editor{Records: records, Sender: l.sender, CheckFence: l.CheckFence}, ctx, request)
 	}
+}
+
+// bindOperatorChange is bindEditor for a change that a restore must not undo, and that no gateway has yet.
+func bindOperatorChange[Request any](records *tenancy.Records, edit func(tenancy.Editor, context.Context, Request) (protocol.TenancyChange, error),
+) func(*leader, context.Context, Request) (protocol.TenancyChange, error) {
+	return func(l *leader, ctx context.Context, request Request) (protocol.TenancyChange, error) {
+		change, err := bindEditor(records, edit)(l, ctx, request)
+		if err == nil && l.state.GetMeta().ClusterVersion >= cluster.Version5 {
+			err = l.saveTenancyOnGateway(ctx, change.Records)
+		}
+		return change, err
+	}
+}
+
+func (l *leader) saveTenancyOnGateway(ctx context.Context, records metadata.TenancyRecords) error {
+	var healthy, others []cluster.Endpoint
+	l.state.ReadTopology(func(topology *replicated.Topology) {
+		for _, node := range topology.Nodes {
+			switch {
+			case node.Removed || node.Node.URL == "":
+			case node.Health == cluster.Healthy:
+				healthy = append(healthy, node.Node.Endpoint)
+			default:
+				others = append(others, node.Node.Endpoint)
+			}
+		}
+	})
+	gateways := slices.Concat(healthy, others)
+	if len(gateways) == 0 { // the other site's gateways fetch the change
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tenancySaveTimeout)
+	defer cancel()
+	if err := rpc.CallAny(ctx, l.options.Client, gateways, protocol.SaveTenancy, records); err != nil {
+		return errcode.Errorf(errcode.Unavailable, "the change is committed, but no gateway of site %s has saved it for a restore, so repeat it: %v", l.options.Endpoint.Site, err)
+	}
+	return nil
 }
 
 func runUsageMeter(l *leader) {

@@ -16,6 +16,9 @@ func (s *Service) listGatewayRecords(_ context.Context, request protocol.ListGat
 	if s.Registers.GetLayout() != nil {
 		response.ClusterVersion = cluster.Version3
 	}
+	if request.TenancyDigests != nil {
+		response.Tenancy = s.Tenants.ListDifferingRecords(*request.TenancyDigests)
+	}
 	for _, key := range s.Routes.ListKeys() {
 		response.Keys = append(response.Keys, key.GetSource())
 	}

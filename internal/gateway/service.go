@@ -88,6 +88,7 @@ type Service struct {
 	deleteLog    *trash.Log
 	collector    *names.Collector
 	nameResolver *named.Resolver
+	logPeers     logPeers
 
 	readiness     *readiness.Monitor
 	shutdownDrain shutdownDrain
@@ -141,6 +142,7 @@ func New(options Options) (*Service, error) {
 	s.nameResolver = named.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()
+	s.deleteLog.SetReplication(s.replicateLogLines)
 	s.deleteLog.SetClock(s.Objects.ExpiryClock.GetCorrectedTime)
 	return s, nil
 }
@@ -149,6 +151,8 @@ func New(options Options) (*Service, error) {
 func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetCondition, s.getCondition)
 	rpc.Handle(server, protocol.ListGatewayRecords, s.listGatewayRecords)
+	rpc.Handle(server, protocol.ReplicateLogLines, s.deleteLog.AppendReplicatedLines)
+	rpc.Handle(server, protocol.SaveTenancy, s.Tenants.SaveRecords)
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)
 	rpc.Handle(server, protocol.FindWinners, s.Objects.FindWinners)

@@ -16,6 +16,20 @@ var (
 	CheckVolumesKnown = NewDirectoryMethod[Empty, Empty]("CheckVolumesKnown", AllowRemoteDirectory|LeaderOnly)
 )
 
+// Calls that keep a change outside the directories for a restore. Every gateway serves them from cluster version 5 on.
+var (
+	// ReplicateLogLines returns once the receiver has synced another gateway's entries to its own log.
+	ReplicateLogLines = NewNodeMethod[LogLines, Empty]("ReplicateLogLines", AllowNodes)
+	// SaveTenancy returns once the receiver has merged committed records, and synced its file.
+	SaveTenancy = NewNodeMethod[metadata.TenancyRecords, Empty]("SaveTenancy", AllowDirectories)
+)
+
+// LogLines has whole lines of a gateway's log.
+type LogLines struct {
+	LogName string `cbor:"LogName"`
+	Lines   []byte `cbor:"Lines"`
+}
+
 // ScanSyncRecordsRequest selects a page.
 type ScanSyncRecordsRequest struct {
 	metadata.ScanPosition
@@ -45,6 +59,8 @@ type ListGatewayRecordsRequest struct {
 	CopyLinkLogName string `cbor:"CopyLinkLogName,omitempty"`
 	// ListsNodes selects GatewayRecords.KnownDisks and Gateways in place of a log.
 	ListsNodes bool `cbor:"ListsNodes,omitempty"`
+	// TenancyDigests, unless nil, adds GatewayRecords.Tenancy to a page of a log.
+	TenancyDigests *metadata.TenancyDigests `cbor:"TenancyDigests,omitempty"`
 }
 
 // GatewayRecords is the last page if Next is empty.
@@ -61,6 +77,8 @@ type GatewayRecords struct {
 	Gateways   []cluster.Node       `cbor:"Gateways,omitempty"`
 	// PeerGateways also answers ListsNodes, with a sample of the other site's gateways.
 	PeerGateways []cluster.Node `cbor:"PeerGateways,omitempty"`
+	// Tenancy has the gateway's buckets of tenants and keys whose digests differ from the request's.
+	Tenancy metadata.TenancyRecords `cbor:"Tenancy,omitzero"`
 	// ClusterVersion, unless zero, is one that the gateway knows to have been committed.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 }

@@ -26,17 +26,20 @@ func (r *restore) newLogRequest() (request protocol.ListGatewayRecordsRequest) {
 	return request
 }
 
-// readGateway adds the keys that the gateway knows, and the deletes and takedowns that it has acknowledged since the backup.
+// readGateway adds the keys and tenants that the gateway knows, and the deletes and takedowns that it has acknowledged since the backup.
 // It appends gateway to answered once its delete log is read.
 func (r *restore) readGateway(ctx context.Context, gateway Store, answered *[]Store) error {
 	request := r.newLogRequest()
+	r.mutex.Lock()
+	request.TenancyDigests = &r.getTenancy().Digests
+	r.mutex.Unlock()
 	if err := r.readGatewayLog(ctx, gateway, request); err != nil {
 		return err
 	}
 	r.mutex.Lock()
 	*answered = append(*answered, gateway)
 	r.mutex.Unlock()
-	request.IsTakedownLog = true
+	request.IsTakedownLog, request.TenancyDigests = true, nil
 	return r.readGatewayLog(ctx, gateway, request)
 }
 
@@ -69,7 +72,7 @@ func (r *restore) readGatewayLog(ctx context.Context, gateway Store, request pro
 				return err
 			}
 		}
-		if request.Cursor = page.Next; page.Next == "" {
+		if request.Cursor, request.TenancyDigests = page.Next, nil; page.Next == "" {
 			return nil
 		}
 	}
@@ -79,6 +82,7 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.header.ClusterVersion = max(r.header.ClusterVersion, page.ClusterVersion) // the backup may predate an upgrade
+	r.tenancy = r.getTenancy().MergeRecords(page.Tenancy)
 	if page.LogProblem != "" {
 		r.logProblems[gateway.getID().String()] = page.LogProblem
 	}
@@ -109,6 +113,25 @@ func (r *restore) importDisklessGateways(ctx context.Context) error {
 func (r *restore) newGatewayDisk(gateway metadata.SkippedStore) metadata.KnownDisk {
 	generation := uint32(r.header.StartedAt.Unix()) // differs from that of each destroyed record in the backup
 	return metadata.NewGatewayDisk(gateway.Site, gateway.Name, generation)
+}
+
+// getTenancy needs mutex while gateways are being read.
+func (r *restore) getTenancy() *metadata.TenancySet {
+	if r.tenancy == nil {
+		r.tenancy = metadata.NewTenancySet()
+	}
+	return r.tenancy
+}
+
+// importTenancy precedes the first lease, so that no gateway accepts a key that another knows to be revoked.
+func (r *restore) importTenancy(ctx context.Context) error {
+	records := metadata.NewTenancySet().SelectNewRecords(r.getTenancy().ListRecords())
+	for batch := range slices.Chunk(records.Credentials, recordsPerPush) {
+		if err := r.importer.pushSyncRecords(ctx, metadata.SyncRecords{Tenancy: metadata.TenancyRecords{Credentials: batch}}); err != nil {
+			return err
+		}
+	}
+	return r.importer.pushSyncRecords(ctx, metadata.SyncRecords{Tenancy: metadata.TenancyRecords{Tenants: records.Tenants}})
 }
 
 func (r *restore) importLoggedDeletes(ctx context.Context) error {

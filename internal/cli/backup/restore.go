@@ -63,6 +63,8 @@ type restore struct {
 	listed map[cluster.VolumeID]protocol.ListedVolume
 	// loggedDeletes has the needles of the gateways' delete logs.
 	loggedDeletes map[cluster.VolumeID]*roaring.Bitmap
+	// tenancy is the union of the gateways' tenants and keys. See getTenancy.
+	tenancy *metadata.TenancySet
 	// skipped has the nodes that this restore does not read, and then those that an earlier one has left unsettled.
 	skipped      []metadata.SkippedStore
 	keylessCount int
@@ -139,6 +141,9 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		}
 	}
 	if err := r.importLoggedDeletes(ctx); err != nil {
+		return totals, err
+	}
+	if err := r.importTenancy(ctx); err != nil {
 		return totals, err
 	}
 	var unreadGateways []metadata.SkippedStore

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/codec"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -46,11 +47,32 @@ func (r *Registry) loadFile() (records metadata.TenancyRecords) {
 	return records
 }
 
+// SaveRecords serves protocol.SaveTenancy.
+func (r *Registry) SaveRecords(_ context.Context, records metadata.TenancyRecords) (protocol.Empty, error) {
+	r.mergeRecords(records)
+	err := r.writeFile()
+	if err != nil {
+		r.saveSignal.Notify() // the next sync finds no change
+	}
+	return protocol.Empty{}, err
+}
+
+// ListDifferingRecords is that of metadata.TenancySet, for a restore.
+func (r *Registry) ListDifferingRecords(digests metadata.TenancyDigests) metadata.TenancyRecords {
+	return r.records.Load().ListDifferingRecords(digests)
+}
+
+func (r *Registry) writeFile() error {
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
+	encoded, _ := cbor.Marshal(r.records.Load().ListRecords()) // they hold only strings and numbers
+	encoded = binary.LittleEndian.AppendUint32(encoded, r.computeChecksum(encoded))
+	return errors.Join(vfs.CreateDirectories(r.options.FS, r.options.DataDirectory), vfs.WriteFileAtomically(r.options.FS, r.getFilePath(), encoded))
+}
+
 func (r *Registry) saveChanges(ctx context.Context) {
 	for r.saveSignal.WaitIndefinitely(ctx); ctx.Err() == nil; r.saveSignal.WaitIndefinitely(ctx) {
-		encoded, _ := cbor.Marshal(r.records.Load().ListRecords()) // they hold only strings and numbers
-		encoded = binary.LittleEndian.AppendUint32(encoded, r.computeChecksum(encoded))
-		if err := errors.Join(vfs.CreateDirectories(r.options.FS, r.options.DataDirectory), vfs.WriteFileAtomically(r.options.FS, r.getFilePath(), encoded)); err != nil {
+		if err := r.writeFile(); err != nil {
 			r.options.Logger.Warn("cannot save the tenants", "path", r.getFilePath(), "error", err)
 			wakeup.Sleep(ctx, saveRetryInterval)
 			r.saveSignal.Notify()

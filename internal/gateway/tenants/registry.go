@@ -60,6 +60,8 @@ type Registry struct {
 	isPolling              atomic.Bool
 	isSyncRequested        atomic.Bool
 	syncSignal, saveSignal wakeup.Signal
+	// mergeMutex orders the changes of records and keys, and fileMutex the writes of the file.
+	mergeMutex, fileMutex sync.Mutex
 }
 
 // syncResult has a valid err once done is closed.
@@ -130,6 +132,8 @@ func (r *Registry) syncWith(ctx context.Context, directory *rpc.DirectoryClient)
 }
 
 func (r *Registry) mergeRecords(records metadata.TenancyRecords) (isChanged bool) {
+	r.mergeMutex.Lock()
+	defer r.mergeMutex.Unlock()
 	merged := r.records.Load().MergeRecords(records)
 	if merged == r.records.Load() {
 		return false

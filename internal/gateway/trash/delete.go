@@ -55,7 +55,9 @@ func (s *Service) DeleteObjects(ctx context.Context, request DeleteRequest) (res
 	var err error = remotesite.ErrLinkDown
 	if !s.Link.IsLinkDown() && len(ids) > 0 {
 		err = s.commitDeletes(ctx, request.Grant.Name, ids)
-		s.logDeletes(request, ids, err)
+		if logErr := s.logDeletes(request, ids, err); logErr != nil {
+			err = logErr
+		}
 	}
 	for index := range results {
 		if results[index] == nil {
@@ -82,14 +84,15 @@ func (s *Service) commitDeletes(ctx context.Context, tokenName string, ids []obj
 }
 
 // logDeletes logs a failed delete too, because it may have been committed.
-func (s *Service) logDeletes(request DeleteRequest, ids []objectid.ID, commitErr error) {
+func (s *Service) logDeletes(request DeleteRequest, ids []objectid.ID, commitErr error) error {
 	entry := LogEntry{Time: s.Log.GetTime(), TokenName: request.Grant.Name, Client: request.Client, RequestID: request.RequestID, Status: http.StatusNoContent}
 	if errcode.GetCode(commitErr) == errcode.Overloaded {
 		entry.Status = http.StatusTooManyRequests
 	} else if commitErr != nil {
 		entry.Status = http.StatusServiceUnavailable
 	}
-	s.Log.RecordDeletes(entry, ids)
+	err := s.Log.RecordDeletes(entry, ids)
 	s.Log.logger.Info("delete", "token", entry.TokenName, "client", entry.Client, "request_id", entry.RequestID,
 		"status", entry.Status, "count", len(ids), "first_needle", ids[0].Needle.String())
+	return err
 }

@@ -59,8 +59,12 @@ type Log struct {
 	logger          *slog.Logger
 	getTime         func() time.Time
 	queue           entryQueue
-	creation        logCreation
-	hasCorruptLine  atomic.Bool
+	// replicate, unless nil, sends entries to another gateway.
+	replicate ReplicateFunc
+	// requiresEntry is set once every gateway serves protocol.ReplicateLogLines.
+	requiresEntry  atomic.Bool
+	creation       logCreation
+	hasCorruptLine atomic.Bool
 }
 
 // NewLog returns the log below dataDirectory, without reading it.

@@ -3,6 +3,7 @@ package trash
 import (
 	"cmp"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -36,10 +37,14 @@ func (q *entryQueue) getFailure() error {
 	return q.failure
 }
 
-// RecordDeletes adds one entry for each of ids, with the other fields from entry. It returns once they are durable, unless
-// the disk fails or hangs. Both directories have the deletes, so that fails no request.
-func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) {
+// RecordDeletes adds one entry for each of ids, with the other fields from entry. Those of a successful delete are
+// replicated, and it fails if no gateway has them.
+func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) error {
+	if entry.Status == http.StatusNoContent {
+		return l.writeReplicatedLines(entry.Time, encodeEntries(entry, ids))
+	}
 	l.recordLines(entry.Time, encodeEntries(entry, ids))
+	return nil
 }
 
 func (l *Log) recordLines(entryTime time.Time, lines []byte) {

@@ -52,6 +52,9 @@ func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol
 	if response.PredecessorUnix != nil {
 		s.Log.RecordPredecessor(*response.PredecessorUnix)
 	}
+	if response.ClusterVersion >= cluster.Version5 {
+		s.Log.requiresEntry.Store(true)
+	}
 	s.skippedRestore.isVersion3.Store(response.ClusterVersion >= cluster.Version3)
 	if response.SkippedRestoreUnix != 0 {
 		s.skippedRestore.interval.Store(&metadata.ReplayInterval{StartUnix: response.ReplayStartUnix, EndUnix: response.SkippedRestoreUnix})

@@ -12,7 +12,8 @@ import (
 // status 0, which no build reads as a delete.
 func (l *Log) RecordTakedowns(ids, copies []objectid.ID) {
 	now := l.GetTime()
-	l.recordLines(now, append(encodeEntries(LogEntry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(LogEntry{Time: now}, copies)...))
+	// A takedown must succeed in a failing site. The runbook of a restore repeats it.
+	_ = l.writeReplicatedLines(now, append(encodeEntries(LogEntry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(LogEntry{Time: now}, copies)...))
 }
 
 // ListTakedowns is ListDeletes for the tombstones and marks of RecordTakedowns.

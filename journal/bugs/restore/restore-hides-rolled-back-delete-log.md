@@ -9,4 +9,4 @@ Status: fixed
 - **Limits:** the object is served until the operator repeats the delete, because the cluster has lost every record of it. A checkpoint cannot replace the entries: it has only the last one of a second, and not its outcome. A rollback [without a checkpoint](../deletes/recover-omits-rolled-back-log.md) goes unnoticed.
 - **Test:** `TestRestoreNamesAGatewayWhoseDeleteLogWasRolledBack`, `TestSkippedGatewayReportsACorruptLineOfItsReplay`, `TestCheckpointsMatchFailedDeletesOnAnyPage`.
 - **Cost:** four optional message fields. Each gateway reads its checkpoints, and its delete log a second time.
-- **Later:** the [delete history](../../decisions/directory/delete-history.md) replaced the checkpoints. A restore still names an unread log, but no longer a rolled-back one. The runbook asks for `--deleted` in that case.
+- **Later:** the [delete history](../../decisions/directory/delete-history.md) replaced the checkpoints. A restore still names an unread log, but no longer a rolled-back one. [A second gateway](restore-trusts-old-delete-log.md) has its lines.

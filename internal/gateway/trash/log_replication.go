@@ -1,0 +1,62 @@
+package trash
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// soleReplicaTimeout bounds the replication of entries that this gateway has failed to write.
+const soleReplicaTimeout = 5 * time.Second
+
+// ReplicateFunc calls protocol.ReplicateLogLines on another gateway.
+type ReplicateFunc func(context.Context, protocol.LogLines) error
+
+// SetReplication gives each delete and takedown a second entry, so that a restore finds it although one data_dir is
+// lost or old. It precedes the log's use.
+func (l *Log) SetReplication(replicate ReplicateFunc) {
+	l.replicate, l.Takedowns.replicate = replicate, replicate
+}
+
+// writeReplicatedLines waits for both copies. After logSyncTimeout one suffices.
+func (l *Log) writeReplicatedLines(entryTime time.Time, lines []byte) error {
+	if l.replicate == nil {
+		return l.writeLines(entryTime, lines)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), soleReplicaTimeout)
+	defer cancel()
+	replicaResult, replicaDeadline := make(chan error, 1), time.After(logSyncTimeout)
+	go func() { replicaResult <- l.replicate(ctx, protocol.LogLines{LogName: l.name, Lines: lines}) }()
+	localErr := l.writeLines(entryTime, lines)
+	if localErr != nil && l.requiresEntry.Load() {
+		if replicaErr := <-replicaResult; replicaErr != nil {
+			deadline, _ := ctx.Deadline()
+			if l.flushWithin(time.Until(deadline)) != nil { // the disk may only be slow
+				return errcode.Errorf(errcode.Unavailable, "no gateway can write the delete log: %v", errors.Join(localErr, replicaErr))
+			}
+		}
+		return nil
+	}
+	select {
+	case <-replicaResult:
+	case <-replicaDeadline:
+	}
+	return nil
+}
+
+// AppendReplicatedLines serves protocol.ReplicateLogLines.
+func (l *Log) AppendReplicatedLines(_ context.Context, request protocol.LogLines) (protocol.Empty, error) {
+	log := l.FindLog(request.LogName)
+	if log == nil || len(request.Lines) > maxQueuedBytes || !bytes.HasSuffix(request.Lines, []byte("\n")) {
+		return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "LogName %q is unknown, or Lines exceeds %d bytes or lacks its final newline", request.LogName, maxQueuedBytes)
+	}
+	if err := log.queue.getFailure(); err != nil {
+		log.requestWrite() // only a write ends the failure
+		return protocol.Empty{}, err
+	}
+	return protocol.Empty{}, log.writeLines(log.GetTime(), request.Lines)
+}
