@@ -16,7 +16,7 @@ const initInstructions = `Created cluster %[1]s in %[2]s.
 
 Check the addresses and disks in the TOML files. Then, on each directory member:
 
-  haystore directory bootstrap --config /etc/haystore/directory.toml    # once, for a new site only
+  haystore directory bootstrap --new-cluster --config /etc/haystore/directory.toml    # once, for a new cluster only
   haystore directory --config /etc/haystore/directory.toml
 
 and on each node:

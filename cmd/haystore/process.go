@@ -6,11 +6,14 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/config"
+	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 const settingsHelp = `
@@ -43,10 +46,16 @@ func newDirectoryCommand() *cobra.Command {
 Never run it for a member that replaces one of an existing directory, and never from a start-up script:
 founding members with empty disks can outvote those that hold the data.`,
 	}
+	isNewCluster := bootstrap.Flags().Bool("new-cluster", false, "declare that the cluster has never stored an object, so that an ID with an unknown key gets 404 from the start")
 	command.AddCommand(newBackupCommand(), newRestoreCommand(), newDirectoryRecoverCommand())
 	command.AddCommand(bindSettings(bootstrap, &settings, func(context.Context, *slog.Logger) error {
 		if err := node.BootstrapDirectory(newEnvironment(), settings); err != nil {
 			return err
+		}
+		if !*isNewCluster {
+			if err := directory.RecordBootstrapTime(vfs.OS{}, settings.DataDirectory, time.Now()); err != nil {
+				return err
+			}
 		}
 		fmt.Fprintf(bootstrap.OutOrStdout(), "Prepared %s. Start the member with \"haystore directory\".\n", settings.DataDirectory)
 		return nil

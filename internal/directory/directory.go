@@ -80,6 +80,8 @@ type Directory struct {
 	// checker compares the members' states.
 	checker *statecheck.Checker
 	time    *timekeeping.Service
+	// bootstrapTime is the result of readBootstrapTime.
+	bootstrapTime time.Time
 	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
 	nodeHandoverAt       time.Time
 	registerLogPositions registerlayout.LogPositions
@@ -123,7 +125,7 @@ func Open(options Options) (*Directory, error) {
 		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
 	}
 	d := &Directory{options: options, state: local, table: absentTable{}, leases: leases.NewTable(local), feed: newRouteFeed(local)}
-	local.Clock = options.Clock
+	local.Clock, d.bootstrapTime = options.Clock, readBootstrapTime(options)
 	d.generations = &substitution.Member{State: local, Directory: options.Directory, PeerDirectory: options.PeerDirectory, Logger: options.Logger}
 	d.generations.FollowState()
 	d.time = d.openTimekeeping()

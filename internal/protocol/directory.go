@@ -298,6 +298,8 @@ type GetKeysResponse struct {
 	Keys []cluster.Key `cbor:"Keys"`
 	// LostKeys are exceptions: stores have shards of their volumes.
 	LostKeys []cluster.Incarnation `cbor:"LostKeys,omitempty"`
+	// MayLackEarlierKeys is set by a directory that began empty, and may have replaced one whose stores are still stopped.
+	MayLackEarlierKeys bool `cbor:"MayLackEarlierKeys,omitempty"`
 }
 
 // SampleNodesRequest asks for up to Count random healthy nodes, gateways first, on distinct machines if possible.

@@ -20,9 +20,15 @@ func (c *Cluster) UploadInTwoChunks(urls [2]string, content string) (id string) 
 
 // UploadWithOneKey sends content to both gateways with the same Idempotency-Key, and returns its ID.
 func (c *Cluster) UploadWithOneKey(urls [2]string, content string) (id string) {
-	requests, key := RegisterSet{cluster: c}, fmt.Sprint(c.LastSeed.Add(1))
+	key := fmt.Sprint(c.LastSeed.Add(1))
 	for _, url := range urls {
-		id = path.Base(requests.sendRequest(http.MethodPost, url+"/v1/objects", content, "Idempotency-Key", key).Get("Location"))
+		id = c.UploadWithKey(url, key, content)
 	}
 	return id
+}
+
+// UploadWithKey sends content with an Idempotency-Key, and returns its ID.
+func (c *Cluster) UploadWithKey(url, key, content string) (id string) {
+	requests := RegisterSet{cluster: c}
+	return path.Base(requests.sendRequest(http.MethodPost, url+"/v1/objects", content, "Idempotency-Key", key).Get("Location"))
 }

@@ -46,7 +46,7 @@ func TestRunbookDeploy(t *testing.T) {
 		for index, address := range addresses {
 			name := fmt.Sprintf("%s-directory-%d", site, index)
 			arguments := listArguments("directory", name, address, allocateAddress())
-			shell.RunCommand(slices.Concat([]string{"directory", "bootstrap"}, arguments)...)
+			shell.RunCommand(slices.Concat([]string{"directory", "bootstrap", "--new-cluster"}, arguments)...)
 			shell.StartServer(filepath.Join(directory, name+".log"), slices.Concat([]string{"directory"}, arguments)...)
 		}
 		for index := range 2 {

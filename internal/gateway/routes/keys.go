@@ -50,6 +50,8 @@ type keyring struct {
 	keys atomic.Pointer[[]*Key]
 	// lostKeys has each cluster.Incarnation of protocol.GetKeysResponse.LostKeys.
 	lostKeys sync.Map
+	// mayLackEarlierKeys is that of the last protocol.GetKeysResponse of this site's directory, and of the other's.
+	mayLackEarlierKeys [2]atomic.Bool
 
 	mutex sync.Mutex
 	// nextFetch has not been sent yet. A call in flight may miss a key that a later request needs.
@@ -110,6 +112,9 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	if _, isLost := m.keyring.lostKeys.Load(volume.GetIncarnation()); isLost {
 		return nil, fmt.Errorf("both directories have lost the key of volume %s: restore a backup", volume)
 	}
+	if flags := &m.keyring.mayLackEarlierKeys; flags[0].Load() && flags[1].Load() {
+		return nil, fmt.Errorf("both directories are new, and may have lost the key of volume %s: restore a backup if they have replaced others", volume)
+	}
 	return nil, ErrUnknownKey
 }
 
@@ -160,8 +165,8 @@ func (m *Map) runKeyFetches() {
 			return
 		}
 		results := make(chan error)
-		for _, directory := range []*rpc.DirectoryClient{m.options.Directory, m.options.PeerDirectory} {
-			go func() { results <- m.fetchKeys(directory) }()
+		for index, directory := range []*rpc.DirectoryClient{m.options.Directory, m.options.PeerDirectory} {
+			go func() { results <- m.fetchKeys(directory, &ring.mayLackEarlierKeys[index]) }()
 		}
 		for _, done := range fetch.done {
 			fetch.err = errors.Join(fetch.err, <-results)
@@ -170,11 +175,14 @@ func (m *Map) runKeyFetches() {
 	}
 }
 
-func (m *Map) fetchKeys(directory *rpc.DirectoryClient) error {
+func (m *Map) fetchKeys(directory *rpc.DirectoryClient, mayLackEarlierKeys *atomic.Bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), keyTimeout)
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, directory, protocol.GetKeys, protocol.Empty{})
 	m.keyring.addKeys(response.Keys)
+	if err == nil {
+		mayLackEarlierKeys.Store(response.MayLackEarlierKeys)
+	}
 	for _, incarnation := range response.LostKeys {
 		m.keyring.lostKeys.Store(incarnation, struct{}{})
 	}

@@ -2,6 +2,7 @@ package routes
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,30 @@ func TestOneDirectoryCannotProveAKeyUnknown(t *testing.T) {
 			_, err := m.FindKey(volume)
 			require.NotErrorIs(t, err, ErrUnknownKey)
 			return err == nil
+		})
+	}
+}
+
+func TestUnknownKeyIsNoEvidenceWhileBothDirectoriesMayLackEarlierOnes(t *testing.T) {
+	for _, flags := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		serveFlag := func(index int) func(*rpc.Server) {
+			return func(server *rpc.Server) {
+				rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (protocol.GetKeysResponse, error) {
+					return protocol.GetKeysResponse{MayLackEarlierKeys: flags[index]}, nil
+				})
+			}
+		}
+		options := newOptions(t, serveFlag(0))
+		options.PeerDirectory = newOptions(t, serveFlag(1)).Directory
+		m := Open(options)
+		waittest.WaitUntil(t, "both directories have answered", func() bool { return m.RefreshKeys(nil) == nil })
+		waittest.WaitUntil(t, "the key is refused accordingly", func() bool {
+			_, err := m.FindKey(cluster.NewVolumeID(testKey.GetIncarnation(), 1))
+			if flags[0] && flags[1] {
+				require.NotErrorIs(t, err, ErrUnknownKey)
+				return true
+			}
+			return errors.Is(err, ErrUnknownKey)
 		})
 	}
 }

@@ -1,0 +1,28 @@
+package upgrade
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/test/harness"
+)
+
+func TestIdempotencyKeysSurviveADirectUpgradeFromVersion2(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.GetVersion2Build(t), NodesPerSite: 3})
+	// Each key has its home in the other site with a probability of one half.
+	uploadWithKeys := func() (ids []string) {
+		for index := range 40 {
+			ids = append(ids, c.UploadWithKey(c.Sites[0].Nodes[0].URL, fmt.Sprint("key-", index), "content"))
+		}
+		return ids
+	}
+	expectedIDs := uploadWithKeys()
+	c.SwitchBuild(harness.ReleaseBuild, c.ListProcesses()...)
+	waitUntilCommitted(c, cluster.NewestVersion)
+	actualIDs := uploadWithKeys()
+	knownbug.ExpectFailure(t, "direct-upgrade-forgets-keys", func(t require.TestingT) { require.Equal(t, expectedIDs, actualIDs) })
+}
