@@ -134,3 +134,17 @@ func TestRestoreKeepsTheAgeOfEachTombstone(t *testing.T) {
 		require.InDelta(t, time.Now().Unix()-ageSeconds, restored.SyncRecords.DeleteTimes[1], 10)
 	})
 }
+
+func TestIncompleteBackupIsRestoredWithTheFlag(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, file := startDirectoryPair(t), new(bytes.Buffer)
+		_, err := Save(t.Context(), p.newClient(cluster.SiteB, cluster.SiteB), p.newClient(cluster.SiteB, cluster.SiteA), file)
+		require.NoError(t, errors.Join(err, AppendEnd(file, []string{"it may lack names"})))
+		p.replaceDirectories()
+		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(file.Bytes())), "--accept-incomplete")
+		_, err = Restore(t.Context(), RestoreOptions{
+			Lost: p.newClient(cluster.SiteB, cluster.SiteB), Target: p.newClient(cluster.SiteB, cluster.SiteA), File: bytes.NewReader(file.Bytes()), AcceptsIncomplete: true,
+		})
+		require.NoError(t, err)
+	})
+}
