@@ -94,7 +94,7 @@ func TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes(t *testing.T) {
 	require.NoError(t, err)
 	// The entry stands for a delete whose tombstone has reached no store.
 	deleteLog := trash.NewLog(vfs.OS{}, filepath.Join(gateway.DataDirectory, "gateway"), slog.New(slog.DiscardHandler))
-	deleteLog.RecordDeletes(trash.LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id})
+	require.NoError(t, deleteLog.RecordDeletes(trash.LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id}))
 	c.DestroyDirectories()
 	c.RestoreBackup()
 	waitForOutput(c, other, text+",live", "erasure-status", text) // no running process knows of the gateway

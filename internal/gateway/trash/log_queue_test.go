@@ -39,7 +39,7 @@ func (f *logFixture) recordObjects(count int) {
 	for index := range ids {
 		ids[index] = objectid.ID{Needle: cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(index)}, MediaCode: 1}
 	}
-	f.RecordDeletes(LogEntry{Time: time.Now()}, ids)
+	_ = f.RecordDeletes(LogEntry{Time: time.Now()}, ids) // an entry without status 204 gives no error
 }
 
 func (f *logFixture) countDeletes() (count int, lastErr error) {

@@ -29,11 +29,15 @@ func (l *Log) writeReplicatedLines(entryTime time.Time, lines []byte) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), soleReplicaTimeout)
 	defer cancel()
-	replicaResult, replicaDeadline := make(chan error, 1), time.After(logSyncTimeout)
-	go func() { replicaResult <- l.replicate(ctx, protocol.LogLines{LogName: l.name, Lines: lines}) }()
+	var replicaErr error
+	replicaDone, replicaDeadline := make(chan struct{}), time.After(logSyncTimeout)
+	go func() {
+		defer close(replicaDone)
+		replicaErr = l.replicate(ctx, protocol.LogLines{LogName: l.name, Lines: lines})
+	}()
 	localErr := l.writeLines(entryTime, lines)
 	if localErr != nil && l.requiresEntry.Load() {
-		if replicaErr := <-replicaResult; replicaErr != nil {
+		if <-replicaDone; replicaErr != nil {
 			deadline, _ := ctx.Deadline()
 			if l.flushWithin(time.Until(deadline)) != nil { // the disk may only be slow
 				return errcode.Errorf(errcode.Unavailable, "no gateway can write the delete log: %v", errors.Join(localErr, replicaErr))
@@ -42,7 +46,7 @@ func (l *Log) writeReplicatedLines(entryTime time.Time, lines []byte) error {
 		return nil
 	}
 	select {
-	case <-replicaResult:
+	case <-replicaDone:
 	case <-replicaDeadline:
 	}
 	return nil

@@ -23,7 +23,7 @@ func TestLogIsPagedFilteredAndExpires(t *testing.T) {
 			ids[index] = objectid.ID{Needle: cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(index)}, MediaCode: 1}
 		}
 		recordDeletes := func(token string, ids []objectid.ID) {
-			log.RecordDeletes(LogEntry{Time: time.Now(), TokenName: token}, ids)
+			require.NoError(t, log.RecordDeletes(LogEntry{Time: time.Now(), TokenName: token}, ids))
 			time.Sleep(day)
 		}
 		listDeletes := func(token string, end time.Time) (listed []objectid.ID) {
