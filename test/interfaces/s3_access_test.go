@@ -135,7 +135,12 @@ func checkS3Scopes(t *testing.T, f *s3Fixture) {
 		}
 		return nil
 	})
-	f.sendSigned("PUT", "/key", "original").requireResult(200, "")
+	for range 2 { // the repeat of a request whose response was lost
+		f.sendSigned("PUT", "/key", "original").requireResult(200, "")
+	}
+	f.sendSigned("PUT", "/key", "replaced").requireResult(403, "AccessDenied")
+	f.sendSigned("PUT", "/key", "original", "X-Amz-Meta-Owner", "other").requireResult(403, "AccessDenied")
+	f.sendSigned("PUT", "/key", "original", "If-None-Match", "*").requireResult(412, "PreconditionFailed")
 	for _, method := range []string{"GET", "PUT", "DELETE"} {
 		f.sendSigned(method, "/key", "").requireResult(403, "AccessDenied")
 		f.sendSigned(method, "", "").requireResult(403, "AccessDenied")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/test/harness"
@@ -27,6 +28,17 @@ func checkS3OutsideClients(t *testing.T, f *s3Fixture) {
 	f.sendAnonymous("GET", f.presignWithQuery("GET", "", time.Now()), "", "X-Amz-Cf-Id", "request").requireResult(200, "text")
 	f.publishPrefix("")
 	f.sendAnonymous("GET", "/key", "", "X-Amz-Cf-Id", "request", "Authorization", "Bearer session").requireResult(200, "text")
+
+	upload, err := f.sites[0].CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("parts")})
+	require.NoError(t, err)
+	uploadPath := "/parts?uploadId=" + *upload.UploadId
+	for _, number := range []string{"1", "2"} {
+		f.sendSigned("PUT", uploadPath+"&partNumber="+number, "part").requireResult(200, "")
+	}
+	require.Contains(t, f.sendSigned("GET", uploadPath+"&max-parts=1", "").body, "<NextPartNumberMarker>1<")
+	lastPage := f.sendSigned("GET", uploadPath+"&part-number-marker=1", "").body
+	require.Contains(t, lastPage, "<PartNumber>2<")
+	require.NotContains(t, lastPage, "NextPartNumberMarker")
 
 	f.sendSigned("PUT", "?cors", "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>PUT</AllowedMethod></CORSRule></CORSConfiguration>").requireResult(200, "")
 	expired := f.presignWithQuery("PUT", "", time.Now().Add(-10*time.Minute))

@@ -30,13 +30,8 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	etag := id.AppendETag(scratch[:0])
 	var uploadUnix int64
 	if frontend.HasDateCondition(&request.Request.Header) {
-		isVersionKnown := g.Objects.GetClusterVersion() != 0
 		if uploadUnix, err = g.Objects.ReadUploadTime(&conn.Trace, id); err != nil {
 			return err
-		}
-		// The whole object is a right answer to the other conditions on a date.
-		if uploadUnix == 0 && !isVersionKnown && frontend.HasUnmodifiedSinceCondition(&request.Request.Header) {
-			return errUploadTimeUnknown
 		}
 	}
 	status, selected := frontend.EvaluateConditions(&request.Request.Header, etag, uploadUnix, id.Size)

@@ -111,7 +111,9 @@ func TestStoredHeadersAreNeverDropped(t *testing.T) {
 	}
 	f.restartWithoutHeartbeat()
 	sendUpload(sampleHeaders...).requireError(t, http.StatusServiceUnavailable, "unavailable")
-	f.getObject(f.parseCreated(sendUpload(), content), "If-Unmodified-Since", earlyDate).requireError(t, http.StatusServiceUnavailable, "unavailable")
+	plain := f.parseCreated(sendUpload(), content)
+	require.NotEmpty(t, f.getObject(plain).header.Get("Last-Modified"))
+	f.getObject(plain, "If-Unmodified-Since", earlyDate).requireError(t, http.StatusPreconditionFailed, "precondition_failed")
 
 	f.sendHeartbeatResponse(cluster.Version3)
 	require.Contains(t, sendUpload(sampleHeaders...).getField(t, "message"), "cluster version 4")

@@ -1,14 +1,17 @@
 package s3
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
@@ -89,7 +92,35 @@ func (r *request) parseWriteCondition() (condition names.Condition, err error) {
 // explainWriteError tells the condition that parseWriteCondition has added from the client's own.
 func (r *request) explainWriteError(err error) error {
 	if errors.Is(err, names.ErrPreconditionFailed) && !r.hasHeader("if-none-match") && !r.credential.Permits(auth.ScopeDelete) {
+		return r.checkRepeatedWrite()
+	}
+	return err
+}
+
+// repeatWindow bounds the time in which a key without the scope read can confirm a guess of an object's content.
+const repeatWindow = time.Hour
+
+// checkRepeatedWrite returns nil if the object that has refused the request's own is an earlier attempt of it, and
+// otherwise errReplaceDenied. The refusal has waited until both sites have that object's row.
+func (r *request) checkRepeatedWrite() error {
+	own := r.upload.object
+	if own == nil {
 		return errReplaceDenied
 	}
+	bucket, current, err := r.named.GetObject(r.ctx, r.bucketName, r.key)
+	if errors.Is(err, names.ErrObjectNotFound) || err == nil && bucket.ID != r.bucket.ID {
+		return errReplaceDenied
+	} else if err != nil {
+		return err
+	}
+	hasSameChecksum := func(first, second objectid.ID) bool { return first.Checksum == second.Checksum }
+	if current.ETag != own.ETag || current.Size != own.Size || !slices.EqualFunc(current.IDs, own.IDs, hasSameChecksum) ||
+		!bytes.Equal(current.Attributes, own.Attributes) || own.ModifiedAt.Sub(current.ModifiedAt) > repeatWindow {
+		return errReplaceDenied
+	}
+	if err = r.named.CheckContent(r.ctx, r.bucketName, current); errors.Is(err, names.ErrObjectNotFound) { // taken down
+		return errReplaceDenied
+	}
+	r.loggedIDs, r.upload.storedAt = current.IDs, current.ModifiedAt
 	return err
 }

@@ -150,9 +150,10 @@ func (r *request) listParts() error {
 	result := struct {
 		Bucket string
 		listedUpload
-		PartNumberMarker, NextPartNumberMarker, MaxParts int
-		IsTruncated                                      bool
-		Part                                             []listedPart
+		PartNumberMarker, MaxParts int
+		NextPartNumberMarker       int `xml:",omitempty"`
+		IsTruncated                bool
+		Part                       []listedPart
 	}{Bucket: r.bucketName, listedUpload: r.describeUpload(upload), PartNumberMarker: marker, MaxParts: min(limit, names.MaxPageSize)}
 	if err == nil {
 		err = r.reserveMemory(result.MaxParts * listedPartBytes)
@@ -165,7 +166,9 @@ func (r *request) listParts() error {
 		return err
 	}
 	for _, part := range parts {
-		result.NextPartNumberMarker = part.Number
+		if result.IsTruncated { // some paginators end only when it is absent
+			result.NextPartNumberMarker = part.Number
+		}
 		result.Part = append(result.Part, listedPart{part.Number, formatTimestamp(part.ModifiedAt), quoteETag(part.ETag), part.ID.Size, attributes(part.Attributes).getChecksum().toElement()})
 	}
 	return r.respondXML("ListPartsResult", result)

@@ -22,6 +22,8 @@ type preparedUpload struct {
 	// bind writes the row, once content has been read. It gets a zero ID for empty content.
 	bind     func(objectid.ID) error
 	storedAt time.Time
+	// object is what bind has tried to write, unless that was a part.
+	object *names.Object
 }
 
 func (r *request) getPutLimit() int64 { return min(int64(r.server.Config.MaxObjectSize), maxPutBytes) }
@@ -62,6 +64,7 @@ func (r *request) prepareObject(content *payload, metadata attributes, condition
 		if id.Size > 0 {
 			object.IDs = []objectid.ID{id}
 		}
+		r.upload.object = &object
 		return r.named.PutObject(r.ctx, r.bucket, object, condition)
 	}}
 	return nil

@@ -15,5 +15,8 @@ func (s *Service) ReadUploadTime(ctx context.Context, id objectid.ID) (uploadUni
 	return d.private.result.UploadUnix, err
 }
 
-// readsHeader is false while a store of cluster version 3, which verifies no header, may answer. A named object's time is in its row.
-func (s *Service) readsHeader(id objectid.ID) bool { return s.StoresOrigins.Load() && !id.IsNamed() }
+// readsHeader is false at cluster version 3, whose stores verify no header. It is true before the first heartbeat, so
+// that reads have their upload time without any directory. A named object's time is in its row.
+func (s *Service) readsHeader(id objectid.ID) bool {
+	return (s.StoresOrigins.Load() || s.GetClusterVersion() == 0) && !id.IsNamed()
+}
