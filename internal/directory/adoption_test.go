@@ -38,6 +38,7 @@ func (s *testSite) saveBackup(skippedGateways ...string) (restoreBackup func()) 
 	var file bytes.Buffer
 	_, err := backup.Save(s.t.Context(), own, peer, &file)
 	require.NoError(s.t, err)
+	require.NoError(s.t, backup.AppendEnd(&file, nil))
 	return func() {
 		s.stopDirectory()
 		s.sites[peer.Site].stopDirectory()

@@ -311,10 +311,11 @@ func TestBackupNeedsNeitherTheOtherSiteNorARunningMember(t *testing.T) {
 		siteA.stopDirectory()
 		stopped, err := backup.SaveFromDisk(siteA.members[0].options.DataDirectory, client.GetIdentity(), &files[1])
 		require.NoError(t, err)
-		require.Equal(t, backup.Totals{KeyCount: 2, VolumeCount: 1, UnlistedSite: new(siteB.site)}, running)
+		require.Equal(t, backup.Totals{KeyCount: 2, VolumeCount: 1, UnlistedSite: new(siteB.site), ClusterVersion: cluster.NewestVersion}, running)
 		require.Equal(t, running, stopped)
 
 		for _, file := range files {
+			require.NoError(t, backup.AppendEnd(&file, nil))
 			siteB.bootstrapDirectory()
 			_, err := backup.Restore(t.Context(), backup.RestoreOptions{Lost: own, Target: peer, File: bytes.NewReader(file.Bytes()), SkippedStores: []string{"a-0", "a-1", "b-0", "b-1"}})
 			require.NoError(t, err)
