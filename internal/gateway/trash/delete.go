@@ -69,8 +69,7 @@ func (s *Service) DeleteObjects(ctx context.Context, request DeleteRequest) (res
 
 func (s *Service) commitDeletes(ctx context.Context, tokenName string, ids []objectid.ID) error {
 	// Manifests come first, so a failure leaves only parts that no live manifest names.
-	// Neither the feed nor a recovery returns named IDs, which would only displace others from the history.
-	request := metadata.DeleteRequest{TokenName: tokenName, IDs: objectid.AppendUnsigned(nil, slices.DeleteFunc(slices.Clone(ids), objectid.ID.IsNamed)...)}
+	request := metadata.DeleteRequest{TokenName: tokenName, IDs: objectid.AppendUnsigned(nil, ids...)}
 	for needles := range slices.Chunk(s.Objects.ListNeedles(ctx, ids), protocol.MaxDeleteBatch/2) {
 		if err := s.Objects.Deletion.DeleteRequestedNeedles(ctx, request, needles...); err != nil {
 			return err
