@@ -57,7 +57,8 @@ func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
 		}
 	}
 	remove := func(files ...shardFile) func(*testing.T) {
-		return func(t *testing.T) { transferFiles(t, os.Rename, t.TempDir(), files...) }
+		// A rename needs the cluster's file system.
+		return func(t *testing.T) { transferFiles(t, os.Rename, c.Directory, files...) }
 	}
 	modify := func(file shardFile, change func([]byte) []byte) func(*testing.T) {
 		return func(t *testing.T) {

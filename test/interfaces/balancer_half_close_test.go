@@ -13,10 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
-func TestBalancersAbortAHalfClosedUpload(t *testing.T) {
+func TestBalancersAnswerAHalfClosedUpload(t *testing.T) {
 	findProgram(t, "haproxy")
 	findProgram(t, "nginx")
 	harness.RunInNetworkNamespace(t, func(network harness.Network) {
@@ -38,7 +39,8 @@ func TestBalancersAbortAHalfClosedUpload(t *testing.T) {
 				require.NoError(t, conn.(*net.TCPConn).CloseWrite())
 				statusLine, err := bufio.NewReader(conn).ReadString('\n')
 				require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-				require.Regexp(t, `^$| (400|502|503) `, statusLine)
+				require.Regexp(t, `^$| (400|502|503|201) `, statusLine)
+				knownbug.ExpectFailure(t, "balancer-fails-half-closed-upload", func(t require.TestingT) { require.Contains(t, statusLine, " 201 ") })
 			})
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -26,7 +27,7 @@ func TestProxiesKeepAnIdleConnectionForAnHour(t *testing.T) {
 }
 
 // Linux resets a closed socket whose peer has had no window for some minutes.
-func TestBalancersCloseTheSocketOfAPausedLastResponse(t *testing.T) {
+func TestBalancersKeepTheSocketOfAPausedLastResponse(t *testing.T) {
 	// contentLength exceeds the client's receive buffer, and fits into the balancer's send buffer.
 	const contentLength, connectionCount, finWait1State = 300_000, 20, 4
 	findProgram(t, "haproxy")
@@ -54,7 +55,9 @@ func TestBalancersCloseTheSocketOfAPausedLastResponse(t *testing.T) {
 	for _, program := range []string{"nginx", "haproxy"} {
 		t.Run(program, func(t *testing.T) {
 			hasOrphan := startDownloads(t, program)
-			require.Eventually(t, hasOrphan, 30*time.Second, 50*time.Millisecond)
+			knownbug.ExpectFailure(t, "balancers-truncate-pause-near-end", func(t require.TestingT) {
+				require.Never(t, hasOrphan, 30*time.Second, 50*time.Millisecond)
+			})
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -72,7 +73,7 @@ func TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady(t *testing.T) {
 	})
 }
 
-func TestHAProxyRefusesOrDisconnectsUploadsBeforeItsChecksFail(t *testing.T) {
+func TestHAProxyRefusesUploadsBeforeItsChecksFail(t *testing.T) {
 	findProgram(t, "haproxy")
 	closedURL := fmt.Sprint("http://127.0.0.1:", harness.ReservePorts(t))
 	var gateways []clusterfile.Process
@@ -83,7 +84,11 @@ func TestHAProxyRefusesOrDisconnectsUploadsBeforeItsChecksFail(t *testing.T) {
 	f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", "check fall 4", "no-check fall 4", " track nearest_site_writes/", " # ")}
 	statusLine := f.sendRawUpload(5)
 	require.Contains(t, statusLine, " 503 ")
-	require.Regexp(t, `^$| 503 `, f.sendRawUpload(4<<20))
+	for attempt := 0; attempt < 1000 && statusLine != ""; attempt++ {
+		statusLine = f.sendRawUpload(4 << 20)
+		require.Regexp(t, `^$| 503 `, statusLine)
+	}
+	knownbug.ExpectFailure(t, "haproxy-drops-early-refusal", func(t require.TestingT) { require.Contains(t, statusLine, " 503 ") })
 }
 
 // sendRawUpload returns "" if the connection ends without a response.

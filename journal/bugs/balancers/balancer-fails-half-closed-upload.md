@@ -6,7 +6,7 @@ Status: open
 - **Symptom:** the client gets no 201, and no object stays. A gateway without a balancer answers it.
 - **Cause:** a close and a shutdown both send a FIN. A gateway tells them apart by sending one byte of the response ahead, but a balancer forwards only whole headers.
 - **Fix:** none. Without HAProxy's `abortonclose` the upload succeeds, but a disconnect does not reach the gateway, which then keeps an object whose ID nobody has. Removing `nolinger` did not help.
-- **Test:** `TestBalancersAbortAHalfClosedUpload` asserts the failure.
+- **Test:** `TestBalancersAnswerAHalfClosedUpload` is expected to fail.
 - **Cost:** none.
 
-HAProxy answers 400, and a repeat that shuts down again fails again. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and `TestBalancersAbortAHalfClosedUpload` now asserts that behaviour.
+HAProxy answers 400, and a repeat that shuts down again fails again.

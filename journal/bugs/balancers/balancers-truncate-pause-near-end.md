@@ -7,7 +7,7 @@ Status: narrowed
 - **Cause:** once the kernel has the rest of a response, a proxy closes the socket after its keep-alive timeout, or at once for `Connection: close`. Linux gives up a closed socket whose peer has no window.
 - **Fix:** nginx's keep-alive timeout is an hour. Two further changes passed the finder's script, and were undone. With that timeout, idle clients filled HAProxy's `maxconn` and stopped all requests.
   With an hour's wait for the client to close, one client blocked nginx's graceful stop. A client that gets the reset can resume with `Range`.
-- **Test:** `TestProxiesKeepAnIdleConnectionForAnHour` checks the setting. `TestBalancersCloseTheSocketOfAPausedLastResponse` asserts what remains.
+- **Test:** `TestProxiesKeepAnIdleConnectionForAnHour` checks the setting. `TestBalancersKeepTheSocketOfAPausedLastResponse` shows what remains, and is expected to fail.
 - **Cost:** nginx keeps an idle connection for an hour, unless it needs the slot.
 
-What remains gives only a retryable error. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and `TestBalancersCloseTheSocketOfAPausedLastResponse` now asserts that behaviour.
+What remains gives only a retryable error.

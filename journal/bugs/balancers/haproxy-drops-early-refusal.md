@@ -18,8 +18,8 @@ Status: narrowed
 
 One hop would bring back [a worse bug](haproxy-aborts-backpressured-upload.md), or leave every upload at a dark gateway without a response.
 
-**Test.** `TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady`. `TestHAProxyRefusesOrDisconnectsUploadsBeforeItsChecksFail` asserts what remains.
+**Test.** `TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady`. `TestHAProxyRefusesUploadsBeforeItsChecksFail` shows what remains, and is expected to fail.
 
 **Cost.** The outer hop's 503 has no body.
 
-What remains gives only a retryable error. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and `TestHAProxyRefusesOrDisconnectsUploadsBeforeItsChecksFail` now asserts that behaviour.
+What remains gives only a retryable error.
