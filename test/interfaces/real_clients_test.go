@@ -26,11 +26,16 @@ import (
 // findProgram skips the test if name is not on PATH, except in CI, which installs every program.
 func findProgram(t *testing.T, name string) string {
 	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip(err)
-	}
-	require.NoError(t, err)
+	requireInstalled(t, name, err)
 	return path
+}
+
+// requireInstalled skips the test after probeError, or fails it in CI.
+func requireInstalled(t *testing.T, name string, probeError error) {
+	if probeError != nil && os.Getenv("CI") != "true" {
+		t.Skipf("%s is not installed: %v", name, probeError)
+	}
+	require.NoError(t, probeError, "%s is not installed", name)
 }
 
 // runProgram returns the standard output and standard error of a program that must succeed.

@@ -23,9 +23,7 @@ import (
 
 // startS3Guide starts a cluster and rclone's own S3 server, and returns the two scripts of docs/s3.md.
 func startS3Guide(t *testing.T, settings ...string) (importScript, exportScript string, runScript func(string) string) {
-	if usage, _ := exec.Command("rclone", "serve", "s3", "--help").Output(); !strings.Contains(string(usage), "--auth-key") {
-		t.Skip(`no rclone with "serve s3" is installed`)
-	}
+	requireInstalled(t, `rclone with "serve s3"`, exec.Command("sh", "-c", "rclone serve s3 --help | grep -e --auth-key").Run())
 	scripts := regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllStringSubmatch(string(harness.ReadFileContent(t, "../../docs/s3.md")), -1)
 	require.Len(t, scripts, 2)
 	importScript, exportScript = scripts[0][1], scripts[1][1]

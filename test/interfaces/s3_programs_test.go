@@ -21,9 +21,7 @@ func checkS3Programs(t *testing.T, f *s3Fixture) {
 				"URL_A=" + f.urls[0], "URL_B=" + f.urls[1], "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
 				"AWS_ACCESS_KEY_ID=" + f.key.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + f.key.SecretAccessKey, "bash", "-o", "pipefail", "-exc",
 			}
-			if exec.Command("env", append(shell, probe)...).Run() != nil {
-				t.Skipf("%s is not installed", name)
-			}
+			requireInstalled(t, name, exec.Command("env", append(shell, probe)...).Run())
 			require.NoError(t, os.MkdirAll(filepath.Join(workDirectory, "source/album 1"), 0o700))
 			for path, size := range map[string]int{"empty": 0, "album 1/caf\u00e9 +%&=.jpg": 150_000, "large.bin": 17<<20 + 1} {
 				require.NoError(t, os.WriteFile(filepath.Join(workDirectory, "source", path), generateS3Content(size), 0o600))
