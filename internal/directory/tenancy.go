@@ -79,6 +79,7 @@ func runUsageMeter(l *leader) {
 		tenancy.Meter{
 			State: l.state, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
 			GetExpiryUnixMilli: l.time.GetExpiryUnixMilli, ScanGarbage: l.table.ScanGarbage, ListObjects: l.outcomes.ListObjects,
+			ListUnsettledUsage: l.outcomes.ListUnsettledUsage,
 		}.Run(l.term)
 	}
 }

@@ -51,21 +51,35 @@ func (s *testSite) hasUsage(expectedCount int64, isAccurate bool) bool {
 	return err == nil && response.Usage.SumByTenant()[cluster.DefaultTenant].ObjectCount == expectedCount && response.Usage.IsAccurateFor(cluster.DefaultTenant) == isAccurate
 }
 
-func (s *testSite) awaitUsage(expectedCount int64, isAccurate bool) {
+func (s *testSite) awaitAccurateUsage(expectedCount int64) {
 	s.t.Helper()
-	waittest.WaitUntil(s.t, "the usage is published", func() bool { return s.hasUsage(expectedCount, isAccurate) })
+	waittest.WaitUntil(s.t, "the usage is published", func() bool { return s.hasUsage(expectedCount, true) })
+}
+
+func TestUnsettledUsageCountsOnce(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		volume := site.nodes[0].openVolume(2, 2, 2, 2)
+		report := protocol.OutcomeReport{Writer: volume.WriterProcess, Counts: []metadata.SettledCount{{Volume: volume.ID}}, UnsettledUsage: objectUsage}
+		mustCall(site, protocol.ReportOutcomes, report)
+		site.awaitAccurateUsage(1)
+		report.UnsettledUsage, report.Counts[0].NeedleCount, report.Counts[0].Usage = nil, 2, []metadata.UsageRange{{End: 2, Counters: objectUsage}}
+		mustCall(site, protocol.ReportOutcomes, report)
+		time.Sleep(6 * time.Second)
+		require.True(t, site.hasUsage(1, true))
+	})
 }
 
 func TestUsageIsAnEstimateWhileTheOtherDirectoryIsDown(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		siteA, siteB := startUpgradedCluster(t, 1)
 		siteB.reportOneObject()
-		siteA.awaitUsage(1, true)
+		siteA.awaitAccurateUsage(1)
 		siteB.stopDirectory()
 		time.Sleep(45 * time.Second)
 		require.True(t, siteA.hasUsage(1, false))
 		siteB.startMembers(siteB.members)
-		siteA.awaitUsage(1, true)
+		siteA.awaitAccurateUsage(1)
 	})
 }
 
@@ -74,7 +88,7 @@ func TestRestoreKeepsTheUsageAsAnEstimate(t *testing.T) {
 		siteA, siteB := startUpgradedCluster(t, 1)
 		siteA.reportOneObject()
 		siteB.reportOneObject()
-		siteA.awaitUsage(2, true)
+		siteA.awaitAccurateUsage(2)
 		siteA.saveBackup()()
 		time.Sleep(30 * time.Second)
 		require.True(t, siteA.hasUsage(2, false))

@@ -115,6 +115,7 @@ func New(options Options) (*Service, error) {
 	s.Tenants = tenants.Open(tenants.Options{
 		FileTokens: options.Tokens, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
 		Clock: options.Clock, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
+		GetUnreportedBytes: func(tenant cluster.TenantID) int64 { return s.Objects.Ledger.GetUnreportedBytes(tenant) },
 	})
 	s.Direct = &direct.Router{NodeName: options.Node.Name, Routes: s.Routes, GetTime: options.Clock.Now}
 	s.Link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)

@@ -40,3 +40,15 @@ func TestQuotaAppliesToUnfinishedTusUploads(t *testing.T) {
 	f.sendLastPatch(unfinished).requireError(t, http.StatusForbidden, "quota_exceeded")
 	f.startPatch(complete, 2, "").readResponse().requireOffset(t, 2)
 }
+
+func TestQuotaCountsUnreportedUploads(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{})
+	f.reduceFreeBytes(3)
+	f.directories[cluster.SiteA].stop()
+	f.uploadObject(2)
+	waittest.WaitUntil(t, "a report has failed", func() bool { return f.Objects.Ledger.GetUnreportedBytes(cluster.DefaultTenant) > 0 })
+	f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("12")).requireError(t, http.StatusForbidden, "quota_exceeded")
+	f.uploadObject(1)
+	f.uploadObject(0)
+}

@@ -42,9 +42,10 @@ type Meter struct {
 	GetExpiryUnixMilli func() int64
 	// ScanGarbage visits the objects whose names are gone, and which the name table has yet to delete.
 	ScanGarbage func(context.Context, func(objectid.ID)) error
-	// ListObjects is that of outcomes.Recorder.
-	ListObjects func(context.Context, *state.Volume, cluster.Sequence) (ids []objectid.ID, next cluster.Sequence, _ error)
-	Logger      *slog.Logger
+	// ListUnsettledUsage and ListObjects are those of outcomes.Recorder.
+	ListUnsettledUsage func() []metadata.UsageCounter
+	ListObjects        func(context.Context, *state.Volume, cluster.Sequence) (ids []objectid.ID, next cluster.Sequence, _ error)
+	Logger             *slog.Logger
 }
 
 // Run returns when ctx ends. It needs cluster version 4.
@@ -111,6 +112,9 @@ func (m Meter) sumCounters(ctx context.Context, peer metadata.SiteUsage, isPeerS
 		}
 	}
 	err = m.State.View(func(view state.View) error { return view.ScanUsageCounters(status.Generation, addCounter) })
+	for _, counter := range m.ListUnsettledUsage() {
+		addCounter(counter.Key, counter.Usage)
+	}
 	var total metadata.Usage
 	for _, usage := range sums {
 		total = total.Add(usage)

@@ -10,7 +10,8 @@ import (
 // ErrQuotaExceeded is wrapped by the result of CheckQuota.
 var ErrQuotaExceeded = errors.New("quota exceeded")
 
-// CheckQuota refuses an upload that does not fit into what was free at the last sync. size is negative if it is unknown.
+// CheckQuota refuses an upload that does not fit into what was free at the last sync, less this gateway's unreported
+// uploads. size is negative if it is unknown.
 func (r *Registry) CheckQuota(id cluster.TenantID, size int64) error {
 	if r.leaseEnd.Load() == nil && r.isPolling.Load() { // the default tenant's tokens authenticate before the first sync
 		if _, err := r.lookUp(func() bool { return true }); err != nil {
@@ -18,7 +19,10 @@ func (r *Registry) CheckQuota(id cluster.TenantID, size int64) error {
 		}
 	}
 	freeBytes, hasQuota := (*r.freeBytes.Load())[id]
-	if !hasQuota || size == 0 || max(size, 1) <= freeBytes {
+	if !hasQuota || size == 0 {
+		return nil
+	}
+	if freeBytes = max(freeBytes-r.options.GetUnreportedBytes(id), 0); max(size, 1) <= freeBytes {
 		return nil
 	}
 	tenant := r.records.Load().Tenants[id]

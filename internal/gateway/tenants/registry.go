@@ -40,6 +40,8 @@ type Options struct {
 	FS                       vfs.FS
 	DataDirectory            string
 	Logger                   *slog.Logger
+	// GetUnreportedBytes is that of ledger.Ledger.
+	GetUnreportedBytes func(cluster.TenantID) int64
 }
 
 // Registry only merges what it fetches, so no directory can undo a revocation. It is safe for concurrent use.
