@@ -4,14 +4,34 @@ Models found, fixed and checked all of these.
 
 ## Open
 
-- [After two gateways crashed, a keyed or signed upload's duplicate outlasts its delete](uploads/unreported-winner-keeps-duplicate.md)
-- [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
+- [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
+- [The balancers' retry budget never applies to images](balancers/balancer-retry-budget-misses-images.md)
+- [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four fragments, or during a resync](deletes/degraded-stripe-outlasts-deadline.md)
+- [`erased` ignores the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
+- [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
+- [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
+- [The download of an unreadable object of 6 to 16 MiB is reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
+- [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
+- [A listing shows an S3 key whose takedown is pending](names/listing-shows-taken-down-key.md)
+- [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
+- [An S3 read can return an older value than an earlier read](names/s3-read-misses-earlier-read.md)
+- [A fatal error of the name table ends the directory's process](names/table-failure-ends-directory.md)
+- [A purge in place fails on a file system without a free block](store/purge-fails-on-full-file-system.md)
+- [A direct upgrade from cluster version 2 forgets half of the idempotency keys](upgrades/direct-upgrade-forgets-keys.md)
+- [With frozen disks, an upload is refused after up to 34 s instead of 30](uploads/frozen-disks-delay-refusal.md)
+- [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
+- [A tus upload of several requests completes only while both directories have a majority](uploads/tus-completion-needs-directories.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503](transport/window-exceeds-slow-link.md)
 
 ## Narrowed
 
+- [A delayed drain or resync limit undoes a later one](access/late-drain-undoes-later-change.md)
+- [A signed path or key takes a second object after two holders return with old logs](access/two-old-register-logs-reuse-path.md)
+- [`erased` ignores the object that a repeated S3 write replaced](deletes/s3-erased-despite-repeated-put.md)
+- [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
+- [Live objects answered 404 after both directories were bootstrapped without a restore](restore/bootstrap-denies-ids-of-stopped-holders.md)
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
 - [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
@@ -26,6 +46,7 @@ Models found, fixed and checked all of these.
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
 - [Stuck members took a cursor beyond their failed command for a rollback](directory/stuck-majority-reports-rollback.md)
 - [A live duplicate outlasted its object's delete](uploads/tus-retry-leaves-live-duplicate.md)
+- [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
 
 ## Only in unsupported configurations
 
@@ -36,7 +57,115 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
-- [`substitute-site --check` gave no warning although only the replaced site had the old objects](operations/substitution-check-ignores-resync.md)
+- [A command ignores the selected tenant, and the object becomes public](access/cli-ignores-selected-tenant.md)
+- [Direct reads evade a key's rate and priority](access/direct-reads-bypass-key-rate.md)
+- [A quota does not hold while one directory is down](access/directory-outage-suspends-quota.md)
+- [`erasure-status` names another tenant's object as a possible duplicate](access/erasure-names-other-tenants-object.md)
+- [An abandoned request makes a private tenant public again](access/late-tenant-change-undoes-private.md)
+- [`/metrics` names private tenants without a token](access/metrics-name-private-tenants.md)
+- [A revocation that only one site has exits with 0](access/partial-revocation-exits-zero.md)
+- [A quota refuses writes that do not raise the usage](access/quota-refuses-smaller-overwrite.md)
+- [A recount counts deleted objects, and says that it is accurate](access/recount-counts-deleted-objects.md)
+- [`recover --deleted-by` recovers another tenant's deletes](access/recover-selects-other-tenant.md)
+- [A restore resets every quota](access/restore-resets-quota.md)
+- [A revocation succeeds while a replaced site is unfenced](access/revocation-before-fence-gives-no-warning.md)
+- [A revoked key's signed URLs and resumable uploads go on](access/revoked-key-keeps-signed-urls.md)
+- [A revoked key deletes objects through an open request](access/s3-open-request-outlives-revocation.md)
+- [A takedown of an S3 key lowers the usage twice](access/s3-takedown-lowers-usage-twice.md)
+- [A presigned ListParts URL reads the private object](access/s3-v2-url-drops-parameters.md)
+- [A default presigned URL for ListParts fails with `MaxParts`](access/s3-v2-url-with-max-parts-is-refused.md)
+- [A signed path stores headers that nobody signed](access/signed-path-accepts-unsigned-headers.md)
+- [One slow upload suspends every tenant's usage and quota](access/slow-upload-hides-usage.md)
+- [An attribute at the start of a token file's line is a token with all scopes](access/token-file-takes-attribute-as-token.md)
+- [Behind a balancer, the Go client kept reading from the other site](balancers/client-keeps-holders-of-other-site.md)
+- [Behind HAProxy, nobody could delete at a full site, or take an object down during a cut](balancers/haproxy-full-site-refuses-deletes.md)
+- [Behind HAProxy, a refused upload consumed the next request](balancers/haproxy-refused-put-blocks-connection.md)
+- [Both balancers took a write to some S3 keys for a signing request, and repeated it](balancers/haproxy-repeats-write-to-signing-suffix.md)
+- [nginx acknowledged writes to its internal path, and stored nothing](balancers/nginx-acknowledges-lookup-path.md)
+- [nginx dropped metadata whose name has a dot](balancers/nginx-drops-dotted-metadata.md)
+- [nginx repeated S3 writes that a gateway had already applied](balancers/nginx-repeats-s3-put.md)
+- [After a site's loss, nginx waited 30 s for one dark gateway of the other site](balancers/nginx-waits-for-dark-gateway-of-other-site.md)
+- [`admin erase` destroyed the trash of another object with the same content](deletes/erase-purges-equal-trash.md)
+- [`admin erase` of a large object destroyed the trash of version 1 volumes](deletes/erase-purges-version-1-trash.md)
+- [`admin erase` exited with 0 but skipped the parts while a holder was stopped](deletes/erase-skips-parts-of-silent-store.md)
+- [`admin erase --wait` did not end beside thousands of other deleted objects](deletes/erase-times-out-on-other-trash.md)
+- [`erased` was reported while parity encoded a hedged duplicate](deletes/erased-despite-duplicate-in-parity.md)
+- [`erased` ignored a failed attempt from before a rebuild](deletes/erased-despite-failed-upload-before-rebuild.md)
+- [`erased` ignored a torn append in a volume with a provisional length](deletes/erased-despite-provisional-torn-append.md)
+- [`erased` ignored the object that a recovery had made, or had failed to finish](deletes/erased-despite-recovered-copy.md)
+- [A torn append in a shared block was forgotten, and never erased](deletes/erased-despite-torn-block.md)
+- [The feed answered 410 in a site that was only late](deletes/feed-gap-after-election-in-cut.md)
+- [A replaced site served deleted objects for 40 s after its fence](deletes/fenced-site-serves-deleted.md)
+- [A DELETE ignored `If-Unmodified-Since`, and deleted](gateway/delete-ignores-unmodified-since.md)
+- [The gateway that had acknowledged a delete sent its read to a holder that served it](gateway/direct-read-follows-own-delete.md)
+- [A download continued after its object had expired](gateway/download-continues-after-expiry.md)
+- [An HTTP/1.0 upload on a reused connection got 404](gateway/http10-keep-alive-upload-gets-404.md)
+- [Browsers could not read S3's errors for an expired URL, a quota or a link cut](gateway/s3-errors-lack-cors-headers.md)
+- [ListParts sent a paginator back to the first part](gateway/s3-list-parts-pagination-never-ends.md)
+- [`aws s3 sync --exact-timestamps` downloaded everything in every run](gateway/s3-listing-time-differs-from-head.md)
+- [A copy that took over 30 s never succeeded through nginx](gateway/s3-long-copy-times-out.md)
+- [Slow S3 clients failed other tenants' listings and deletes](gateway/s3-paused-listings-block-other-tenants.md)
+- [The JavaScript SDK's presigned uploads always failed](gateway/s3-presigned-put-checks-empty-checksum.md)
+- [A public S3 object answered 404 to a request with a bearer token](gateway/s3-public-read-denied-with-bearer.md)
+- [Public and presigned S3 reads answered 403 to CloudFront](gateway/s3-public-read-refuses-cdn-header.md)
+- [A key without the scope `delete` got 403 when it repeated a PutObject after a 503](gateway/s3-repeated-put-needs-delete-scope.md)
+- [A few XML bodies or some hundred listings took a node to twice its memory limit](gateway/s3-xml-body-exceeds-memory.md)
+- [Uploads got 201 but lost their stored headers after a restart or during a rebuild](gateway/starting-gateway-drops-stored-headers.md)
+- [A viral clip with a stored header cost the stores 12 times its bytes](gateway/viral-clip-with-headers-evicts-cache.md)
+- [Unacknowledged writes on returning disks destroyed acknowledged objects](names/abandoned-write-destroys-s3-object.md)
+- [The return of current disks did not end a loss of names](names/current-disks-do-not-end-name-loss.md)
+- [A file from another cluster stopped S3 in both sites](names/foreign-name-version-stops-s3.md)
+- [A leader's wrong clock kept deleted S3 objects on the disks](names/leader-clock-step-blocks-s3-garbage.md)
+- [A killed directory leader failed S3 writes](names/leader-crash-fails-s3-writes.md)
+- [A multipart completion acknowledged bytes that only one site had](names/multipart-completes-without-substitute.md)
+- [Reads of names waited 5 s for their 503 during a restore](names/name-reads-wait-during-restore.md)
+- [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
+- [A restore published a bucket that had been made private](names/restore-reopens-private-bucket.md)
+- [A multipart completion acknowledged a deleted part](names/restored-upload-completes-with-deleted-part.md)
+- [DeleteBucket never answered beside concurrent writes](names/s3-bucket-delete-never-returns.md)
+- [An interrupted DeleteBucket left parts that nobody could delete](names/s3-bucket-delete-orphans-parts.md)
+- [A stored Cache-Control let caches serve a deleted S3 object for a year](names/s3-cache-control-outlasts-delete.md)
+- [A copy of a taken-down S3 key got 503 for ever](names/s3-copy-of-taken-down-key-gets-503.md)
+- [Each overwrite took permanent space in the name table](names/s3-overwrites-grow-name-table.md)
+- [S3 overwrites pushed native deletes out of the delete history](names/s3-overwrites-trim-delete-history.md)
+- [A copy of an S3 key to itself brought the deleted key back](names/s3-self-copy-undoes-delete.md)
+- [A taken-down S3 key answered 304, so caches kept it](names/s3-takedown-answers-304.md)
+- [Rollbacks of one site after the other were reported as a loss of names](names/sequential-rollbacks-stop-names.md)
+- [A member whose name table did not open retried for ever](names/table-open-failure-never-rejoins.md)
+- [One unreadable sector of a name table stopped half of all S3 writes](names/table-read-error-stops-s3-writes.md)
+- [Names reverted without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
+- [`admin audit` asked a replaced site, and passed although the substitute was empty](operations/audit-asks-replaced-site.md)
+- [The drill passed a standby whose `directory.max_cluster_version` was too low](operations/drill-ignores-standby-version-limit.md)
+- [Starting a standby with a used generation stopped the live site's directory for good](operations/new-standby-replaces-live-substitute.md)
+- [A substitution with a used generation succeeded without a fence](operations/reissued-generation-skips-fence.md)
+- [`directory backup --from-disk` exited with 0 although the log had lost its end](restore/backup-ignores-truncated-log.md)
+- [`directory backup --from-disk` omitted all names without a warning](restore/disk-backup-silently-omits-names.md)
+- [A backup that lacked names passed `verify` and `restore`](restore/incomplete-backup-passes-verify.md)
+- [An earlier release's `directory backup` replaced a backup by one without names, tenants and keys](restore/old-backup-command-omits-names.md)
+- [An earlier release's `directory restore` dropped the names of a new backup](restore/old-restore-command-drops-names.md)
+- [A restore after an interrupted one brought deleted S3 keys back](restore/repeated-restore-revives-deleted-keys.md)
+- [A restore ended the trash retention](restore/restore-ends-trash-retention.md)
+- [A restore undid a delete whose gateway had an old or unwritable log](restore/restore-trusts-old-delete-log.md)
+- [A restore undid the revocations and `--private` of the last 5 s](restore/restore-undoes-last-revocation.md)
+- [The audit counted stale parity while a data fragment lagged](store/audit-counts-stale-parity.md)
+- [Stale parity was not rewritten after `admin compact`](store/compacted-stripe-keeps-stale-parity.md)
+- [A purge of small objects exceeded `memory_limit`](store/purge-of-small-objects-exceeds-memory.md)
+- [Stale parity could not be purged if the missed purge exceeded one batch](store/stale-parity-is-not-purged.md)
+- [The README's test command failed where `/dev/shm` is large](testing/disk-check-test-renames-across-file-systems.md)
+- [Each restart of a site's directory during a cut lost up to 2 s of elapsed time](time/directory-restarts-delay-elapsed-time.md)
+- [`erased` was reported while a stopped node had the object, after a rebuild during a time gap](time/erased-after-rebuild-in-time-gap.md)
+- [Objects expired up to a minute early after a restart with fast clocks](time/fast-clocks-expire-objects-early.md)
+- [`admin list --since` omitted uploads that were made during a time gap](time/list-since-omits-uploads-of-time-gap.md)
+- [A site that was rebuilt during a time gap accepted used signed paths again](time/rebuild-in-time-gap-reuses-signed-path.md)
+- [An outage of 55 s opened a gap that needed an operator](time/short-outage-opens-time-gap.md)
+- [A used signed path took a second object after a time gap and a substitution](time/substitution-after-time-gap-reuses-signed-path.md)
+- [A gateway with a wrong clock gave its objects a wrong upload time for good](time/wrong-clock-stores-wrong-upload-time.md)
+- [A tus completion with an unknown outcome kept its chunks](uploads/interrupted-tus-completion-keeps-chunks.md)
+- [The keyed repeat of a large upload timed out, and that of a deleted object was compared by a weak hash](uploads/large-keyed-repeat-times-out.md)
+- [One tenant's refused conditional PUTs stopped every upload at a gateway that reported ready](uploads/refused-puts-block-uploads.md)
+- [A keyed or signed upload's duplicate outlasted the delete of an unreported winner](uploads/unreported-winner-keeps-duplicate.md)
+- [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
+- [`substitute-site` fenced the only site that had the old objects, without `--force`](operations/substitution-check-ignores-resync.md)
 - [After a restore, `erasure-status` said `erased` while an unacknowledged duplicate was live](deletes/erased-despite-restore.md)
 - [The feed of deletes answered 410 after concurrent deletes in the other site](deletes/reordered-pushes-break-feed.md)
 - [The S3 key of a taken-down object answered 503 for ever](deletes/takedown-leaves-name.md)
@@ -51,7 +180,6 @@ Models found, fixed and checked all of these.
 - [A wrong clock of the directory's leader hid a hedged duplicate from `erasure-status`](time/leader-clock-hides-duplicate.md)
 - [The duplicate of a hedged upload stayed live if its gateway was lost right after the 201](uploads/hedge-duplicate-outlives-delete.md)
 - [After a restore, `erasure-status` searches every volume for an object that is newer than the backup](restore/restore-erasure-searches-all-volumes.md)
-- [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
 - [Overload can outlast its cause, and starved nodes raise a false "link is down"](gateway/overload-outlasts-its-cause.md)
 - [At a `memory_limit` of 256 MiB, the least budgets added up to more than the limit](gateway/least-budgets-exceed-memory.md)
 - [A failed write of the orphan file was not retried](gateway/orphan-file-is-not-retried.md)
@@ -63,7 +191,7 @@ Models found, fixed and checked all of these.
 - [`erasure-status` said `erased` while a crashed gateway's copy of the content was served](deletes/erased-despite-crash-duplicate.md)
 - [`erasure-status` said `erased` while a stopped gateway's duplicate of the object was live](deletes/erased-despite-stopped-gateway.md)
 - [`GET /objects` accepted another cluster's cursor, and listed only part of the objects](operations/listing-accepts-foreign-cursor.md)
-- [A repeat of a failed keyed upload got 201 with an ID that had expired](time/repeat-returns-expired-id.md)
+- [An upload was acknowledged with an ID that had expired](time/repeat-returns-expired-id.md)
 - [A tus chunk that a fault leaves unrecorded stays until its upload's expiry](uploads/tus-unrecorded-chunk-stays.md)
 - [The discard of unacknowledged uploads could delete acknowledged chunks and objects](uploads/winner-discards-acknowledged-needles.md)
 - [A request could get 503 in the instant in which a restarted node rejoined the registers](uploads/holder-without-layout-fails-request.md)
