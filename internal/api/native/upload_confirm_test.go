@@ -36,6 +36,7 @@ func TestPartThatLostAReplicaIsAppendedAgain(t *testing.T) {
 	f.waitForTombstones(lost.Sequence)
 	f.pushTombstone(lost)
 	f.requireContent(stored)
+	require.Len(t, f.directories[0].listCopyLinks(stored.id.Needle), 1, "an erasure finds the replaced part by this link")
 }
 
 // Promise P1.

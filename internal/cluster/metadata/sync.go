@@ -115,6 +115,8 @@ type SyncBatch struct {
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty" since:"2"`
 	// IsRepair marks tombstones that the receiver should have already, and that are sent because digests differ.
 	IsRepair bool `cbor:"IsRepair,omitempty" since:"2"`
+	// FollowsUnconfirmed is set while an earlier push is unconfirmed, so that a missing delete record may still arrive.
+	FollowsUnconfirmed bool `cbor:"FollowsUnconfirmed,omitempty" since:"5"`
 	// WallUnix is set by the receiver. It dates all but the tombstones, for which the command has the elapsed time.
 	WallUnix int64 `cbor:"WallUnix,omitempty" since:"5"`
 }

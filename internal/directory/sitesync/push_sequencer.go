@@ -37,7 +37,7 @@ func (s *PushSequencer) CommitPush(ctx context.Context, push metadata.SyncBatch,
 	if lastSequence == 0 || push.Page != nil {
 		return commit(func() {})
 	}
-	if err := s.awaitPredecessor(ctx, firstSequence, appliedSequence); err != nil {
+	if err := s.awaitPredecessor(ctx, firstSequence, appliedSequence, push.FollowsUnconfirmed); err != nil {
 		return err
 	}
 	err := commit(func() { s.recordProposal(lastSequence, ctx.Err()) })
@@ -58,8 +58,8 @@ func (s *PushSequencer) recordProposal(lastSequence uint64, err error) {
 }
 
 // awaitPredecessor refuses the push after predecessorTimeout, so that the sender repeats its unconfirmed entries. If the
-// same record then times out again, the sender has lost it: the push proceeds, and the feed reports the gap.
-func (s *PushSequencer) awaitPredecessor(ctx context.Context, firstSequence, appliedSequence uint64) error {
+// same record then times out again for its oldest push, the sender has lost it: the push proceeds, and the feed reports the gap.
+func (s *PushSequencer) awaitPredecessor(ctx context.Context, firstSequence, appliedSequence uint64, followsUnconfirmed bool) error {
 	timeout := time.NewTimer(predecessorTimeout)
 	defer timeout.Stop()
 	s.mutex.Lock()
@@ -67,7 +67,7 @@ func (s *PushSequencer) awaitPredecessor(ctx context.Context, firstSequence, app
 	refusedSequence, hasTimedOut := s.missingSequence, false
 	for ctx.Err() == nil {
 		nextSequence := max(appliedSequence, s.queuedSequence) + 1
-		if firstSequence <= nextSequence || hasTimedOut && nextSequence == refusedSequence {
+		if firstSequence <= nextSequence || hasTimedOut && !followsUnconfirmed && nextSequence == refusedSequence {
 			return nil
 		}
 		if hasTimedOut {

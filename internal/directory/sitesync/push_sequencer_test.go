@@ -29,3 +29,14 @@ func TestPushWithoutPredecessorIsRefusedOnce(t *testing.T) {
 		require.NoError(t, commitRecord(5, func(onQueued func()) error { onQueued(); return commitRecord(6, acceptCommit) }))
 	})
 }
+
+func TestPushNeverOvertakesAnUnconfirmedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sequencer PushSequencer
+		push := metadata.SyncBatch{FollowsUnconfirmed: true}
+		push.SyncRecords.DeleteRecords = []metadata.DeleteRecord{{Site: push.Sender.Incarnation.GetSite(), Position: metadata.FeedPosition{Sequence: 2}}}
+		for range 3 {
+			require.ErrorContains(t, sequencer.CommitPush(t.Context(), push, 0, func(func()) error { return nil }), "expected 1")
+		}
+	})
+}

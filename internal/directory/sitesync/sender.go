@@ -178,7 +178,7 @@ func (s *Sender) preparePush(peer metadata.PeerIdentity, announcer *gatewayAnnou
 	gatewayDisks, err := announcer.listNewDisks()
 	syncRecords.KnownDisks = append(syncRecords.KnownDisks, gatewayDisks...)
 	push.Send = func(ctx context.Context) (sitestream.Position, error) {
-		response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords})
+		response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords, FollowsUnconfirmed: start > s.GetStatus().ConfirmedEnd})
 		return sitestream.Position{History: uint64(peer.Incarnation), Version: response.Receiver.Version}, err
 	}
 	return push, err

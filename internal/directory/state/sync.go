@@ -253,8 +253,10 @@ func (v View) readKeyedRecords(startKey string, maxBytes int) (syncRecords metad
 		return syncRecords, "", err
 	}
 	syncRecords.HistoryStartUnixMilli = summary.StartUnixMilli // each page has it, because a trim may overtake the scan
-	syncRecords.FeedHeads = summary.FeedHeads
 	start, err := hex.DecodeString(startKey)
+	if len(start) == 0 || start[0] != prefixKnownDisk && start[0] != prefixCopyLink { // a later head would follow records that the scan has missed
+		syncRecords.FeedHeads = summary.FeedHeads
+	}
 	for _, prefix := range [][]byte{{prefixCredential}, {prefixTenant}, {prefixHistory}, {prefixKnownDisk}, {prefixCopyLink}} {
 		if err != nil || nextKey != "" || len(start) > 0 && start[0] > prefix[0] {
 			continue

@@ -115,8 +115,8 @@ func (s *Service) replayLogs(ctx context.Context, interval metadata.ReplayInterv
 // commitLogPage waits while deletes are throttled, because a long log might otherwise never be replayed in full.
 func (s *Service) commitLogPage(ctx context.Context, page protocol.GatewayRecords) error {
 	for needles := range slices.Chunk(page.Deleted, replayBatchSize) {
-		err := s.Objects.Deletion.DeleteRequestedNeedles(ctx, metadata.DeleteRequest{}, needles...)
-		for ; errcode.GetCode(err) == errcode.Overloaded && ctx.Err() == nil; err = s.Objects.Deletion.DeleteRequestedNeedles(ctx, metadata.DeleteRequest{}, needles...) {
+		err := s.Objects.Deletion.CommitLoggedTombstones(ctx, needles)
+		for ; errcode.GetCode(err) == errcode.Overloaded && ctx.Err() == nil; err = s.Objects.Deletion.CommitLoggedTombstones(ctx, needles) {
 			wakeup.Sleep(ctx, logReplayBackoff)
 		}
 		if err != nil {

@@ -1,0 +1,37 @@
+package trash
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/deletion"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
+)
+
+func TestReplayedDeleteCountsAsALostRecord(t *testing.T) {
+	var isLossReported atomic.Bool
+	network, logger := rpctest.NewCluster(t), slog.New(slog.DiscardHandler)
+	member, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.DeleteNeedles, func(_ context.Context, request protocol.DeleteNeedlesRequest) (response protocol.DeleteNeedlesResponse, _ error) {
+			isLossReported.Store(request.IsFromStore)
+			return response, nil
+		})
+	})
+	directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{member.Address})
+	s := &Service{Objects: &objects.Service{}}
+	s.Objects.Deletion = deletion.NewBatcher(directory, remotesite.NewMonitor(directory, logger), logger)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, s.commitLogPage(ctx, protocol.GatewayRecords{Deleted: []cluster.NeedleKey{{Volume: 1}}}))
+	require.True(t, isLossReported.Load())
+}
