@@ -1,53 +1,117 @@
 #!/usr/bin/env python3
 """Purges deleted objects from a CDN, by following the feed of deletes.
 
-    HAYSTORE_URL=https://gateway HAYSTORE_TOKEN=... purge_cdn.py http://127.0.0.1:8081 /var/lib/purge-cdn/cursor
+    HAYSTORE_URL=https://gateway-1,https://gateway-2 HAYSTORE_TOKEN=... purge_cdn.py http://127.0.0.1:8081 /var/lib/purge-cdn/cursor
 
-It exits with status 1 if the feed has a gap. Then empty the cache, and do so again after a minute.
+It exits with status 1 if a purge is late or the feed has a gap, since the cache may then serve deleted objects.
+A restart continues at the saved cursor. To skip a backlog or a gap, write "now" into the cursor file, start the
+script, and empty the cache. Empty it again after a minute.
 """
 import argparse
 import collections
+import dataclasses
 import http.client
+import itertools
 import json
+import multiprocessing
+import multiprocessing.pool
 import os
 import pathlib
+import queue
 import sys
+import threading
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 
+CONNECTION_COUNT = 8
+MAX_QUEUED_PAGES = 1000
+REQUEST_TIMEOUT_SECONDS = 5
+RETRY_DELAY_SECONDS = 0.5
+# A gateway that is cut off can refill the cache for this long after a delete.
+REFILL_SECONDS = 45
 
-def send_request(url, headers):
-    """Returns the status and the body of the first response that is not retryable."""
-    while True:
+thread_state = threading.local()
+
+
+class PurgeError(Exception):
+    """A failure that no retry fixes."""
+
+
+@dataclasses.dataclass
+class Page:
+    ids: list[str]
+    cursor: str
+    has_more: bool
+    # Both times are of time.monotonic().
+    request_time: float
+    response_time: float
+
+
+def is_retryable(status: int) -> bool:
+    return status >= 500 or status in (408, 429)
+
+
+def fetch_page(gateway_url: str, cursor: str) -> Page:
+    """Returns the deletes after cursor. Raises OSError or HTTPException if another attempt may succeed."""
+    request_time = time.monotonic()
+    request = urllib.request.Request(f"{gateway_url}/v1/deletes?cursor={cursor}", headers={"Authorization": "Bearer " + os.environ["HAYSTORE_TOKEN"]})
+    try:
+        with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+            body = json.load(response)
+    except urllib.error.HTTPError as error:
+        if is_retryable(error.code):
+            raise
+        raise PurgeError("the feed has a gap" if error.code == 410 else f"the feed answered {error.code}: {error.read().decode()}") from error
+    return Page([delete["id"] for delete in body["deletes"]], body["cursor"], body["has_more"], request_time, time.monotonic())
+
+
+def read_feed(cursor: str, pages: queue.Queue[Page | Exception]) -> None:
+    """Queues each page, and the exception that ends the feed. A cursor is valid at every gateway."""
+    try:
+        for gateway_url in itertools.cycle(os.environ["HAYSTORE_URL"].replace(",", " ").split()):
+            try:
+                while True:
+                    page = fetch_page(gateway_url.rstrip("/"), cursor)
+                    pages.put(page)
+                    cursor = page.cursor
+                    time.sleep(0 if page.has_more else 1)
+            except (OSError, http.client.HTTPException) as error:
+                print(f"reading the feed at {gateway_url} failed: {error}", file=sys.stderr)
+                time.sleep(RETRY_DELAY_SECONDS)
+        raise PurgeError("HAYSTORE_URL is empty")
+    except Exception as error:
+        pages.put(error)
+
+
+def purge_object(purge_url: urllib.parse.SplitResult, object_id: str) -> None:
+    """Calls the purge port of deploy/cdn-nginx.conf, which also keeps the ID out of the cache from then on.
+
+    Replace this for another CDN. Unless that blocks the ID too, run the script with --repeat-delay 45.
+    """
+    if not hasattr(thread_state, "connection"):
+        connection_class = http.client.HTTPSConnection if purge_url.scheme == "https" else http.client.HTTPConnection
+        thread_state.connection = connection_class(purge_url.netloc, timeout=REQUEST_TIMEOUT_SECONDS)
+    for attempt in itertools.count():
         try:
-            with urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=30) as response:
-                return response.status, response.read()
+            thread_state.connection.request("GET", f"{purge_url.path}/v1/objects/{object_id}")
+            response = thread_state.connection.getresponse()
+            response.read()
+            if response.status == 404:
+                return
+            failure = f"the purge answered {response.status}, expected 404"
+            if not is_retryable(response.status):
+                raise PurgeError(failure)
         except (OSError, http.client.HTTPException) as error:
-            if isinstance(error, urllib.error.HTTPError) and error.code < 500 and error.code != 429:
-                return error.code, error.read()
-            print(f"retrying after: {error}", file=sys.stderr)
-        time.sleep(1)
+            thread_state.connection.close()
+            failure = f"the purge failed: {error}"
+        if attempt > 0:  # the first failure may only mean that the CDN has closed an idle connection
+            print(failure, file=sys.stderr)
+            time.sleep(RETRY_DELAY_SECONDS)
 
 
-def fetch_page(cursor):
-    """Returns the deletes after cursor, or None if some may be missing."""
-    gateway_url = os.environ["HAYSTORE_URL"].split(",")[0]
-    status, body = send_request(f"{gateway_url}/v1/deletes?cursor={cursor}", {"Authorization": "Bearer " + os.environ["HAYSTORE_TOKEN"]})
-    if status not in (200, 410):
-        sys.exit(f"the feed answered {status}: {body.decode()}")
-    return json.loads(body) if status == 200 else None
-
-
-def purge_objects(purge_url, page):
-    """Calls the purge port of deploy/cdn-nginx.conf. Replace this for another CDN."""
-    for delete in page["deletes"]:
-        status, _ = send_request(f"{purge_url}/v1/objects/{delete['id']}", {})
-        if status != 404:
-            sys.exit(f"the purge answered {status}, expected 404")
-
-
-def save_cursor(path, cursor):
+def save_cursor(path: pathlib.Path, cursor: str) -> None:
     temporary_path = path.with_name(path.name + ".new")
     with open(temporary_path, "w") as file:
         file.write(cursor)
@@ -56,27 +120,55 @@ def save_cursor(path, cursor):
     temporary_path.replace(path)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("purge_url")
-    parser.add_argument("cursor_path", type=pathlib.Path)
-    parser.add_argument("--repeat-delay", type=float, default=60, help="seconds for which a gateway may still refill the cache after a delete")
-    arguments = parser.parse_args()
+def follow_feed(purge_url: urllib.parse.SplitResult, cursor_path: pathlib.Path, repeat_delay: float, max_lag: float) -> None:
+    pages: queue.Queue[Page | Exception] = queue.Queue(MAX_QUEUED_PAGES)
+    cursor = cursor_path.read_text().strip() if cursor_path.exists() else ""
+    threading.Thread(target=read_feed, args=(cursor, pages), daemon=True).start()
+    pool = multiprocessing.pool.ThreadPool(CONNECTION_COUNT)  # its threads are daemons, so no retry delays the exit
 
-    cursor = arguments.cursor_path.read_text() if arguments.cursor_path.exists() else ""
-    pending_pages = collections.deque()
-    while (page := fetch_page(cursor)) is not None:
-        purge_objects(arguments.purge_url, page)
-        cursor = page["cursor"]
-        pending_pages.append((time.monotonic() + arguments.repeat_delay, page))
-        # The cursor is saved only after the second purge, so that a restart omits neither.
-        while pending_pages and pending_pages[0][0] <= time.monotonic():
-            _, due_page = pending_pages.popleft()
-            purge_objects(arguments.purge_url, due_page)
-            save_cursor(arguments.cursor_path, due_page["cursor"])
-        if not page["has_more"]:
-            time.sleep(1)
-    sys.exit(f"the feed has a gap: remove {arguments.cursor_path}, start again, and empty the cache")
+    def purge_page(page: Page, deadline: float) -> None:
+        try:
+            pool.starmap_async(purge_object, [(purge_url, object_id) for object_id in page.ids]).get(deadline - time.monotonic())
+        except multiprocessing.TimeoutError:
+            raise PurgeError(f"purges lag over {max_lag:g} s behind the deletes") from None
+
+    # Each unread delete was acknowledged after the last request that reached the feed's end, so no wall clock is needed.
+    deadline = time.monotonic() + max_lag
+    repeats: collections.deque[tuple[Page, float]] = collections.deque()
+    while time.monotonic() < deadline:
+        # The cursor is saved only after the last purge of a page, so that a restart omits none.
+        if repeats and repeats[0][0].response_time + repeat_delay <= time.monotonic():
+            due_page, repeat_deadline = repeats.popleft()
+            if repeat_delay > 0:
+                purge_page(due_page, min(repeat_deadline, deadline))
+            save_cursor(cursor_path, due_page.cursor)
+            continue
+        try:
+            page = pages.get(timeout=0.1)
+        except queue.Empty:
+            continue
+        if isinstance(page, Exception):
+            raise page
+        purge_page(page, deadline)
+        repeats.append((page, deadline + max(0, repeat_delay - REFILL_SECONDS)))
+        if not page.has_more:
+            deadline = page.request_time + max_lag
+    raise PurgeError(f"the end of the feed was not reached for {max_lag:g} s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("purge_url", type=lambda url: urllib.parse.urlsplit(url.rstrip("/")))
+    parser.add_argument("cursor_path", type=pathlib.Path)
+    parser.add_argument("--repeat-delay", type=float, default=0, help=f"seconds until a second purge: {REFILL_SECONDS} unless a purge blocks the ID (default: none)")
+    parser.add_argument("--max-lag", type=float, default=60, help="seconds from a delete to its last purge, beyond which the script exits (default: 60)")
+    arguments = parser.parse_args()
+    if arguments.purge_url.scheme not in ("http", "https"):
+        parser.error("purge_url must start with http:// or https://")
+    try:
+        follow_feed(arguments.purge_url, arguments.cursor_path, arguments.repeat_delay, arguments.max_lag)
+    except PurgeError as error:
+        sys.exit(f"{error}. The cache may serve deleted objects; see --help.")
 
 
 if __name__ == "__main__":
