@@ -23,7 +23,7 @@ func ParseID(text string) (ID, error) {
 	if prefix, rest, isURL := strings.Cut(name, objectsPath+"/"); isURL {
 		end := strings.IndexAny(rest+"?", "?#")
 		name = rest[:end]
-		isValid = urlPrefix.MatchString(prefix) && !objectid.Pattern.MatchString(prefix+rest[end:])
+		isValid = urlPrefix.MatchString(prefix) && !strings.HasPrefix(prefix, "s3://") && !objectid.Pattern.MatchString(prefix+rest[end:])
 	}
 	name, extension, _ := strings.Cut(name, ".")
 	isOutsideExtension := func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') }

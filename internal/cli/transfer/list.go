@@ -47,6 +47,8 @@ var (
 	pathColumnNames = []string{"path", "file", "filename", "filepath", "name"}
 	// damagedID matches text that was probably meant as an ID, and so must not be skipped as a title.
 	damagedID = regexp.MustCompile(`(?i)[0-9a-f]{12}.?[a-z2-7]{12}|[a-z0-9]{32}`)
+	// objectAddress matches a cell with a URL or a path, which may name an S3 object, and so must not be skipped as a title.
+	objectAddress = regexp.MustCompile(`://|^/\S|^\S*\pL\S*/\S+$`)
 )
 
 // ReadList parses a manifest, or any table with one ID or object URL in each row. It takes UTF-8, or UTF-16 with a byte
@@ -108,6 +110,8 @@ func isID(cell string) bool {
 	return err == nil
 }
 
+func isObjectAddress(cell string) bool { return objectAddress.MatchString(trimCell(cell)) }
+
 type listParser struct {
 	// header is nil unless a row names the ID column. title is the last other row above the first entry.
 	header, title []string
@@ -148,9 +152,11 @@ func (p *listParser) parseRow(text string, cells []string) error {
 		return errors.New("a quoted cell continues over rows with IDs; close its quote")
 	case isComment && (objectid.Pattern.MatchString(text) || p.idColumn > 0 && damagedID.MatchString(getCell(cells, p.idColumn))):
 		return checkCommentedID(text)
-	case column >= 0 && (!isComment || cells[0] == "#") && !damagedID.MatchString(text):
+	case column >= 0 && (!isComment || cells[0] == "#") && !damagedID.MatchString(text) && !strings.Contains(text, "://"):
 		p.setHeader(cells, column)
 		return nil
+	case !isComment && slices.ContainsFunc(cells, isObjectAddress) && !slices.ContainsFunc(cells, isID):
+		return fmt.Errorf(`%w: %.200q; "admin takedown" takes an S3 object only as an argument s3://BUCKET/KEY, and a comment starts with "#"`, client.ErrInvalidID, text)
 	case p.idColumn < 0 && (isComment || !damagedID.MatchString(text)):
 		p.title, p.hasTitle = cells, p.hasTitle || !isComment
 		return nil

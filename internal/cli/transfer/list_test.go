@@ -123,3 +123,19 @@ func TestReadListTakesOnlyTheNamedColumn(t *testing.T) {
 	requireEntries(t, expandIDs("path,id\na,$1\n\"#1 fan.jpg\",$2\n"), "a", "#1 fan.jpg")
 	requireEntries(t, expandIDs("#,id,url\n1,$1,/v1/objects/$1\n2,$2,\n"), "", "")
 }
+
+func TestReadListNeverTakesAnObjectsAddressForATitle(t *testing.T) {
+	for _, row := range []string{
+		"s3://clips/42/original.mp4", "S3://clips/a b.mp4", `"s3://clips/a,b"`, "s3://clips/a,id", "17;s3://clips/42", "s3://clips/v1/objects/$2",
+		"http://gateway:9000/clips/42.mp4", "see https://cdn.example/42", "cdn.example/clips/42.mp4", "/clips/a b.mp4", "clips/42.mp4",
+	} {
+		for text, expected := range map[string]string{"Notice\n" + row + "\n$1\n": "line 2: ", "\n$1\n" + row + "\n": "line 3: "} {
+			_, err := ReadList(strings.NewReader(expandIDs(text)))
+			require.ErrorContains(t, err, expected, "%q", text)
+			require.ErrorContains(t, err, "s3://BUCKET/KEY", "%q", text)
+		}
+	}
+	requireEntries(t, expandIDs("Photos/videos to delete\n10/01/2027\n# https://tickets.example/17\n$1\n$2\n"), "", "")
+	requireEntries(t, expandIDs("id,width/height\n$1,1\n$2,2\n"), "", "")
+	requireEntries(t, expandIDs("s3://old/a,$1\ns3://old/b,$2\n"), "s3://old/a", "s3://old/b")
+}
