@@ -268,26 +268,27 @@ groups:
           description: docs/operate/upgrades.md says how to replace the member that is in the minority.
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/upgrades.md#a-members-state-differs
       - alert: HaystorePanic
-        expr: sum by (site, scope) (increase(haystore_panics_total[1h]) > 0 or (haystore_panics_total unless haystore_panics_total offset 1h))
+        expr: sum by (site, scope) (increase(haystore_panics_total[1h]) > 0 or (haystore_panics_total > 0 unless haystore_panics_total offset 1h))
         labels: {severity: warning}
         annotations:
           summary: A bug has ended requests or jobs of site {{ $labels.site }} in {{ $labels.scope }}.
           description: The logs have the stacks, under "recovered from a panic".
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#a-process-has-panicked
       - alert: HaystoreNodesUnhealthy
-        expr: max by (site, health) (haystore_directory_nodes{health!="healthy"}) > 0
+        # A node that fails repeatedly alternates between the states.
+        expr: sum by (site) (max by (site, health) (haystore_directory_nodes{health!="healthy"})) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} nodes of site {{ $labels.site }} are {{ $labels.health }}."
+          summary: "{{ $value }} nodes of site {{ $labels.site }} are unhealthy."
           description: '"haystore status" shows the evidence.'
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#a-node-or-disk-is-unhealthy
       - alert: HaystoreDisksUnhealthy
-        expr: max by (site, health) (haystore_directory_unhealthy_disks) > 0
+        expr: sum by (site) (max by (site, health) (haystore_directory_unhealthy_disks)) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} disks of site {{ $labels.site }} are {{ $labels.health }}."
+          summary: "{{ $value }} disks of site {{ $labels.site }} are unhealthy."
           description: '"haystore status" shows the evidence.'
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#a-node-or-disk-is-unhealthy
       - alert: HaystoreDiskFailed

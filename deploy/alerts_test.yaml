@@ -171,3 +171,29 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 27h10m
         exp_samples: [{labels: '{alertname="HaystoreBackupOverdue"}', value: 1}]
+  - name: a node and a disk that alternate between unhealthy states are reported, and restarts are not
+    interval: 5m
+    input_series:
+      - {series: 'haystore_directory_nodes{site="a",health="suspect"}', values: 1 0 1 0 1 0 1 0}
+      - {series: 'haystore_directory_nodes{site="a",health="probation"}', values: 0 1 0 1 0 1 0 1}
+      - {series: 'haystore_directory_unhealthy_disks{site="a",health="down"}', values: 1 0 1 0 1 0 1 0}
+      - {series: 'haystore_directory_unhealthy_disks{site="a",health="probation"}', values: 0 1 0 1 0 1 0 1}
+      - {series: 'haystore_directory_nodes{site="b",health="suspect"}', values: 1 0 0 1 0 0 1 0}
+      - {series: 'haystore_directory_nodes{site="b",health="probation"}', values: 0 1 0 0 1 0 0 1}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="HaystoreNodesUnhealthy",site="a"}', value: 1}
+          - {labels: '{alertname="HaystoreDisksUnhealthy",site="a"}', value: 1}
+  - name: a panic is reported even before the first scrape, and a new process or a missed scrape is not
+    interval: 1m
+    input_series:
+      - {series: 'haystore_panics_total{site="a",instance="new",scope="job"}', values: _x60 1x20}
+      - {series: 'haystore_panics_total{site="a",instance="old",scope="rpc"}', values: 0x60 1x20}
+      - {series: 'haystore_panics_total{site="b",instance="new",scope="job"}', values: _x60 0x20}
+      - {series: 'haystore_panics_total{site="b",instance="rebooted",scope="job"}', values: 0x5 stale _x9 0x64}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="HaystorePanic",site="a"}', value: 2}]

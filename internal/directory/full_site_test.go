@@ -145,3 +145,26 @@ func TestFullSiteIsReportedAsFullInBothSites(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletesLetADegradedStripeBeRepairedInAFullSite(t *testing.T) {
+	for name, lostCount := range map[string]int{"five fragments": 1, "four fragments": 2} {
+		t.Run(name, func(t *testing.T) {
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				site := startSiteWithSmallVolumes(t, 8)
+				id, holders, _ := site.writeStripe()
+				site.setFreeBytes(volumeBytes/8, site.nodes...) // half of a fragment
+				for _, holder := range holders[:lostCount] {
+					holder.stop()
+				}
+				site.awaitStatus("the repair waits for space", func(status protocol.SiteStatus) bool {
+					return status.Nodes[slices.Index(site.nodes, holders[lostCount-1])].RepairDue && status.Jobs.NoSpaceCounts["repair"] == 1
+				})
+
+				for start := cluster.Sequence(0); start < 100; start += 5 {
+					site.deleteRange(id, start, start+3)
+				}
+				site.awaitVolume(id, "striped")
+			})
+		})
+	}
+}

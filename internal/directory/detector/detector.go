@@ -39,6 +39,11 @@ const (
 	// overloadWindow is how long an overload counts after its end, while lightly used disks and paths catch up.
 	overloadWindow = 5 * time.Second
 
+	// A node is in a crash loop once minCrashCount processes in a row have ended before minProcessUptime. Its restarts
+	// may be too quick for silenceTimeout.
+	minCrashCount    = 8
+	minProcessUptime = 5 * time.Second
+
 	// slowFactor makes an outlier: a disk with that multiple of the site's latency, or a store with that many slow
 	// calls for each normal one.
 	slowFactor = 3
@@ -76,6 +81,10 @@ type nodeState struct {
 	name    string
 	process cluster.ProcessID
 	disks   []*diskState
+	// processHeardAt is the time of the first heartbeat of process.
+	processHeardAt time.Time
+	// crashCount counts the processes that were replaced since one last ran for minProcessUptime.
+	crashCount int
 	// isHeard is false from the start of a grace period until the next heartbeat.
 	isHeard bool
 	// wasDownAtElection is set until the first heartbeat of a node that an earlier leader found down.
@@ -102,6 +111,18 @@ type nodeState struct {
 }
 
 func (n *nodeState) isSilent(now time.Time) bool { return !now.Before(n.silentAt) }
+
+// countCrashes takes the process of a heartbeat that has not been recorded yet.
+func (n *nodeState) countCrashes(process cluster.ProcessID, now time.Time) {
+	switch {
+	case n.process == 0:
+		n.processHeardAt = now
+	case n.process != process:
+		n.processHeardAt, n.crashCount = now, n.crashCount+1
+	case now.Sub(n.processHeardAt) >= minProcessUptime:
+		n.crashCount = 0
+	}
+}
 
 // New returns a detector for the stores of site.
 func New(config Config, site cluster.Site, now time.Time) *Detector {
@@ -169,6 +190,7 @@ func (d *Detector) ObserveHeartbeat(heartbeat protocol.HeartbeatRequest, now tim
 	if node.isSilent(now) {
 		node.probeError = nil
 	}
+	node.countCrashes(heartbeat.Node.Process, now)
 	node.problem, node.isCutOff, node.wasDownAtElection = heartbeat.Problem, heartbeat.IsCutOff, false
 	node.process, node.isHeard, node.heardAt, node.silentAt = heartbeat.Node.Process, true, now, now.Add(silenceTimeout)
 	// A busy node whose timers are late is overloaded, even if its queue is in internal calls that the gateway does not measure.
@@ -331,6 +353,9 @@ func (n *nodeState) findFault(rates [2]reportRate, now time.Time) fault {
 			evidence += "; the last one reported: " + n.problem
 		}
 		return fault{faultLost, evidence}
+	}
+	if n.crashCount >= minCrashCount {
+		return fault{faultLost, fmt.Sprintf("has restarted %d times without running for %s", n.crashCount, minProcessUptime)}
 	}
 	if n.probeError != nil && now.Sub(n.unreachableSince) >= gracePeriod {
 		return fault{faultLost, fmt.Sprintf("sends heartbeats, but does not answer at its address: %v", n.probeError)}

@@ -61,7 +61,7 @@ type healthTracker struct {
 	penaltyDecayedAt time.Time
 	// episodeFault is the most certain fault since the last readmission, until it is added to the penalty.
 	episodeFault faultKind
-	// lostFor is how long the current faultLost has lasted outside mass failures.
+	// lostFor is how long faultLost has lasted since the last readmission, outside mass failures.
 	lostFor time.Duration
 }
 
@@ -92,7 +92,7 @@ func (t *healthTracker) advanceHealth(current fault, e *evaluation) bool {
 	before := t.HealthStatus
 	t.RepairDelay = 0
 	if current.kind != faultLost {
-		t.lostFor, t.RepairDue = 0, false
+		t.RepairDue = false
 	}
 	if current.kind == faultNone {
 		t.advanceReadmission(e.now)
@@ -140,7 +140,7 @@ func (t *healthTracker) advanceReadmission(now time.Time) {
 	case cluster.Probation:
 		if now.Sub(t.Since) >= t.getProbationTime() {
 			t.setHealth(cluster.Healthy, fmt.Sprintf("readmitted after %s without a fault", t.getProbationTime()), now)
-			t.penaltyDecayedAt = now
+			t.penaltyDecayedAt, t.lostFor = now, 0
 		}
 	case cluster.Healthy:
 		if t.penalty > 0 && now.Sub(t.penaltyDecayedAt) >= penaltyDecayTime {

@@ -125,6 +125,11 @@ func CountUnpurgedDeletes(input *Input) int64 {
 func (l *layout) getMeasurement() metadata.GarbageMeasurement {
 	// A greater count is that of a replica which a repair or move has replaced.
 	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept, l.purgeable) {
+		if !l.isFull() && measured.TotalBytes > 0 { // extrapolate to the lost data fragments
+			totalBytes := max(l.getSizeBytes(), measured.TotalBytes)
+			measured.GarbageBytes = int64(float64(measured.GarbageBytes) * float64(totalBytes) / float64(measured.TotalBytes))
+			measured.TotalBytes = totalBytes
+		}
 		return measured
 	}
 	return metadata.GarbageMeasurement{TotalBytes: l.getSizeBytes(), MaxRecordBytes: needle.MaxContentLength}
@@ -135,12 +140,13 @@ func (l *layout) isWorthCompacting(garbageBytes, totalBytes int64) bool {
 }
 
 // listShardsToMeasure returns the data fragments or the replica with most garbage, once the deletes since the last
-// measurement may have made a compaction worthwhile. The directory knows no needle's size.
+// measurement may have made a compaction worthwhile. The directory knows no needle's size. The surviving data
+// fragments of a degraded stripe stand for all four.
 func (l *layout) listShardsToMeasure() []state.Shard {
 	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept, l.purgeable)
 	maxNewBytes := (garbageCount - measured.GarbageCount) * measured.MaxRecordBytes
 	switch {
-	case !l.isFull() || !l.isSettled() || float64(maxNewBytes) < max(measurementTolerance*float64(measured.TotalBytes), 1) ||
+	case len(l.kept) < l.requiredCount || !l.isSettled() || float64(maxNewBytes) < max(measurementTolerance*float64(measured.TotalBytes), 1) ||
 		!l.isWorthCompacting(measured.GarbageBytes+maxNewBytes, measured.TotalBytes):
 		return nil
 	case l.stripe != nil:

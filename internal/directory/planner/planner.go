@@ -95,6 +95,8 @@ type Input struct {
 	IsDemotionUrgent bool
 	// CanPurgeInPlace is set from cluster version 4 on.
 	CanPurgeInPlace bool
+	// RecordsSharedMachines is set from cluster version 5 on.
+	RecordsSharedMachines bool
 	// KeepsRecord prevents the drop of the volume.
 	KeepsRecord bool
 }

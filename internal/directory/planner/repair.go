@@ -50,13 +50,16 @@ func (l *layout) planRepair() *Job {
 
 // planCriticalRepair returns the least work on a stripe that outranks uploads, or nil.
 func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
-	switch {
-	case l.lacksRedundancy(): // one fragment or, if only machines within the stripe have space, two replicas
-		job = l.planFragmentRebuild(urgency)
-		job.Targets, job.Fallback = job.Targets[:1], l.planRewrite(metadata.BuildReplicas, Repair, urgency)
-	case l.isSettled() && l.isCompactionDue(): // which would otherwise wait for the repair
-		job = l.planRewrite(metadata.BuildStripe, Repair, urgency)
-		job.Placement.Priority = space.Critical
+	if l.lacksRedundancy() { // if only machines within the stripe have space
+		job = l.planRewrite(metadata.BuildReplicas, Repair, urgency)
+	}
+	if l.isSettled() && l.isCompactionDue() { // which would otherwise wait for the repair
+		compaction := l.planRewrite(metadata.BuildStripe, Repair, urgency)
+		compaction.Placement.Priority, compaction.Fallback, job = space.Critical, job, compaction
+	}
+	if l.lacksRedundancy() {
+		rebuild := l.planFragmentRebuild(urgency)
+		rebuild.Targets, rebuild.Fallback, job = rebuild.Targets[:1], job, rebuild
 	}
 	return job
 }

@@ -61,6 +61,11 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	if revision.Drops || !revision.Restored.IsZero() || volume.Sealed && !volume.IsExact && slices.ContainsFunc(volume.Shards, isLonger) {
 		return &revision
 	}
+	// Cluster version 4 did not record a shared machine. Any revision does.
+	getMachine := func(disk cluster.DiskID) string { return l.Disks[disk].Machine }
+	if l.RecordsSharedMachines && !volume.SharesMachine && volume.HasShardsOnOneMachine(getMachine) {
+		return &revision
+	}
 	if len(revision.Forget)+len(revision.Retire)+len(revision.Adopt) == 0 && !revision.ClampsTimes && revision.Empty == volume.Empty &&
 		revision.MissingCount == volume.MissingCount && revision.GarbageSinceUnix == volume.GarbageSinceUnix &&
 		revision.RetiredGarbageSinceUnix == volume.RetiredGarbageSinceUnix && revision.ViolatesRackSpread == volume.ViolatesRackSpread {

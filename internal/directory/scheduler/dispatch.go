@@ -161,6 +161,9 @@ func (s *Scheduler) dispatchJob(view state.View, e *entry) (isRefused bool, err 
 			s.rebalancer.recordRefusal()
 		} else {
 			s.jobs.requeueJob(e, assessed.Job, lacksSpace)
+			if e.needsMeasurement(assessed) {
+				s.scheduleEntry(e, time.Now().Add(max(time.Until(e.measureAt), 0)))
+			}
 		}
 		return true, nil
 	}

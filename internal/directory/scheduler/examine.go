@@ -96,6 +96,7 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	}
 	input.Trash.AndNot(state.ListEraseMarks(input.Tombstones))
 	input.CanPurgeInPlace = s.options.State.GetMeta().ClusterVersion >= cluster.Version4
+	input.RecordsSharedMachines = s.options.State.GetMeta().ClusterVersion >= cluster.Version5
 	input.RepairsHeldUntil, input.Resync = s.getRepairHoldEnd(volume, input.Now), s.newResyncInput(e.volume, s.options.State.GetMeta())
 	if input.ImportedGarbageUnix, err = s.findImportedGarbageUnix(view, &input); err != nil {
 		return nil, err
@@ -182,7 +183,7 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	} else {
 		nextAt = planner.GetEarliest(nextAt, voteAt)
 	}
-	if assessed.Measure != nil {
+	if e.needsMeasurement(assessed) {
 		nextAt = planner.GetEarliest(nextAt, e.measureAt)
 	}
 	purgeAt := s.schedulePurge(e, assessed)
@@ -201,7 +202,7 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 		s.startSearch(e, assessed)
 	case isDue(removeAt):
 		s.startRemoval(e, assessed)
-	case assessed.Measure != nil && !now.Before(e.measureAt):
+	case e.needsMeasurement(assessed) && !now.Before(e.measureAt):
 		s.startMeasurement(e, assessed)
 	case isDue(purgeAt):
 		s.startPurge(e, assessed)

@@ -16,6 +16,11 @@ import (
 
 const measurementTimeout = 5 * time.Second
 
+// needsMeasurement lets a measurement precede a repair only if that lacks space, which dropping the garbage may provide.
+func (e *entry) needsMeasurement(assessed *assessment) bool {
+	return assessed.Measure != nil && (e.lacksSpace || !assessed.isRepairDue())
+}
+
 func (s *Scheduler) startMeasurement(e *entry, assessed *assessment) {
 	s.actionCount++
 	s.startAction(e, func() func() {

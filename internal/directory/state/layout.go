@@ -138,7 +138,7 @@ func (v *Volume) needsPendingWork() bool {
 	if v.HasUnverifiedTail() {
 		return true
 	}
-	if !v.IsLengthConfirmed() || v.MissingCount > 0 || v.ViolatesRackSpread || v.Job != nil ||
+	if !v.IsLengthConfirmed() || v.MissingCount > 0 || v.ViolatesRackSpread || v.SharesMachine || v.Job != nil ||
 		slices.ContainsFunc(v.Shards, func(c Shard) bool { return c.Open || c.IsUnverified || !v.IsComplete(c) || v.NeedsRepeatedPurge(c) }) {
 		return true
 	}

@@ -66,9 +66,11 @@ func (c RegisterNode) applyTo(t *transaction) error {
 		node.Removed, node.Health = false, cluster.Healthy
 	}
 	t.publishNodeDisks(c.Node)
+	previous := node.Node
 	node.Node = c.Node
 	node.ImpairedDisks = t.listImpairedDisks(node)
 	t.putNode(node)
+	t.recheckMovedDisks(previous, c.Node)
 	return nil
 }
 

@@ -172,6 +172,8 @@ type Volume struct {
 	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
 	// ViolatesRackSpread is set while a shard should move to a rack that has fewer of them.
 	ViolatesRackSpread bool `cbor:"ViolatesRackSpread,omitempty" since:"2"`
+	// SharesMachine is HasShardsOnOneMachine. It keeps the volume in the pending-work index, where any leader finds it.
+	SharesMachine bool `cbor:"SharesMachine,omitempty" since:"5"`
 	// RetiredGarbageSinceUnix is GarbageSinceUnix for the retired shards.
 	RetiredGarbageSinceUnix int64 `cbor:"RetiredGarbageSinceUnix,omitempty" since:"2"`
 	// TrashFreeGeneration is that of the latest rewrite that erased the trash for an administrator. No older shard is kept for its trash.

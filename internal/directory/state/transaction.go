@@ -39,10 +39,12 @@ type transaction struct {
 	// keepsVersion is set by a command whose loss in a rollback is harmless.
 	keepsVersion bool
 	// disks holds the disks that the command changed. Many of its volumes may update the totals of one disk.
-	disks   map[cluster.DiskID]*Disk
-	changes Changes
-	result  Result
-	err     error
+	disks map[cluster.DiskID]*Disk
+	// machines caches the machine of each node for getMachine.
+	machines map[string]string
+	changes  Changes
+	result   Result
+	err      error
 }
 
 func (t *transaction) recordError(err error) {
@@ -95,6 +97,7 @@ func (t *transaction) getNode(name string) *Node {
 }
 
 func (t *transaction) putNode(node *Node) {
+	delete(t.machines, node.Node.Name)
 	node.FeedVersion = t.replaceFeedEntry(node.FeedVersion, FeedEntry{Node: &node.NodeRecord})
 	t.setRecord(makeNodeKey(node.Node.Name), node)
 	t.changes.Nodes = append(t.changes.Nodes, *node)
@@ -177,7 +180,7 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 	for _, stored := range volume.Shards {
 		t.setValue(makeShardKey(prefixShard, stored.Disk, id, stored.ID), stored.getSummary().encodeValue())
 	}
-	if volume.needsPendingWork() {
+	if t.updateSharesMachine(volume); volume.needsPendingWork() {
 		t.setValue(makeKey(prefixPendingWork, uint64(id)), nil)
 	} else if previous != nil && previous.needsPendingWork() {
 		t.deleteKey(makeKey(prefixPendingWork, uint64(id)))

@@ -191,7 +191,10 @@ func (c ReviseVolume) applyTo(t *transaction) error {
 		}
 	}
 	t.recordForgottenShards(c.Volume, c.Forget)
-	t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) { c.EditVolume(volume, t.nowUnix) })
+	t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) {
+		c.EditVolume(volume, t.nowUnix)
+		t.updateSharesMachine(volume)
+	})
 	return nil
 }
 
