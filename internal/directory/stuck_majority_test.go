@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -131,5 +132,21 @@ func TestRestartedStuckMajorityGrantsNoLease(t *testing.T) {
 		require.NoError(t, site.awaitLeaseDecision(site.members[0], metadata.Cursor{}))
 		err := site.awaitLeaseDecision(site.members[0], cursor)
 		require.Error(t, err)
+	})
+}
+
+func TestRestartedStuckMajorityGrantsALeaseAfterAConfirmation(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startFailingSite(t)
+		cursor := site.failCommand()
+		site.members[1].stop()
+		site.startMember(site.members[1])
+		for _, member := range site.members[:2] {
+			require.NoError(t, site.awaitLeaseDecision(member, metadata.Cursor{}))
+			_, err := rpc.Call(t.Context(), site.client.Client, member.options.Endpoint, protocol.ConfirmDisks, protocol.Empty{})
+			require.NoError(t, err)
+		}
+		err := site.awaitLeaseDecision(site.members[0], cursor)
+		knownbug.ExpectFailure(t, "stuck-majority-reports-rollback", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

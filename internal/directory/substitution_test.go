@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -116,5 +118,36 @@ func TestReplacedDirectoryRetiresItsNodes(t *testing.T) {
 		time.Sleep(settlingTime)
 		_, err := callSite(b, protocol.Heartbeat, b.nodes[0].newHeartbeat())
 		require.Equal(t, errcode.Retired, errcode.GetCode(err), err)
+	})
+}
+
+func TestSubstituteDoesNotGiveUpAnOpenVolumeOfTheSurvivor(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		a, b := startCluster(t, newTestConfig(), 1, 2)
+		substitute := a.startStandby(cluster.SiteB)
+		volume := a.nodes[0].openVolume(9, 9, 9, 9).ID
+		for _, n := range slices.Concat(a.nodes, b.nodes) {
+			n.stop()
+		}
+		b.stopDirectory()
+		a.substitutePeer(substitute)
+		time.Sleep(settlingTime)
+		operation := substitute.runOperation(protocol.OperationAcceptLoss)
+		require.Equal(t, 1, operation.FailedCount)
+		require.Contains(t, operation.Problems[0], "site a has a copy")
+		require.False(t, a.getVolume(volume).Sealed)
+	})
+}
+
+func TestOnlyOneSiteIsSubstitutedDuringACut(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		a, b := startCluster(t, newTestConfig(), 1, 2)
+		a.isCut.Store(true) // a standby and its survivor still reach each other's own addresses
+		standbyA, standbyB := a.startStandby(cluster.SiteA), a.startStandby(cluster.SiteB)
+		_, err := a.trySubstitution(standbyB, false)
+		require.NoError(t, err)
+		time.Sleep(settlingTime)
+		_, err = b.trySubstitution(standbyA, false)
+		knownbug.ExpectFailure(t, "each-site-substitutes-the-other", func(t require.TestingT) { require.Error(t, err) })
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -74,8 +75,28 @@ func TestOldDisksWithoutAWitnessGrantNoStaleLease(t *testing.T) {
 	}
 }
 
-// The execution equals a restart of both sites at the time of the copies. See "Old disks" in docs/use/guarantees.md.
-func TestRollbackOfBothDirectoriesWithoutAWitnessLosesATombstone(t *testing.T) {
+func TestDirectoriesThatRestartTogetherNeedMostNodesOfOneSite(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		volume := siteA.nodes[0].openVolume().ID
+		for _, n := range slices.Concat(siteA.nodes[1:], siteB.nodes) {
+			n.stop()
+		}
+		siteA.stopDirectory()
+		siteB.stopDirectory()
+		siteB.startMembers(siteB.members)
+		siteA.startMembers(siteA.members)
+		siteA.requireNoLease()
+		siteB.requireNoLease()
+		for _, n := range siteB.nodes {
+			n.startProcess()
+		}
+		siteA.requireFirstLease(volume)
+	})
+}
+
+// The fake nodes present no mark, so the execution equals a restart of both sites at the time of the copies.
+func TestRollbackOfBothDirectoriesWithoutAMarkKeepsATombstone(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		siteA, siteB := startUpgradedCluster(t, 1)
 		volume := siteA.nodes[0].openVolume().ID
@@ -85,7 +106,44 @@ func TestRollbackOfBothDirectoriesWithoutAWitnessLosesATombstone(t *testing.T) {
 		rollBackB()
 		siteB.startMembers(siteB.members)
 		siteA.startMembers(siteA.members)
-		siteA.requireFirstLease(volume)
+		tombstones, _ := siteA.leaseTombstones(siteA.client.Client, protocol.Subscription{Volume: volume})
+		knownbug.ExpectFailure(t, "both-rollbacks-serve-deleted", func(t require.TestingT) { require.Equal(t, []uint32{1}, tombstones) })
+	})
+}
+
+func TestMemberWithoutAQuorumStopsBeingAWitness(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 3)
+		volume := site.nodes[0].openVolume().ID
+		site.isCut.Store(true)
+		time.Sleep(2 * protocol.MaxWitnessAge)
+		stopMembers(site.members[1:])
+		site.startMembers(site.members[1:])
+		site.requireFirstLease(volume) // a member with a quorum renews its evidence
+
+		time.Sleep(protocol.MaxWitnessAge)
+		stopMembers(site.members[1:])
+		time.Sleep(protocol.MaxWitnessAge)
+		site.startMembers(site.members[1:])
+		site.requireNoLease()
+	})
+}
+
+// The witness has missed the delete, and is younger than protocol.MaxWitnessAge.
+func TestRecentlyCutOffWitnessVouchesForNoRollback(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		volume, heartbeat := siteA.nodes[0].openVolume().ID, siteA.nodes[0].newHeartbeat()
+		_, heartbeat.Cursor = siteA.requestLease(protocol.Subscription{}, waitTimeout)
+		heartbeat.IsWitness = true
+		rollBack := siteA.copyDisks(siteA.members)
+		siteB.deleteRange(volume, 1, 2)
+		siteA.isCut.Store(true)
+		rollBack()
+		siteA.startMembers(siteA.members)
+		mustCall(siteA, protocol.Heartbeat, heartbeat)
+		isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, waitTimeout)
+		knownbug.ExpectFailure(t, "old-witness-vouches-for-rollback", func(t require.TestingT) { require.False(t, isGranted) })
 	})
 }
 

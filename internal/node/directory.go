@@ -33,6 +33,7 @@ func RunDirectory(ctx context.Context, environment Environment, config Directory
 		tableMember := AttachTable(member, options, config.Table, protocol.AllHashRanges, tableClient)
 		tableMember.RegisterHandlers(p.server)
 		member.RegisterHandlers(p.server)
+		p.server.GetClusterVersion = member.GetClusterVersion
 		p.members.RegisterHandlers(p.server)
 		serveHTTP := func(ctx context.Context) error {
 			return p.serveOperatorHTTP(ctx, p.httpListener, p.newOperatorMux(member.IsReady))

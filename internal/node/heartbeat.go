@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -35,6 +36,12 @@ type heartbeater struct {
 	handlers  []func(protocol.HeartbeatRequest, protocol.HeartbeatResponse)
 	// retire takes each refusal with errcode.Retired.
 	retire func(cause error)
+	// clusterVersion is that of the latest response.
+	clusterVersion atomic.Uint32
+}
+
+func (h *heartbeater) getClusterVersion() cluster.Version {
+	return cluster.Version(h.clusterVersion.Load())
 }
 
 // run returns nil when ctx ends, or an error if the directory keeps refusing a node that it never accepted.
@@ -90,6 +97,7 @@ func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	h.witness.recordMark(response)
+	h.clusterVersion.Store(uint32(response.ClusterVersion))
 	h.deliverResponse(request, response, sentAt)
 	return nil
 }

@@ -76,7 +76,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	n.heartbeater = heartbeater{clock: p.Clock, directory: p.directory, logger: p.logger, node: cluster.Node{
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
-	n.heartbeater.retire = n.retireRoles
+	n.heartbeater.retire, p.server.GetClusterVersion = n.retireRoles, n.heartbeater.getClusterVersion
 	waitUntilIdle, err := p.NewIdleWait()
 	if err != nil {
 		return err

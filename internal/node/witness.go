@@ -16,6 +16,8 @@ type historyWitness struct {
 	// table is the same for the name table, from the latest response, and tablePauseCount its markPauseCount.
 	table           protocol.TableWitness
 	tablePauseCount uint64
+	// markedAt and answeredAt are the times of mark and of table.
+	markedAt, answeredAt clock.Instant
 }
 
 // fillHeartbeat follows the store, and replaces its cursor by a later one.
@@ -24,14 +26,15 @@ func (w *historyWitness) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		request.Cursor = w.mark
 	}
 	w.sentPauseCount = w.pauses.CountPauses()
-	request.IsWitness = w.mark.Version > 0 && w.sentPauseCount == w.markPauseCount
+	now := w.pauses.Clock.Now()
+	request.IsWitness = w.mark.Version > 0 && w.sentPauseCount == w.markPauseCount && now.Sub(w.markedAt) < protocol.MaxWitnessAge
 	request.Table.Mark, request.Table.StaleCount = w.table.Mark, w.table.StaleCount
-	request.Table.IsWitness = w.table.IsWitness && w.sentPauseCount == w.tablePauseCount
+	request.Table.IsWitness = w.table.IsWitness && w.sentPauseCount == w.tablePauseCount && now.Sub(w.answeredAt) < protocol.MaxWitnessAge
 }
 
 func (w *historyWitness) recordMark(response protocol.HeartbeatResponse) {
-	w.table, w.tablePauseCount = response.Table, w.sentPauseCount
+	w.table, w.tablePauseCount, w.answeredAt = response.Table, w.sentPauseCount, w.pauses.Clock.Now()
 	if response.Mark.Version > 0 {
-		w.mark, w.markPauseCount = response.Mark, w.sentPauseCount
+		w.mark, w.markPauseCount, w.markedAt = response.Mark, w.sentPauseCount, w.answeredAt
 	}
 }

@@ -18,6 +18,9 @@ var (
 // MaxWitnessPause is the longest pause after which a process may still count as a witness of its directory's latest state.
 const MaxWitnessPause = 3 * time.Second
 
+// MaxWitnessAge is how long a process stays a witness after it has last followed its directory. One that is cut off misses deletes.
+const MaxWitnessAge = time.Minute
+
 // HistoryBranch identifies a part of a directory's Raft history within which no committed entry is lost.
 type HistoryBranch struct {
 	GroupID uint64 `cbor:"GroupID"`
@@ -26,6 +29,6 @@ type HistoryBranch struct {
 
 // DescribeUnconfirmedDisks explains why site serves nothing, and names the remedy.
 func DescribeUnconfirmedDisks(site cluster.Site) string {
-	return fmt.Sprintf("site %[1]s has restarted without reaching site %s, and may have old disks: restore the link, "+
+	return fmt.Sprintf("site %[1]s has restarted without reaching site %s or most of its own nodes, and may have old disks: restore the link and start the nodes, "+
 		"or if its disks are current and it has not been replaced, run \"haystore admin confirm-disks --only-site %[1]s\"", site, site.GetPeer())
 }

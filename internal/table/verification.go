@@ -84,7 +84,7 @@ func (m *member) runGuardStep(ctx context.Context) error {
 		if m.options.IsUnattended || m.witness.IsWitness() {
 			return m.sendAttestation(ctx, true)
 		}
-	case !m.witness.IsWitness():
+	case m.witness.NeedsEvidence():
 		if err := m.group.AwaitReadBarrier(ctx); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/test/simulator/network"
 )
 
@@ -83,7 +84,10 @@ func (f *fault) restartOnOldDisks(site cluster.Site) {
 	}
 }
 
-// restartOnCurrentDisks expects reads without an operator if one process keeps running, and otherwise after a confirmation.
+// maxVerificationTime covers the age of a witness's evidence, an election and the wait for marks.
+const maxVerificationTime = 20 * time.Second
+
+// restartOnCurrentDisks expects reads without an operator if one process stays a witness, and otherwise after a confirmation.
 func (f *fault) restartOnCurrentDisks(site cluster.Site) {
 	live, witnessCount := f.listLiveUploads(), pickElement([]int{0, 1})
 	if len(live) == 0 {
@@ -93,7 +97,8 @@ func (f *fault) restartOnCurrentDisks(site cluster.Site) {
 	targets := f.addSiteTargets(site)
 	f.recordChange("restarts all but %v", targets[:witnessCount])
 	start := stopMachines(targets[witnessCount:])
-	time.Sleep(drawDuration(time.Second, time.Minute))
+	downtime := drawDuration(time.Second, time.Minute)
+	time.Sleep(downtime)
 	start()
 	time.Sleep(isolationTime)
 	isServed := func() bool {
@@ -105,6 +110,8 @@ func (f *fault) restartOnCurrentDisks(site cluster.Site) {
 			f.failf("site %s serves without a witness or a confirmation", site)
 		}
 		f.requireNameReads(site, false)
+	}
+	if witnessCount == 0 || downtime+maxVerificationTime > protocol.MaxWitnessAge {
 		f.requireNoError(f.admin.ConfirmDisks(context.Background(), site))
 	}
 	if !waitUntil(probeTimeout, time.Second, isServed) {

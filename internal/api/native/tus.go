@@ -127,6 +127,9 @@ func (g *Gateway) openUpload(request *fasthttp.RequestCtx, idText []byte) (*resu
 	if err := cmp.Or(checkTusVersion(request), g.admitRequest(request, gateway.OperationUpload, nil)); err != nil {
 		return nil, err
 	}
+	if err := g.checkUploadGeneration(request.Path(), idText); err != nil {
+		return nil, err
+	}
 	upload, err := resumable.Open(&conn.Trace, g.Objects, string(idText))
 	if err != nil {
 		return nil, err
@@ -162,7 +165,7 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 	if err != nil {
 		return err
 	}
-	request.Response.Header.Set(fasthttp.HeaderLocation, signedurl.UploadsPath+"/"+upload.ID)
+	request.Response.Header.Set(fasthttp.HeaderLocation, g.formatUploadLocation(upload.ID))
 	respondWithProgress(request, fasthttp.StatusCreated, upload)
 	return nil
 }

@@ -40,7 +40,7 @@ const (
 	NamesLost
 	// FencePending means that a replaced site may still serve what the call would change.
 	FencePending
-	// Retired means that the caller must never serve again: its site is replaced, or its build is outdated.
+	// Retired means that the caller must never serve again, because its site is replaced.
 	Retired
 )
 

@@ -1,7 +1,7 @@
 // Package witness has the rule by which a restarted group verifies its history while the other site is unreachable.
 //
-// No disk shows whether it is current. A witness is a process that has followed a verified history, and has neither
-// restarted nor been paused since. It would reveal a rollback.
+// No disk shows whether it is current. A witness is a process that has recently followed a verified history, and has
+// neither restarted nor been paused since. It would reveal a rollback.
 package witness
 
 import (
@@ -18,13 +18,19 @@ const (
 	MarkTimeout = 5 * time.Second
 	// ConfirmationDelay lets the other members end their waits for marks, before one asks for an operator.
 	ConfirmationDelay = 3 * time.Second
+	renewalInterval   = 5 * time.Second
 )
 
 // Tracker records whether this process is a witness of one group. Its Run method must be running.
 type Tracker struct {
 	clock.PauseCounter
-	// recordedPauseCount is the count of pauses when the process last became a witness, or nil.
-	recordedPauseCount atomic.Pointer[uint64]
+	// latest is nil until the process becomes a witness.
+	latest atomic.Pointer[evidence]
+}
+
+type evidence struct {
+	pauseCount uint64
+	recordedAt clock.Instant
 }
 
 // NewTracker returns the tracker of a process that is no witness yet.
@@ -33,10 +39,17 @@ func NewTracker(source clock.Clock) *Tracker {
 }
 
 // RecordEvidence makes the process a witness, unless it has been paused since CountPauses returned pauseCount.
-func (t *Tracker) RecordEvidence(pauseCount uint64) { t.recordedPauseCount.Store(&pauseCount) }
+func (t *Tracker) RecordEvidence(pauseCount uint64) {
+	t.latest.Store(&evidence{pauseCount, t.Clock.Now()})
+}
 
-// IsWitness reports whether the process has run without a pause since the evidence.
-func (t *Tracker) IsWitness() bool {
-	pauseCount := t.recordedPauseCount.Load()
-	return pauseCount != nil && *pauseCount == t.CountPauses()
+// IsWitness reports whether the process has run without a pause since the evidence, which lasts for protocol.MaxWitnessAge.
+func (t *Tracker) IsWitness() bool { return t.hasEvidence(protocol.MaxWitnessAge) }
+
+// NeedsEvidence reports whether a verified member should pass a read barrier, to become or remain a witness.
+func (t *Tracker) NeedsEvidence() bool { return !t.hasEvidence(renewalInterval) }
+
+func (t *Tracker) hasEvidence(maxAge time.Duration) bool {
+	latest := t.latest.Load()
+	return latest != nil && latest.pauseCount == t.CountPauses() && t.Clock.Now().Sub(latest.recordedAt) < maxAge
 }

@@ -108,11 +108,15 @@ func PlanTailDismissal(volume *state.Volume, peer protocol.DescribeVolumeRespons
 }
 
 // MayPeerHoldAny reports whether the other site records an undamaged shard with one of the needles below the volume's length.
+// An open volume has no length yet, so any such shard counts.
 func MayPeerHoldAny(volume *state.Volume, peer protocol.DescribeVolumeResponse, needles metadata.NeedleSet) bool {
 	return slices.ContainsFunc(peer.Sources, func(source protocol.JobSource) bool {
 		report := source.Report
 		if report.Damaged || report.Info.Form == cluster.ParityFragment {
 			return false
+		}
+		if !volume.Sealed {
+			return report.Open || report.End > 0
 		}
 		if report.Open {
 			report.End = volume.FinalLength

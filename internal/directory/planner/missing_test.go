@@ -43,7 +43,7 @@ func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 }
 
 func TestOnlyAnIntactShardWithTheNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
-	volume, missing := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{FinalLength: 9}}, metadata.NewNeedleSet(roaring.BitmapOf(5))
+	volume, missing := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 9}}, metadata.NewNeedleSet(roaring.BitmapOf(5))
 	for report, expected := range map[metadata.ShardReport]bool{
 		{End: 9}: true, {Open: true}: true, {End: 5}: false, {End: 9, Damaged: true}: false, {End: 9, Omitted: missing}: false,
 	} {

@@ -45,6 +45,8 @@ type Options struct {
 type Guard struct {
 	Options
 	witness *witness.Tracker
+	// checkedNodes has a key for the name of each node whose mark this member has checked.
+	checkedNodes sync.Map
 
 	// The remaining fields belong to Run.
 
@@ -87,7 +89,7 @@ func (g *Guard) Run(ctx context.Context) error {
 			if err = g.checkPeer(ctx); err == nil && hasAnswered && g.peer.IsLeaderless {
 				_, err = g.copyPeerOutboxes(ctx)
 			}
-		case !g.witness.IsWitness():
+		case g.witness.NeedsEvidence():
 			err = g.resumeWitnessing(ctx)
 		}
 		if err != nil {
@@ -151,7 +153,9 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 	if !isRepeat {
 		g.awaitedBranch, g.awaitedAt = branch, time.Now()
 	}
-	if needsImport || isPeerRead || g.isAttested(ctx, branch) {
+	// If both sites have restarted, both may have old disks, which only the marks of nodes can reveal.
+	isConfirmedByPeer := isPeerRead && (!g.peer.IsUnverified || g.hasCheckedMostNodes())
+	if needsImport || isConfirmedByPeer || g.isAttested(ctx, branch) {
 		g.witness.RecordEvidence(pauseCount)
 		g.State.SetVerified(branch.Term)
 	} else if time.Since(g.awaitedAt) >= witness.ConfirmationDelay && !g.State.AwaitsConfirmation() {

@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// resumeWitnessing follows a pause of a verified member.
+// resumeWitnessing renews the evidence of a verified member.
 func (g *Guard) resumeWitnessing(ctx context.Context) error {
 	pauseCount := g.witness.CountPauses()
 	err := g.awaitReadBarrier(ctx)
@@ -79,6 +79,7 @@ func (g *Guard) CheckHeartbeat(ctx context.Context, request protocol.HeartbeatRe
 	if err := g.State.CheckCursor(ctx, request.Cursor, "node "+name); err != nil {
 		return err
 	}
+	g.checkedNodes.Store(name, nil)
 	if g.State.IsVerified() || !request.IsWitness || request.Cursor.Incarnation != g.State.GetMeta().Incarnation {
 		return nil
 	}
@@ -87,6 +88,23 @@ func (g *Guard) CheckHeartbeat(ctx context.Context, request protocol.HeartbeatRe
 	}
 	g.witness.RecordEvidence(pauseCount)
 	return nil
+}
+
+// hasCheckedMostNodes reports whether the marks of a majority of the site's nodes have been checked, if it has any.
+func (g *Guard) hasCheckedMostNodes() bool {
+	var nodeCount, checkedCount int
+	g.State.ReadTopology(func(topology *replicated.Topology) {
+		for name, node := range topology.Nodes {
+			if node.Removed {
+				continue
+			}
+			nodeCount++
+			if _, isChecked := g.checkedNodes.Load(name); isChecked {
+				checkedCount++
+			}
+		}
+	})
+	return nodeCount == 0 || 2*checkedCount > nodeCount
 }
 
 // IsOutOfContact reports whether the node called name is recorded as down or removed, and therefore no witness.

@@ -162,6 +162,7 @@ func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol
 	} else if flags&protocol.BulkData != 0 && o.PlaintextSiteData && target.endpoint.Site == o.Credentials.Identity.Site {
 		config.NextProtos = append(config.NextProtos, protocolPlain)
 	}
+	config.NextProtos = append(config.NextProtos, versionProtocol)
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
 	encrypted := tls.Client(batcher, config)
 	if err := encrypted.Handshake(); err != nil {
@@ -177,8 +178,12 @@ func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol
 	return newPlainStream(batcher.Conn), nil
 }
 
-func (o Options) handshakeAsServer(conn net.Conn) (*Stream, identity.Identity, error) {
+func (o Options) handshakeAsServer(conn net.Conn) (_ *Stream, caller remoteCaller, err error) {
 	config := o.Credentials.NewTLSConfig()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		caller.newestVersion = parseNewestVersion(hello.SupportedProtos)
+		return config, nil
+	}
 	config.NextProtos = []string{protocolPlain, protocolEncrypted, protocolMultiplexed}
 	if !o.PlaintextSiteData {
 		config.NextProtos = config.NextProtos[1:]
@@ -188,10 +193,10 @@ func (o Options) handshakeAsServer(conn net.Conn) (*Stream, identity.Identity, e
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
 	encrypted := tls.Server(batcher, config)
 	if err := encrypted.Handshake(); err != nil {
-		return nil, identity.Identity{}, err
+		return nil, caller, err
 	}
 	state := encrypted.ConnectionState()
-	caller, err := identity.ParseIdentity(state.PeerCertificates[0])
+	caller.Identity, err = identity.ParseIdentity(state.PeerCertificates[0])
 	if err != nil {
 		return nil, caller, err
 	}
@@ -199,7 +204,7 @@ func (o Options) handshakeAsServer(conn net.Conn) (*Stream, identity.Identity, e
 		return newEncryptedStream(batcher, encrypted), caller, nil
 	}
 	if caller.Site != o.Credentials.Identity.Site {
-		return nil, caller, fmt.Errorf("%s requested plaintext across the link", caller)
+		return nil, caller, fmt.Errorf("%s requested plaintext across the link", caller.Identity)
 	}
 	_, err = encrypted.Write([]byte{0})
 	return newPlainStream(batcher.Conn), caller, err

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 // permitTimeout is ample for a handler to return once its context has ended.
@@ -17,7 +16,7 @@ const permitTimeout = 3 * time.Second
 // multiplexedSession is a server's end of a multiplexed connection.
 type multiplexedSession struct {
 	server *Server
-	caller identity.Identity
+	caller remoteCaller
 	writer *segmentWriter
 	// close ends the connection and the contexts of its calls.
 	close func()
@@ -30,7 +29,7 @@ type multiplexedSession struct {
 }
 
 // serveMultiplexed returns once the connection has ended and its handlers have returned.
-func (s *Server) serveMultiplexed(ctx context.Context, stream *Stream, caller identity.Identity) {
+func (s *Server) serveMultiplexed(ctx context.Context, stream *Stream, caller remoteCaller) {
 	session := &multiplexedSession{
 		server: s, caller: caller, writer: newSegmentWriter(stream),
 		permits: semaphore.NewWeighted(maxCallsPerPeer), cancels: map[uint64]context.CancelFunc{},

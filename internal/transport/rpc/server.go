@@ -30,6 +30,8 @@ const (
 type Server struct {
 	// ReadScheduler, if set before Serve, admits the calls of HandleRead. No other call waits for it.
 	ReadScheduler *admission.Scheduler
+	// GetClusterVersion, if set before Serve, returns the committed version, or zero. Nodes whose build lacks it are refused.
+	GetClusterVersion func() cluster.Version
 
 	options      Options
 	logger       *slog.Logger
@@ -145,7 +147,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 }
 
 // serveSequentially answers one call at a time, until the connection ends or a stream's handler has used it.
-func (s *Server) serveSequentially(ctx context.Context, stream *Stream, caller identity.Identity) {
+func (s *Server) serveSequentially(ctx context.Context, stream *Stream, caller remoteCaller) {
 	defer panics.Recover("rpc stream", nil)
 	for {
 		request, err := readFrame(stream)
@@ -167,7 +169,7 @@ func (s *Server) serveSequentially(ctx context.Context, stream *Stream, caller i
 }
 
 // dispatchCall returns the reply to request. stream is nil for a multiplexed call.
-func (s *Server) dispatchCall(ctx context.Context, request frame, caller identity.Identity, stream *Stream) (frame, func(*Stream)) {
+func (s *Server) dispatchCall(ctx context.Context, request frame, caller remoteCaller, stream *Stream) (frame, func(*Stream)) {
 	request.payload.Release()
 	reply, run, err := s.runHandler(ctx, request, caller, stream)
 	if err == nil {
@@ -180,13 +182,13 @@ func (s *Server) dispatchCall(ctx context.Context, request frame, caller identit
 	return reply, run
 }
 
-func (s *Server) runHandler(ctx context.Context, request frame, caller identity.Identity, stream *Stream) (reply frame, run func(*Stream), err error) {
+func (s *Server) runHandler(ctx context.Context, request frame, caller remoteCaller, stream *Stream) (reply frame, run func(*Stream), err error) {
 	registered, exists := s.handlers[request.name]
-	switch generationErr := cmp.Or(s.GetRefusal(), s.checkCallerGeneration(registered.Descriptor, caller)); {
+	switch generationErr := cmp.Or(s.GetRefusal(), s.checkCallerGeneration(registered.Descriptor, caller.Identity), s.checkCallerBuild(request.name, caller)); {
 	case !exists:
 		err = errcode.Errorf(errcode.Unavailable, "this process does not serve method %q", request.name)
-	case !IsAllowed(registered.Descriptor, s.options.Credentials.Identity, caller):
-		err = errcode.Errorf(errcode.Denied, "%s may not call %s", caller, request.name)
+	case !IsAllowed(registered.Descriptor, s.options.Credentials.Identity, caller.Identity):
+		err = errcode.Errorf(errcode.Denied, "%s may not call %s", caller.Identity, request.name)
 	case generationErr != nil:
 		err = generationErr
 	case stream == nil && registered.isStream:

@@ -13,8 +13,8 @@ Each has an honest twin, in which every running process has the same disk and re
 
 No algorithm can answer the two columns differently. Clocks do not help, because the honest outage may be as long.
 
-**Fix.** An isolated site [refuses both columns](../../decisions/directory/isolated-restart.md) until a witness, the other site or an operator vouches for it. The third case is in the failure model.
+**Fix.** An isolated site [refuses both columns](../../decisions/directory/isolated-restart.md) until a witness, the other site or an operator vouches for it. The third case is [narrowed](both-rollbacks-serve-deleted.md).
 
-**Tests.** `TestOldDisksWithoutAWitnessGrantNoStaleLease`, `TestIsolatedDirectoryGrantsOnceItsHistoryIsAttested`, `TestRunbookConfirmDisks`, and for the third case `TestRollbackOfBothDirectoriesWithoutAWitnessLosesATombstone`.
+**Tests.** `TestOldDisksWithoutAWitnessGrantNoStaleLease`, `TestIsolatedDirectoryGrantsOnceItsHistoryIsAttested` and `TestRunbookConfirmDisks`.
 
 **Cost.** A power loss of a site during the other's outage needs an operator.

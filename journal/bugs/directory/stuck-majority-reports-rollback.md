@@ -17,4 +17,5 @@ On real processes, with the stuck members paused for 35 s before the cut so that
 
 **Cost.** One new call, which only stuck members make. An older build lacks it, and does not count.
 
-What remains gives only a retryable error. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and `TestRestartedStuckMajorityGrantsNoLease` now asserts that behaviour.
+What remains gives only a retryable error. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and the refusal is right until an operator vouches for the disks.
+`confirm-disks` does not end it yet: the statement would have to reach every stuck member, and withdraw a finding that is already stored. `TestRestartedStuckMajorityGrantsALeaseAfterAConfirmation` is expected to fail for that.
