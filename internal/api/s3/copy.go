@@ -64,9 +64,9 @@ func (r *request) copyObject() error {
 	default:
 		metadata = attributes(source.Attributes).selectMetadata()
 	}
-	isGuarded := isDestination && condition.IfETag == ""
+	requested := condition
 	if isDestination {
-		if condition, err = guardSelfCopy(condition, source); err != nil {
+		if condition, err = guardSelfCopy(requested, source, r.header[headerMetadataDirective] == "REPLACE"); err != nil {
 			return r.explainWriteError(err)
 		}
 	}
@@ -76,7 +76,7 @@ func (r *request) copyObject() error {
 	if err := r.prepareObject(content, metadata, condition); err != nil {
 		return err
 	}
-	if err = r.commitCopy("CopyObjectResult"); isGuarded && errors.Is(err, names.ErrPreconditionFailed) {
+	if err = r.commitCopy("CopyObjectResult"); condition != requested && errors.Is(err, names.ErrPreconditionFailed) {
 		return newError(fasthttp.StatusConflict, "ConditionalRequestConflict", "the object was replaced during its copy")
 	}
 	return err
@@ -84,9 +84,12 @@ func (r *request) copyObject() error {
 
 // guardSelfCopy returns the condition of a copy onto its source, which must not undo an overwrite or a delete that is
 // acknowledged meanwhile. It fails if the source contradicts requested.
-func guardSelfCopy(requested names.Condition, source names.Object) (names.Condition, error) {
+func guardSelfCopy(requested names.Condition, source names.Object, replacesMetadata bool) (names.Condition, error) {
 	if requested.IfAbsent || requested.IfETag != "" && requested.IfETag != source.ETag {
 		return requested, names.ErrPreconditionFailed
+	}
+	if replacesMetadata { // the result is then the same after an overwrite with equal content
+		return names.Condition{IfETag: source.ETag}, nil
 	}
 	return names.NewUnchangedCondition(source), nil
 }

@@ -12,12 +12,15 @@ import (
 func TestSelfCopyAlwaysRequiresItsSource(t *testing.T) {
 	source := names.Object{ETag: "etag", IDs: []objectid.ID{{Size: 1}}}
 	for _, requested := range []names.Condition{{}, {IfPresent: true}, {IfETag: "etag"}} {
-		condition, err := guardSelfCopy(requested, source)
+		condition, err := guardSelfCopy(requested, source, false)
 		assert.NoError(t, err)
 		assert.Equal(t, names.Condition{IfETag: "etag", IfID: source.IDs[0]}, condition)
+		condition, err = guardSelfCopy(requested, source, true)
+		assert.NoError(t, err)
+		assert.Equal(t, names.Condition{IfETag: "etag"}, condition, "concurrent replacements of the metadata must not conflict")
 	}
 	for _, requested := range []names.Condition{{IfAbsent: true}, {IfETag: "other"}} {
-		_, err := guardSelfCopy(requested, source)
+		_, err := guardSelfCopy(requested, source, true)
 		assert.ErrorIs(t, err, names.ErrPreconditionFailed)
 	}
 }

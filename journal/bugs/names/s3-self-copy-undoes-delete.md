@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The copy was conditional on its source only if it had no other condition. Such a key always has "if absent", which the delete made true.
 
-**Fix.** A copy to itself always requires the source's ETag and first ID, and is refused at once if its own condition contradicts the source.
+**Fix.** A copy to itself always requires the source's ETag, and its first ID if it keeps the source's metadata. It is refused at once if its own condition contradicts the source.
 
-**Cost.** A concurrent overwrite with equal content now gives 409 too.
+**Cost.** A copy that keeps the metadata gets 409 after a concurrent overwrite with equal content too.
 
 **Test.** `TestSelfCopyAlwaysRequiresItsSource`.
