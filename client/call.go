@@ -26,6 +26,8 @@ type call struct {
 	isWrite  bool
 	// pinnedSite, if set, may have stored the upload.
 	pinnedSite *int
+	// mayBeComplete is set once a resumable upload has sent its last bytes.
+	mayBeComplete bool
 	// notBefore is when each site may be tried again, as its Retry-After demands.
 	notBefore    [siteCount]time.Time
 	failureCount int

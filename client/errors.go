@@ -54,7 +54,7 @@ var errorsByStatus = map[int]error{
 type StatusError struct {
 	GatewayURL string
 	StatusCode int
-	// Code and Message come from the response body, and may be empty.
+	// Code and Message come from the response, and may be empty.
 	Code, Message string
 	// RetryAfter is how long the gateway asked the client to wait, or 0.
 	RetryAfter time.Duration
@@ -104,6 +104,9 @@ func readStatusError(gatewayURL string, response *http.Response) *StatusError {
 	encoded, _ := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
 	_ = json.Unmarshal(encoded, &body) // a proxy's error page is not JSON, and the status is enough
 	err := &StatusError{GatewayURL: gatewayURL, StatusCode: response.StatusCode, Code: body.Code, Message: body.Message, isKeyUnused: body.IsKeyUnused}
+	if err.Code == "" && response.Header.Get("Haystore-Overloaded") != "" { // a response to HEAD has no body
+		err.Code = codeOverloaded
+	}
 	retryAfter := response.Header.Get("Retry-After")
 	if seconds, parseError := strconv.ParseUint(retryAfter, 10, 32); parseError == nil {
 		err.RetryAfter = time.Duration(seconds) * time.Second

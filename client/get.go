@@ -23,7 +23,8 @@ func (c *Client) Head(ctx context.Context, id ID) (Info, error) {
 }
 
 // CheckExistence returns ErrNotFound if the object has expired or a delete of it has been acknowledged, whereas a read
-// may succeed for up to 60 s after a delete. It costs a call to the directory, and needs a token with the scope "upload".
+// may succeed for up to 60 s after a delete. It costs a call to the directory, and needs a token with the scope "upload",
+// and also "read" if reads need a token.
 func (c *Client) CheckExistence(ctx context.Context, id ID) error {
 	if _, err := id.decode(); err != nil {
 		return err

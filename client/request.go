@@ -58,6 +58,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		return nil, err
 	}
 	maps.Copy(httpRequest.Header, r.header)
+	httpRequest.Header.Set("Accept-Encoding", "identity") // otherwise a caller's transport may decode a stored Content-Encoding
 	for name, value := range map[string]string{"Range": r.byteRange, "Content-Type": r.contentType} {
 		if value != "" {
 			httpRequest.Header.Set(name, value)

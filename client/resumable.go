@@ -67,7 +67,7 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 			err = u.waitForCompletion(ctx, gateway)
 		}
 		if err == nil && u.id == "" {
-			err = u.sendRest(ctx, gateway)
+			err = u.sendRest(ctx, call, gateway)
 		}
 		return call.recordOutcome(gateway, err)
 	})
@@ -94,7 +94,7 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 
 // confirmID asks for the ID until two responses agree, since its checksum covers only the content.
 func (u *resumableUpload) confirmID(ctx context.Context) error {
-	call := &call{client: u.client, isWrite: true}
+	call := &call{client: u.client, isWrite: true, mayBeComplete: true}
 	return call.retry(ctx, func(gateway gateway) error {
 		previousID := u.id
 		err := call.recordOutcome(gateway, u.sendRequest(ctx, gateway, request{method: http.MethodHead, path: u.path, header: http.Header{}}))
@@ -120,14 +120,16 @@ func (u *resumableUpload) waitForCompletion(ctx context.Context, gateway gateway
 	return nil
 }
 
-func (u *resumableUpload) sendRest(ctx context.Context, gateway gateway) error {
+func (u *resumableUpload) sendRest(ctx context.Context, call *call, gateway gateway) error {
 	size := u.content.Size() - u.offset
 	rest := uploadSource{replayable: io.NewSectionReader(u.content, u.offset, size)}.openAttempt()
 	err := u.sendRequest(ctx, gateway, request{
 		method: http.MethodPatch, path: u.path, contentType: "application/offset+octet-stream", body: contextio.NewReader(ctx, rest), size: size,
 		header: http.Header{"Upload-Offset": {fmt.Sprint(u.offset)}},
 	})
-	switch _, _, readError := rest.getProgress(); {
+	sentBytes, _, readError := rest.getProgress()
+	call.mayBeComplete = call.mayBeComplete || sentBytes >= size
+	switch {
 	case readError != nil:
 		return finalError{fmt.Errorf("read upload body: %w", readError)}
 	case err == nil && u.id == "":

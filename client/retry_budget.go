@@ -31,5 +31,5 @@ func (c *call) takeAttempt(ctx context.Context, lastError error) bool {
 		return false
 	}
 	// An upload that may be stored needs its retry to learn the ID.
-	return !isOverload || isBatch || c.pinnedSite != nil || c.client.retries.TakeTokens(1)
+	return !isOverload || isBatch || c.pinnedSite != nil || c.mayBeComplete || c.client.retries.TakeTokens(1)
 }

@@ -74,3 +74,43 @@ func TestBatchCallRetriesOnlyWhileOtherCallsAreAnswered(t *testing.T) {
 		require.EqualValues(t, 301, gateway.batchCount.Load())
 	})
 }
+
+// overloadedHeadGateway completes tus uploads of "content". It refuses the first PATCH and refusalCount HEAD requests for load.
+type overloadedHeadGateway struct{ refusalCount, headCount, patchCount atomic.Int64 }
+
+func (g *overloadedHeadGateway) RoundTrip(r *http.Request) (*http.Response, error) {
+	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Location": {"/v1/uploads/1"}, "Upload-Offset": {"0"}}, Body: http.NoBody}
+	switch {
+	case r.Method == http.MethodPost:
+		return response, nil
+	case r.Method == http.MethodPatch:
+		g.patchCount.Add(1)
+		_, _ = io.Copy(io.Discard, r.Body)
+	case g.headCount.Add(1)%(g.refusalCount.Load()+1) == 0:
+		response.Header.Set("Upload-Offset", "7")
+		response.Header.Set("Haystore-Object-Id", fakegateway.FormatID(0, []byte("content")))
+		return response, nil
+	}
+	response.StatusCode, response.Header = http.StatusServiceUnavailable, http.Header{"Retry-After": {"1"}, "Haystore-Overloaded": {"1"}}
+	return response, nil
+}
+
+func TestRetryBudgetCoversHeadButNoUploadThatMayBeStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := &overloadedHeadGateway{}
+		gateway.refusalCount.Store(1e6)
+		store, err := client.New(client.Options{URLs: []string{"http://gateway"}, Transport: gateway})
+		require.NoError(t, err)
+		for range 100 {
+			_, err := store.Head(t.Context(), refusedID)
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			require.ErrorIs(t, store.CheckExistence(t.Context(), refusedID), client.ErrUnavailable)
+		}
+		require.EqualValues(t, 300, gateway.headCount.Swap(0))
+
+		gateway.refusalCount.Store(2)
+		_, err = store.PutResumable(t.Context(), strings.NewReader("content"), "")
+		require.NoError(t, err)
+		require.EqualValues(t, 1, gateway.patchCount.Load())
+	})
+}

@@ -46,8 +46,12 @@ func (c *Client) fetchUploadReply(ctx context.Context, gateway gateway, upload r
 	if err != nil {
 		return reply, err
 	}
-	if location := response.Header.Get("Location"); location != "" && path.Base(location) != string(reply.ID) {
+	location := response.Header.Get("Location")
+	if location != "" && path.Base(location) != string(reply.ID) {
 		return reply, fmt.Errorf("%w: the ID in the reply of %s differs from its Location", ErrChecksum, gateway.url)
+	}
+	if _, err := reply.ID.decode(); err != nil && location != "" { // a retry would store another object with such an ID
+		return reply, finalError{fmt.Errorf("%s stored the object, but this client may be too old for its ID: %w", gateway.url, err)}
 	}
 	return reply, nil
 }
