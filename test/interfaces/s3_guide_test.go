@@ -123,3 +123,47 @@ func TestS3ImportIgnoresAKeyNamedLikeItsPrefix(t *testing.T) {
 	runScript("export RCLONE_CONFIG_S3_ENDPOINT=" + proxy.URL + "\n" + importScript)
 	require.Equal(t, "staging/photos/2027/cover\n", runScript("tail -n +2 imported.csv | cut -d, -f1"))
 }
+
+func TestS3ExportCopiesTheStoredBytesOfEveryLiveObject(t *testing.T) {
+	_, exportScript, runScript := startS3Guide(t)
+	runScript("rclone mkdir s3:archive --retries 30 --retries-sleep 1s; seq 1000 | gzip > stored")
+	var ids []string
+	for _, header := range []string{"Content-Encoding: gzip", `Content-Disposition: attachment; filename="photo.jpg"`} {
+		ids = append(ids, strings.TrimSpace(runScript("haystore put stored --content-type text/vtt -H '"+header+"' | tee -a ids.txt")))
+	}
+	emptyID := strings.TrimSpace(runScript("haystore put - < /dev/null | tee -a ids.txt"))
+	gatewayURL, err := url.Parse(runScript("printf %s $HAYSTORE_URL"))
+	require.NoError(t, err)
+	// Like a key with a rate, the proxy refuses a request unless it follows a refusal.
+	var requestCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requestCount.Add(1)%2 == 1 {
+			w.Header().Set("Retry-After", "1")
+			http.Error(w, "throttled", http.StatusTooManyRequests)
+		} else {
+			httputil.NewSingleHostReverseProxy(gatewayURL).ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	require.Equal(t, "1\n", runScript("set +e; (HAYSTORE_URL+=/wrong\n"+exportScript+"); echo $?"), "exit code with a wrong URL")
+	runScript(`sed -i '1s/^/\xef\xbb\xbf/; s/$/\r\n/' ids.txt; HAYSTORE_URL=` + proxy.URL + "\n" + exportScript)
+	require.Empty(t, runScript("cat skipped.txt"))
+	require.Equal(t, "0\n", runScript("rclone lsf --format s s3:archive/"+emptyID))
+	for _, id := range ids {
+		runScript("rclone cat s3:archive/" + id + " | cmp - stored")
+		require.Equal(t, "text/vtt\n", runScript("rclone lsf --format m s3:archive/"+id))
+	}
+}
+
+func TestS3MigrationKeepsBothUnicodeSpellingsOfAKey(t *testing.T) {
+	_, _, runScript := startS3Guide(t)
+	commands := regexp.MustCompile("rclone (sync|check) [^`\n]*old:photos haystore:photos").FindAllString(string(harness.ReadFileContent(t, "../../docs/use/s3-api.md")), -1)
+	require.Len(t, commands, 2)
+	keys := []string{"caf\u00e9", "cafe\u0301"}
+	runScript("rclone mkdir s3:source --retries 30 --retries-sleep 1s")
+	for _, key := range keys {
+		runScript(fmt.Sprintf("printf %s | rclone rcat s3:source/%[1]s", key))
+	}
+	runScript(strings.NewReplacer("old:photos", "s3:source", "haystore:photos", "s3:target").Replace(strings.Join(commands, "\n")))
+	require.ElementsMatch(t, keys, strings.Fields(runScript("rclone lsf s3:target")))
+}
