@@ -43,7 +43,7 @@ const uploadHeaders = {
 const { id } = await (await sendRequest("POST", objectsUrl, uploadHeaders, content)).json();
 console.log("uploaded", id);
 
-const response = await sendRequest("GET", `${objectsUrl}/${id}`); // the ID is the read capability
+const response = await sendRequest("GET", `${objectsUrl}/${id}`, authorization); // for a public tenant, the ID alone suffices
 const downloaded = Buffer.from(await response.arrayBuffer());
 assert(downloaded.equals(content));
 console.log("read", downloaded.length, "bytes");

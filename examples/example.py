@@ -48,7 +48,7 @@ upload_headers = AUTHORIZATION | {
 object_id = json.loads(send_request("POST", OBJECTS_URL, upload_headers, content))["id"]
 print("uploaded", object_id)
 
-downloaded = send_request("GET", f"{OBJECTS_URL}/{object_id}")  # the ID is the read capability
+downloaded = send_request("GET", f"{OBJECTS_URL}/{object_id}", AUTHORIZATION)  # for a public tenant, the ID alone suffices
 assert downloaded == content
 print("read", len(downloaded), "bytes")
 

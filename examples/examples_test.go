@@ -37,6 +37,10 @@ func TestExamplesRun(t *testing.T) {
 					assert.NotEmpty(t, key)
 					assert.Equal(t, firstKey.Load(), key)
 				}
+				if r.Header.Get("Authorization") == "" { // as for a private tenant
+					fakegateway.WriteError(w, http.StatusUnauthorized)
+					return
+				}
 				httputil.NewSingleHostReverseProxy(gatewayURL).ServeHTTP(w, r)
 			}))
 			defer proxy.Close()
