@@ -105,6 +105,7 @@ func newListCommand(flags *adminFlags) *cobra.Command {
 		options            scanFlags
 		format             inventory.Format
 		cursor, outputPath string
+		omitsTenants       bool
 	)
 	command := &cobra.Command{
 		Use:   "list",
@@ -120,6 +121,7 @@ leave them out.`,
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "write to this `file`, which appears when it is complete; until then the same command continues it")
 	command.Flags().StringVar(&cursor, "cursor", "", "continue an interrupted listing from the `position` in its error message")
 	command.Flags().BoolVar(&format.IsJSON, "json", false, "print one JSON object per line")
+	command.Flags().BoolVar(&omitsTenants, "no-tenant-column", false, "omit the CSV column for tenants, as a listing does that starts before the cluster has any")
 	command.MarkFlagsMutuallyExclusive("output", "cursor")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
 		scan, err := options.newScan(session)
@@ -132,11 +134,12 @@ leave them out.`,
 		if err != nil {
 			return err
 		}
+		format.HasTenants = format.HasTenants && !omitsTenants
 		if outputPath != "" && outputPath != "-" {
 			return inventory.ListFile{Path: outputPath, Format: format, Arguments: describeSelection(command)}.WriteList(ctx, scan)
 		}
 		if err = format.WriteStream(ctx, scan, session.output); err != nil && !scan.Cursor.IsZero() {
-			return fmt.Errorf("the listing is incomplete; continue it with %s: %w", formatContinuationFlags(scan), err)
+			return fmt.Errorf("the listing is incomplete; continue it with %s: %w", formatContinuationFlags(scan, format), err)
 		}
 		return err
 	})
@@ -150,8 +153,11 @@ func checkAbsoluteSince(text string) error {
 	return nil
 }
 
-func formatContinuationFlags(scan *inventory.Scan) string {
+func formatContinuationFlags(scan *inventory.Scan, format inventory.Format) string {
 	flags := "--cursor " + scan.Cursor.String()
+	if !format.HasTenants && !format.IsJSON {
+		flags = "--no-tenant-column " + flags
+	}
 	if !scan.Filter.Since.IsZero() {
 		flags = "--since " + scan.Filter.Since.UTC().Format(time.RFC3339Nano) + " " + flags
 	}

@@ -54,7 +54,9 @@ func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, err
 	}
 	store, err := client.New(options)
 	messages := command.ErrOrStderr()
-	return transfer.Batch{Client: store, Parallelism: min(f.parallelism, maxTaskCount), Messages: messages, ShowsProgress: isTerminal(messages)}, err
+	return transfer.Batch{
+		Client: store, HasToken: options.Token != "", Parallelism: min(f.parallelism, maxTaskCount), Messages: messages, ShowsProgress: isTerminal(messages),
+	}, err
 }
 
 // newTransferTransport keeps at most maxIdleCount idle connections, however many gateways there are.

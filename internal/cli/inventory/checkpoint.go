@@ -1,10 +1,13 @@
 package inventory
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -55,7 +58,7 @@ func (f ListFile) WriteList(ctx context.Context, scan *Scan) error {
 	if info, err := os.Lstat(f.Path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", f.Path)
 	}
-	file, err := os.OpenFile(f.Path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(f.Path+partialSuffix, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -81,6 +84,12 @@ func (f ListFile) WriteList(ctx context.Context, scan *Scan) error {
 		if err := appendBytes(f.Format.EncodeHeader()); err != nil {
 			return err
 		}
+	} else { // the first tenant may have been created since the header was written
+		header, err := bufio.NewReader(io.NewSectionReader(file, 0, progress.ByteCount)).ReadBytes('\n')
+		if err != nil {
+			return fmt.Errorf("read the header of %s: %w", file.Name(), err)
+		}
+		f.Format.HasTenants = bytes.Equal(header, Format{HasTenants: true}.EncodeHeader())
 	}
 	if err := runWithCheckpoints(ctx, scan, func() error { return f.saveCheckpoint(file, scan, &progress) }); err != nil {
 		return fmt.Errorf("%s is incomplete; the same command continues it: %w", f.Path, err)

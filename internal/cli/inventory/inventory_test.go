@@ -170,3 +170,14 @@ func FuzzCursor(f *testing.F) {
 		}
 	})
 }
+
+func TestResumedListFileKeepsTheColumnsOfItsHeader(t *testing.T) {
+	file, source := writeIncompleteList(t, admin.ObjectFilter{})
+	file.Format.HasTenants = true
+	require.NoError(t, file.WriteList(t.Context(), source.newScan(1000)))
+	list, err := os.ReadFile(file.Path)
+	require.NoError(t, err)
+	for line := range strings.Lines(string(list)) {
+		require.Equal(t, 2, strings.Count(line, ","), line)
+	}
+}

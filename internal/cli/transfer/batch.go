@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
@@ -32,12 +33,16 @@ var (
 	// errNotStarted is a task's result when the batch ended before its turn.
 	errNotStarted    = errors.New("not started")
 	errManifestWrite = errors.New("write manifest row")
+	// errObjectDenied marks a client.ErrUnauthorized that may be about one object, such as another tenant's.
+	errObjectDenied = errors.New("access denied")
 )
 
 // Batch holds what all transfers need.
 type Batch struct {
 	Client      *client.Client
 	Parallelism int
+	// HasToken is false if Client is anonymous.
+	HasToken bool
 	// Messages gets each failure, and a summary if there is more than one task.
 	Messages      io.Writer
 	ShowsProgress bool
@@ -55,6 +60,8 @@ type task struct {
 	name    string
 	size    int64
 	execute func(ctx context.Context, addBytes func(int)) error
+	// isAlwaysExecuted is set if another task may do this one's work, which must be counted even after the batch has ended.
+	isAlwaysExecuted bool
 }
 
 // batchState counts the outcomes of tasks.
@@ -85,11 +92,14 @@ func (b Batch) runTasks(ctx context.Context, pastTenseVerb string, tasks []task)
 	for _, task := range tasks {
 		weight := min(task.size, maxTaskWeight)
 		if weights.Acquire(launchContext, weight) != nil {
-			break
+			if !task.isAlwaysExecuted {
+				break
+			}
+			weight = 0
 		}
 		group.Go(func() error {
 			defer weights.Release(weight)
-			if launchContext.Err() != nil {
+			if launchContext.Err() != nil && !task.isAlwaysExecuted {
 				return nil
 			}
 			addBytes, finishTask := progress.startTask(task.size)
@@ -121,6 +131,15 @@ func (b Batch) runTasks(ctx context.Context, pastTenseVerb string, tasks []task)
 	return nil
 }
 
+// markObjectDenied takes the error of a request for one object. Only a 401 for a token proves that the other requests would fail too.
+func (b Batch) markObjectDenied(err error) error {
+	status, isStatus := errors.AsType[*client.StatusError](err)
+	if isStatus && (status.StatusCode == http.StatusForbidden || status.StatusCode == http.StatusUnauthorized && !b.HasToken) {
+		return fmt.Errorf("%w: %w", errObjectDenied, err)
+	}
+	return err
+}
+
 // recordOutcome returns err as fatal if the batch should end.
 func (s *batchState) recordOutcome(task task, err error) (isFailure bool, fatal error) {
 	s.mutex.Lock()
@@ -140,7 +159,8 @@ func (s *batchState) recordOutcome(task task, err error) (isFailure bool, fatal 
 		s.unavailableCount++
 	}
 	s.failedCount++
-	if s.unavailableCount >= maxUnavailableCount || errors.Is(err, client.ErrUnauthorized) || errors.Is(err, errManifestWrite) {
+	isTokenRejected := errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, errObjectDenied)
+	if s.unavailableCount >= maxUnavailableCount || isTokenRejected || errors.Is(err, errManifestWrite) {
 		return true, err
 	}
 	return true, nil

@@ -43,8 +43,8 @@ func (b Batch) GetFiles(ctx context.Context, entries []Entry, outputDirectory st
 		if !utf8.ValidString(name) {
 			fmt.Fprintf(b.Messages, "%q: warning: path is not UTF-8; if a spreadsheet saved the list, save it as \"CSV UTF-8\"\n", name)
 		}
-		tasks = append(tasks, task{name, entry.ID.GetSize(), func(ctx context.Context, addBytes func(int)) error {
-			return b.getFile(ctx, entry.ID, root, name, mayOverwrite, addBytes)
+		tasks = append(tasks, task{name: name, size: entry.ID.GetSize(), execute: func(ctx context.Context, addBytes func(int)) error {
+			return b.markObjectDenied(b.getFile(ctx, entry.ID, root, name, mayOverwrite, addBytes))
 		}})
 	}
 	return b.runTasks(ctx, "downloaded", tasks)
@@ -89,7 +89,7 @@ func (b Batch) GetFile(ctx context.Context, id client.ID, outputPath string) err
 
 // CopyObject streams one object to output.
 func (b Batch) CopyObject(ctx context.Context, id client.ID, output io.Writer) error {
-	return b.runTasks(ctx, "downloaded", []task{{string(id), id.GetSize(), func(ctx context.Context, addBytes func(int)) error {
+	return b.runTasks(ctx, "downloaded", []task{{name: string(id), size: id.GetSize(), execute: func(ctx context.Context, addBytes func(int)) error {
 		reader, err := b.Client.Get(ctx, id)
 		if err != nil {
 			return err

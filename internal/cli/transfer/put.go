@@ -48,7 +48,7 @@ func (b Batch) PutFiles(ctx context.Context, paths []string, contentType string,
 			return fmt.Errorf("%s and %s would both be %q in the manifest", other, file.localPath, file.manifestPath)
 		} else if !exists {
 			localPaths[file.manifestPath] = file.localPath
-			tasks = append(tasks, window.limitTask(task{file.localPath, file.size, func(ctx context.Context, addBytes func(int)) error {
+			tasks = append(tasks, window.limitTask(task{name: file.localPath, size: file.size, execute: func(ctx context.Context, addBytes func(int)) error {
 				return b.putFile(ctx, file, contentType, manifest, addBytes)
 			}}))
 		}
@@ -102,7 +102,7 @@ func (b Batch) walkTree(root string, excluded fs.FileInfo, visit func(sourceFile
 
 // PutFile uploads one regular file.
 func (b Batch) PutFile(ctx context.Context, localPath string, size int64, contentType string) (id client.ID, err error) {
-	err = b.runTasks(ctx, "uploaded", []task{{localPath, size, func(ctx context.Context, addBytes func(int)) (err error) {
+	err = b.runTasks(ctx, "uploaded", []task{{name: localPath, size: size, execute: func(ctx context.Context, addBytes func(int)) (err error) {
 		id, err = b.uploadFile(ctx, localPath, cmp.Or(contentType, getContentType(localPath)), addBytes)
 		return err
 	}}})
@@ -115,7 +115,10 @@ func (b Batch) putFile(ctx context.Context, file sourceFile, contentType string,
 	}
 	contentType = cmp.Or(strings.TrimSpace(contentType), getContentType(file.manifestPath), "application/octet-stream")
 	if id, exists := manifest.previous[file.manifestPath]; exists {
-		if err := b.compareFile(ctx, file.localPath, contentType, id); !errors.Is(err, errContentDiffers) && !errors.Is(err, client.ErrNotFound) {
+		switch err := b.markObjectDenied(b.compareFile(ctx, file.localPath, contentType, id)); {
+		case errors.Is(err, errObjectDenied):
+			return fmt.Errorf(`comparing the recorded object needs a key of its tenant, with the scope "read" if that is private: %w`, err)
+		case !errors.Is(err, errContentDiffers) && !errors.Is(err, client.ErrNotFound):
 			return cmp.Or(err, errUpToDate)
 		}
 	}

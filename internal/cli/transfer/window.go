@@ -35,7 +35,7 @@ func newUploadWindow() *uploadWindow { return &uploadWindow{changed: wakeup.NewS
 
 // limitTask returns a task that runs upload within the window.
 func (w *uploadWindow) limitTask(upload task) task {
-	return task{upload.name, upload.size, func(ctx context.Context, addBytes func(int)) error {
+	return task{name: upload.name, size: upload.size, execute: func(ctx context.Context, addBytes func(int)) error {
 		weight := min(max(upload.size, minUploadWeight), maxUploadWeight)
 		if err := w.acquireWeight(ctx, weight); err != nil {
 			return err
