@@ -172,7 +172,9 @@ groups:
           description: They were not served, and repair is automatic. Repeats point to a bad disk, memory module or network card.
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#a-node-or-disk-is-unhealthy
       - alert: HaystoreScrubStalled
-        expr: increase(haystore_scrub_bytes_total[1d]) == 0 and on (instance) sum by (instance) (haystore_store_disk_copies) > 100
+        expr: >-
+          increase(haystore_scrub_bytes_total[1d]) == 0 and on (instance) sum by (instance) (haystore_store_disk_copies) > 100
+          unless on (instance) max_over_time(haystore_scrub_due_disks[1d]) == 0
         for: 1d
         labels: {severity: warning}
         annotations:
@@ -245,7 +247,8 @@ groups:
           description: At the limit, both sites refuse new names. Raise table.max_size, or enlarge the disk of data_dir.
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#the-name-table-is-full-or-unavailable
       - alert: HaystoreNameTableUnavailable
-        expr: haystore_table_unavailable == 1 and on () max(haystore_table_rows) > 0
+        # A table that has stopped reports no rows.
+        expr: haystore_table_unavailable == 1 and on () max(max_over_time(haystore_table_rows[15d])) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -197,3 +197,25 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="HaystorePanic",site="a"}', value: 2}]
+  - name: a scrub that stalls is reported, and a new node on which no shard is due is not
+    interval: 4m
+    input_series:
+      - {series: 'haystore_scrub_bytes_total{instance="stalled"}', values: 7x380}
+      - {series: 'haystore_store_disk_copies{instance="stalled"}', values: 200x380}
+      - {series: 'haystore_scrub_due_disks{instance="stalled"}', values: 1x380}
+      - {series: 'haystore_scrub_bytes_total{instance="new"}', values: 0x380}
+      - {series: 'haystore_store_disk_copies{instance="new"}', values: 200x380}
+      - {series: 'haystore_scrub_due_disks{instance="new"}', values: 0x380}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{labels: '{alertname="HaystoreScrubStalled",instance="stalled"}', value: 1}]
+  - name: the name table is reported while all its members have stopped
+    interval: 1m
+    input_series:
+      - {series: 'haystore_table_rows{instance="one"}', values: 9x2 0x8}
+      - {series: 'haystore_table_unavailable{instance="one"}', values: 0x2 1x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="HaystoreNameTableUnavailable"}', value: 1}]

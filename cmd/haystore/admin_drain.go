@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -65,44 +66,61 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 			return session.reportResult(err, "%s is draining", selection)
 		}
 		err := session.waitForCondition(ctx, true, func() (string, error) {
-			switch remaining, isDraining, err := session.getDrainProgress(ctx, site, selection); {
+			switch progress, err := session.getDrainProgress(ctx, site, selection); {
 			case err != nil:
 				return "", err
-			case remaining.ShardCount == 0:
-				return session.describePendingRegisters(ctx, site, selection)
-			case !isDraining:
-				return "", &admin.Error{Message: fmt.Sprintf("the drain of %s was cancelled", selection)}
+			case !progress.isDraining:
+				return "", &admin.Error{Message: fmt.Sprintf("the drain of %s was cancelled, or its directory was rebuilt", selection)}
+			case progress.ShardCount > 0:
+				return fmt.Sprintf("%s holds %d copies (%s)", selection, progress.ShardCount, admin.FormatBytes(progress.StoredBytes)), nil
+			case progress.awaitsInventory:
+				return fmt.Sprintf("%s has not reported its copies yet", selection), nil
 			default:
-				return fmt.Sprintf("%s holds %d copies (%s)", selection, remaining.ShardCount, admin.FormatBytes(remaining.StoredBytes)), nil
+				return session.describePendingRegisters(ctx, site, selection)
 			}
 		})
 		return session.reportResult(err, "%s holds no copies", selection)
 	})
 }
 
-func (s *adminSession) getDrainProgress(ctx context.Context, site cluster.Site, selection admin.Selection) (remaining admin.Usage, isDraining bool, err error) {
+// drainProgress is what the directory knows of the selected disks.
+type drainProgress struct {
+	admin.Usage
+	isDraining bool
+	// awaitsInventory is set while Usage may lack shards.
+	awaitsInventory bool
+}
+
+// awaitsInventory is false for a disk that is down, which may never report.
+func awaitsInventory(node admin.Node, disks ...admin.Disk) bool {
+	return node.Health != cluster.Down.String() && slices.ContainsFunc(disks, func(disk admin.Disk) bool {
+		return !disk.Inventoried && !disk.Missing && disk.Health != cluster.Down.String()
+	})
+}
+
+func (s *adminSession) getDrainProgress(ctx context.Context, site cluster.Site, selection admin.Selection) (progress drainProgress, _ error) {
 	if selection.Rack != "" {
 		nodes, err := s.listNodes(ctx, site)
-		isDraining = true
+		nodes = slices.DeleteFunc(nodes, func(node admin.Node) bool { return !isSelected(selection, node) })
+		progress.isDraining = len(nodes) > 0
 		for _, node := range nodes {
-			if isSelected(selection, node) {
-				remaining.ShardCount += node.ShardCount
-				remaining.StoredBytes += node.StoredBytes
-				isDraining = isDraining && node.Draining
-			}
+			progress.ShardCount += node.ShardCount
+			progress.StoredBytes += node.StoredBytes
+			progress.isDraining = progress.isDraining && node.Draining
+			progress.awaitsInventory = progress.awaitsInventory || awaitsInventory(node, node.Disks...)
 		}
-		return remaining, isDraining, err
+		return progress, err
 	}
 	node, err := s.client.GetNode(ctx, site, selection.Name)
 	if err != nil || selection.Disk == "" {
-		return node.Usage, node.Draining, err
+		return drainProgress{node.Usage, node.Draining, awaitsInventory(node, node.Disks...)}, err
 	}
 	for _, disk := range node.Disks {
 		if disk.ID == selection.Disk || !disk.Missing && filepath.Clean(disk.Path) == filepath.Clean(selection.Disk) {
-			return disk.Usage, disk.Draining, nil
+			return drainProgress{disk.Usage, disk.Draining, awaitsInventory(node, disk)}, nil
 		}
 	}
-	return remaining, false, fmt.Errorf("%s is not reported", selection)
+	return progress, fmt.Errorf("%s is not reported", selection)
 }
 
 func (s *adminSession) describePendingRegisters(ctx context.Context, site cluster.Site, selection admin.Selection) (string, error) {

@@ -20,7 +20,7 @@ func (l *leader) drainDisk(ctx context.Context, request protocol.DrainDiskReques
 	defer l.UpdateDrains()
 	id, err := l.FindNodeDisk(request.Node, request.Disk)
 	if err == nil && request.Draining && !request.Force {
-		err = l.CheckDrain([]cluster.DiskID{id})
+		err = l.CheckDrain(ctx, []cluster.DiskID{id})
 	}
 	if err == nil {
 		_, err = l.state.Propose(ctx, state.SetDiskDraining{Disk: id, Draining: request.Draining, IsForced: request.Force})

@@ -21,7 +21,7 @@ func (l *leader) drainNode(ctx context.Context, request protocol.DrainNodeReques
 	defer l.UpdateDrains()
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
 	if err == nil && request.Draining && !request.Force {
-		err = l.CheckDrain(l.ListNodeDisks(nodes...))
+		err = l.CheckDrain(ctx, l.ListNodeDisks(nodes...))
 	}
 	for ; err == nil && len(nodes) > 0; nodes = nodes[1:] {
 		_, err = l.state.Propose(ctx, state.SetDraining{Node: nodes[0], Draining: request.Draining, IsForced: request.Force})

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -32,6 +33,9 @@ func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestart
 	case err == nil:
 		response.Reasons, err = l.reserveNodes(ctx, nodes, request.Reservation)
 		response.RequiresSequentialRestart = len(response.Reasons) > 0 && (l.registers.RequiresSequentialRestart(nodes) || l.includesTooManyVoters(nodes))
+		if err == nil && len(response.Reasons) > 0 && len(nodes) > 1 && !response.RequiresSequentialRestart {
+			response.RequiresSequentialRestart, err = l.includesTooManyShards(ctx, nodes)
+		}
 	case request.Rack != "":
 	case !l.includesMember([]string{request.Name}):
 		err = l.newUnknownNameError("node or directory member", request.Name)
@@ -195,6 +199,32 @@ func (l *leader) includesTooManyVoters(names []string) bool {
 		}
 	}
 	return includedCount > 1 && otherLiveCount <= voterCount/2
+}
+
+// includesTooManyShards reports whether a volume would be unreadable without nodes, although no job is going to change it.
+func (l *leader) includesTooManyShards(ctx context.Context, nodes []string) (isFound bool, err error) {
+	audit, err := l.auditor.RunAudit(ctx)
+	if err != nil {
+		return false, err
+	}
+	unsafeVolumes := map[cluster.VolumeID]bool{}
+	err = audit.VisitUnderReplicated(ctx, 0, func(underReplication protocol.UnderReplicatedVolume) bool {
+		unsafeVolumes[underReplication.Volume] = true
+		return true
+	})
+	if err != nil {
+		return false, err
+	}
+	var readErr error
+	err = audit.VisitDependentVolumes(ctx, l.ListNodeDisks(nodes...), func(remainder protocol.UnderReplicatedVolume) bool {
+		if remainder.IsUnreadable() && !unsafeVolumes[remainder.Volume] {
+			var volume *state.Volume
+			volume, readErr = l.state.GetVolume(remainder.Volume)
+			isFound = volume != nil && volume.Job == nil && !planner.CanSpreadOverRacks(l.NewPlannerInput(volume))
+		}
+		return !isFound && readErr == nil
+	})
+	return isFound, cmp.Or(err, readErr)
 }
 
 // listMemberObstacles requires a majority of the others. It keeps the group working, and is also what the

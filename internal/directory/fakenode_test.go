@@ -168,6 +168,9 @@ func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 		report.ReadLatencySum = n.readLatencySum
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
+			if file.Open {
+				report.OpenBytes += file.SizeBytes
+			}
 		}
 		request = protocol.HeartbeatRequest{Node: n.node, Build: cmp.Or(n.build, cluster.GetBuild()), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes, IsIsolated: n.isIsolated}
 		request.UnixMilli = time.Now().UnixMilli()

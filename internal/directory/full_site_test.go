@@ -6,12 +6,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -167,4 +169,78 @@ func TestDeletesLetADegradedStripeBeRepairedInAFullSite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestForcedDrainMovesTheFragmentOfADegradedStripe(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 8)
+		_, holders, _ := site.writeStripe()
+		site.setFreeBytes(volumeBytes, site.nodes...)
+		holders[0].stop()
+		site.awaitJobsWithoutSpace("repair", 1)
+		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: holders[1].node.Name, Draining: true, Force: true})
+		site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool {
+			return status.Nodes[slices.Index(site.nodes, holders[1])].ShardCount == 0
+		})
+	})
+}
+
+func TestDrainIsForcedBeforeClusterVersion4(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		config := newTestConfig()
+		config.VolumeSize, config.RebalanceTolerance, config.MaxClusterVersion = volumeBytes, 0, int(cluster.Version3)
+		site, _ := startCluster(t, config, 1, 3)
+		site.awaitVolume(site.nodes[0].writeVolume().ID, "replicated")
+		site.setFreeBytes(2*volumeBytes, site.nodes[1:]...)
+		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true, Force: true})
+		site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].ShardCount == 0 })
+	})
+}
+
+func TestUsedShareIncludesOpenVolumes(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 2)
+		site.nodes[0].openVolume(100, 100, 100, 100)
+		site.setFreeBytes(volumeBytes/19, site.nodes...)
+		require.InDelta(t, 0.95, *site.getStatus().UsedShare, 0.001)
+	})
+}
+
+func TestAcceptedDrainCanBeRepeatedAndEndsIfOnlyTheStripesHoldersHaveSpace(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 7)
+		_, holders, others := site.writeStripe()
+		site.setFreeBytes(0, others...)
+		drain := protocol.DrainNodeRequest{Name: holders[0].node.Name, Draining: true}
+		mustCall(site, protocol.DrainNode, drain)
+		time.Sleep(time.Minute) // virtual
+		shardCount := site.getStatus().Nodes[slices.Index(site.nodes, holders[0])].ShardCount
+		knownbug.ExpectFailure(t, "approved-drain-waits-for-space", func(t require.TestingT) { require.Zero(t, shardCount) })
+
+		site.setFreeBytes(0, holders...)
+		mustCall(site, protocol.DrainNode, drain)
+	})
+}
+
+func TestRepairsAfterTheLossOfAllNodesLeaveSpaceForUploads(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 2)
+		for range 5 {
+			id := site.nodes[0].writeVolume().ID
+			for _, holder := range site.sites {
+				holder.awaitVolume(id, "replicated")
+			}
+		}
+		for _, node := range site.nodes {
+			node.stop()
+		}
+		for _, node := range site.nodes {
+			node.replaceDisk()
+			node.editLocked(func() { node.foreignBytes = fakeCapacityBytes - 7*volumeBytes/2 })
+			node.startProcess()
+		}
+		time.Sleep(time.Minute) // virtual
+		problem := site.getStatus().UploadProblem
+		knownbug.ExpectFailure(t, "repairs-of-empty-site-keep-no-reserve", func(t require.TestingT) { require.NotContains(t, problem, "is full") })
+	})
 }

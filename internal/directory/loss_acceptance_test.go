@@ -3,12 +3,14 @@ package directory_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -67,6 +69,15 @@ func TestAuditReportsATailThatAllWriteReplicasMayHaveLost(t *testing.T) {
 		for _, audited := range site.sites {
 			audited.awaitUnverifiedTails()
 		}
+	})
+}
+
+func TestAuditFailsAfterAllWriteReplicasHaveLostTheirTail(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := sealAfterRollback(t, 5)
+		time.Sleep(time.Minute) // virtual
+		unsafeVolumes := site.listUnderReplicated()
+		knownbug.ExpectFailure(t, "audit-passes-after-given-up-replica", func(t require.TestingT) { require.NotEmpty(t, unsafeVolumes) })
 	})
 }
 

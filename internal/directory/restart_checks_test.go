@@ -124,3 +124,22 @@ func TestRestartCheckCountsTheMembersOfARackAndOfReservedNodes(t *testing.T) {
 		requireQuorumObstacle(requests[1])
 	})
 }
+
+func TestRackWithHalfOfAStripeRestartsSequentially(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 7)
+		for index, node := range site.nodes { // racks of 3, 3 and 1 nodes
+			node.restartWith(func() { node.node.Rack = fmt.Sprint("rack-", index/3) })
+		}
+		_, holders, _ := site.writeStripe()
+		shardCounts := map[string]int{}
+		for _, holder := range holders {
+			shardCounts[holder.node.Rack]++
+		}
+		for rack, shardCount := range shardCounts {
+			waittest.WaitUntil(t, "only a rack with three fragments needs a sequential restart", func() bool {
+				return mustCall(site, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: rack}).RequiresSequentialRestart == (shardCount == 3)
+			})
+		}
+	})
+}

@@ -118,6 +118,8 @@ type DiskReport struct {
 	ReserveBytes int64 `cbor:"ReserveBytes"`
 	// BuildBytes is the sum of the reservations of running jobs.
 	BuildBytes int64 `cbor:"BuildBytes,omitempty"`
+	// OpenBytes is the size of the open write replicas, which the directory's records lack.
+	OpenBytes int64 `cbor:"OpenBytes,omitempty"`
 	// ReadLatencySum is the time that clients' reads have spent in the disk and its queue since it was opened.
 	ReadLatencySum time.Duration `cbor:"ReadLatencySum,omitempty"`
 	// AppendedBytes counts the uploads that the disk has stored since it was opened.

@@ -71,6 +71,8 @@ type Disk struct {
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
 	shards map[volume.Name]*Shard
+	// appendableShards includes every element of shards that is open.
+	appendableShards map[volume.Name]*Shard
 	// unreadable has the error of each shard whose files exist but did not open.
 	unreadable map[volume.Name]error
 	// partialShards has the partial data files that the mount could not remove. They may hold deleted bytes.
@@ -90,7 +92,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 		store: s, logger: logger, lock: locked.lock, auditPermit: make(chan struct{}, 1),
 		mounted: make(chan struct{}), released: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		attemptsAdded: wakeup.NewSignal(), tornTailAdded: wakeup.NewSignal(),
-		shards: map[volume.Name]*Shard{}, unreadable: map[volume.Name]error{},
+		shards: map[volume.Name]*Shard{}, appendableShards: map[volume.Name]*Shard{}, unreadable: map[volume.Name]error{},
 	}
 	d.files, d.unverifiedEnd = d.newVolumeDisk(), loadUnverifiedEnd(fileSystem, path, s.directory.Client.GetIdentity())
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Shard]struct{}{}}
@@ -267,6 +269,6 @@ func (d *Disk) getReport() protocol.DiskReport {
 		ReserveBytes: min(d.space.getAvailableBytes(), d.space.reserveBytes.Load()), BuildBytes: d.space.buildBytes.Load(),
 		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.describeProblem(),
 		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(), ReadLatencySum: time.Duration(d.readLatencySum.Load()),
-		AppendedBytes: d.appendedBytes.Load(),
+		AppendedBytes: d.appendedBytes.Load(), OpenBytes: d.sumOpenBytes(),
 	}
 }

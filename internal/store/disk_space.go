@@ -73,6 +73,20 @@ func divideSharedSpace(disks []*Disk, reports []protocol.DiskReport) (warnings [
 	return warnings
 }
 
+// sumOpenBytes returns the size of the open write replicas, and forgets those that have been closed or removed.
+func (d *Disk) sumOpenBytes() (openBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for name, shard := range d.appendableShards {
+		if state := shard.GetState(); state.IsOpen && d.shards[name] == shard {
+			openBytes += state.SizeBytes
+		} else {
+			delete(d.appendableShards, name)
+		}
+	}
+	return openBytes
+}
+
 func (d *Disk) refreshSpace() {
 	var usage vfs.Usage
 	finishedBytes := d.space.finishedBytes.Load() // only these writes are certain to be part of usage

@@ -86,3 +86,12 @@ func TestSlowReadsStartProbes(t *testing.T) {
 	stalled.resume()
 	reading.Wait()
 }
+
+func TestHeartbeatReportsTheBytesOfOpenWriteReplicas(t *testing.T) {
+	f := startFixture(t)
+	replica := f.createWriteReplica(1, 3)
+	f.waitUntil("the open bytes are reported", func() bool { return f.getDiskReport().OpenBytes > 0 })
+	openBytes := f.getDiskReport().OpenBytes
+	require.Equal(t, openBytes, replica.closeAndAwaitReport().SizeBytes)
+	require.Zero(t, f.getDiskReport().OpenBytes)
+}

@@ -212,6 +212,9 @@ func (d *Disk) publishShard(shard *Shard) *Shard {
 	d.tombstones.AddShard(shard.GetInfo().Volume)
 	d.mutex.Lock()
 	d.shards[shard.getName()] = shard
+	if shard.GetState().IsOpen {
+		d.appendableShards[shard.getName()] = shard
+	}
 	delete(d.unreadable, shard.getName())
 	d.mutex.Unlock()
 	if d.isReleased() { // releaseDisk may have missed this shard

@@ -331,7 +331,7 @@ func (d *Detector) findFaults(now time.Time) {
 	failingCount, nodeCount := 0, 0
 	for _, node := range d.nodes {
 		node.fault = node.findFault(d.rates, now)
-		if node.RepairDue || node.wasDownAtElection {
+		if node.RepairDue || node.wasDownAtElection || len(node.disks) == 0 { // a gateway without a store needs no repair
 			continue
 		}
 		nodeCount++

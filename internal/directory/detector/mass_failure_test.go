@@ -51,3 +51,14 @@ func TestNodesThatWereDownBeforeTheElectionAreNoMassFailure(t *testing.T) {
 	require.False(t, s.detector.IsMassFailure())
 	require.Equal(t, cluster.Down, s.getHealthStatus(3).Health)
 }
+
+func TestStoppedGatewaysPauseNoRepair(t *testing.T) {
+	s := newSimulatedSite(1, 9, 1)
+	for _, gateway := range s.nodes[1:4] {
+		gateway.isDead = true
+		s.runFor(time.Second) // its last heartbeat arrives
+		s.detector.RemoveDisk(gateway.disks[0].Disk)
+	}
+	s.nodes[0].isDead = true
+	require.Less(t, s.runUntil(time.Hour, func() bool { return s.getHealthStatus(0).RepairDue }), 11*time.Minute)
+}

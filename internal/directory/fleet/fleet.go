@@ -163,6 +163,22 @@ func (f *Fleet) getSilence(name string, now time.Time) time.Duration {
 	return now.Sub(f.startedAt)
 }
 
+// AwaitsFirstReports reports whether a disk that may take shards has yet to tell this leader its class and space.
+func (f *Fleet) AwaitsFirstReports() (awaits bool) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		if now.Sub(f.startedAt) >= responseTimeout { // a disk without a report is no longer settled
+			return
+		}
+		for id := range topology.Disks {
+			if _, hasReported := f.diskReports[id]; !hasReported && f.describeDisk(topology, id, now).IsSettled {
+				awaits = true
+				return
+			}
+		}
+	})
+	return awaits
+}
+
 // Disk is the condition of a disk and the process that runs it.
 type Disk struct {
 	planner.Disk
@@ -185,6 +201,9 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining || record.Draining,
 		IsDrainForced: node.IsDrainForced || record.IsDrainForced, IsContested: record.IsContested(), IsAbandoned: record.Abandoned, IsFlash: f.diskReports[id].IsFlash,
 	}}
+	if topology.Meta.ClusterVersion < cluster.Version4 { // which cannot record the flag, and whose builds force every drain
+		disk.IsDrainForced = disk.Draining
+	}
 	switch {
 	case !exists || record.Detached && (record.Abandoned || !hasHealthStatus) || nodeHealthStatus.RepairDue || diskHealthStatus.RepairDue,
 		disk.Draining && diskHealthStatus.Health == cluster.Down: // a drain does not wait for a hung disk

@@ -21,7 +21,7 @@ func (f *Fleet) MeasureSpace() (site space.Site) {
 				total, hardDiskMachines[disk.Machine] = &site, true
 			}
 			total.CapacityBytes += disk.Space.GetCapacityBytes()
-			total.FreeBytes += disk.Space.GetCapacityBytes() - disk.Space.StoredBytes
+			total.FreeBytes += disk.Space.GetCapacityBytes() - disk.Space.GetUsedBytes()
 		}
 		if site.IncludesFlash = flash.CapacityBytes > site.CapacityBytes || len(hardDiskMachines) < cluster.ReplicasPerSite; site.IncludesFlash {
 			site.CapacityBytes, site.FreeBytes = site.CapacityBytes+flash.CapacityBytes, site.FreeBytes+flash.FreeBytes

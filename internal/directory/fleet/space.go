@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // maxNewVolumeBytes bounds the free space that a new write replica needs. A disk that fills up only ends the volume early.
@@ -59,9 +61,18 @@ func isInService(disk planner.Disk) bool {
 }
 
 // CheckDrain returns why the other disks cannot take the shards of disks, with those of running drains, and uploads too.
-func (f *Fleet) CheckDrain(disks []cluster.DiskID) error {
-	if len(disks) == 0 {
+func (f *Fleet) CheckDrain(ctx context.Context, disks []cluster.DiskID) error {
+	isNewDrain := func(id cluster.DiskID) bool {
+		disk := f.GetDisk(id)
+		return !disk.Draining || disk.IsDrainForced
+	}
+	if !slices.ContainsFunc(disks, isNewDrain) {
 		return nil
+	}
+	for f.AwaitsFirstReports() {
+		if wakeup.Sleep(ctx, protocol.HeartbeatInterval/10); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 	}
 	if count := f.countUploadMachines(disks, func(cluster.DiskID) bool { return true }); count < cluster.ReplicasPerSite {
 		return errcode.Errorf(errcode.Conflict, "the drain would leave site %s with %d of the %d machines that uploads and repairs need; --force starts it anyway",
@@ -73,7 +84,7 @@ func (f *Fleet) CheckDrain(disks []cluster.DiskID) error {
 			switch disk, account := f.describeDisk(topology, id, now), f.getSpace(topology, id); {
 			case disk.Availability == planner.Lost: // its shards are repaired with or without a drain
 			case disk.Draining || slices.Contains(disks, id):
-				requiredBytes += account.StoredBytes
+				requiredBytes += account.GetUsedBytes()
 			case isInService(disk.Disk) && !disk.IsFlash && f.diskReports[id].Problem == "":
 				usableBytes += max(account.GetUsableBytes(space.Background), 0)
 			}
@@ -99,7 +110,7 @@ func (f *Fleet) measureUsedShare(topology *replicated.Topology, now time.Time) *
 			if hasReport = true; !disk.IsFlash {
 				class, total = &hardDisks, &hardDisks
 			}
-			class.StoredBytes += account.StoredBytes
+			class.StoredBytes += account.GetUsedBytes()
 			class.CapacityBytes += account.GetCapacityBytes()
 		}
 	}

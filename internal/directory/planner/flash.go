@@ -92,7 +92,8 @@ func (l *layout) isInFlashTier() bool {
 func (l *layout) assignTiers(job *Job) {
 	for ; job != nil && l.isInFlashTier(); job = job.Fallback {
 		convertsImages := job.Kind == metadata.BuildStripe && l.stripe == nil && IsImageVolume(l.Volume)
-		if job.Purpose == Rebalance || len(l.listDemotedShards()) > 0 && !convertsImages {
+		isDemoted := len(l.listDemotedShards()) > 0 && job.Purpose != Drain && job.Purpose != Spread
+		if job.Purpose == Rebalance || isDemoted && !convertsImages {
 			continue
 		}
 		for _, target := range job.Targets { // data fragments precede parity

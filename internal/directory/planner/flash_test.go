@@ -173,3 +173,14 @@ func TestPurgeInPlaceYieldsOnlyUntilItIsLate(t *testing.T) {
 	s.advanceTime(day)
 	require.Zero(t, s.decideNext().Purge.YieldsUntil)
 }
+
+func TestDrainDoesNotWaitForADemotionWithoutSpace(t *testing.T) {
+	s := newFlashSite(t, 3, 0, imageBytes)
+	s.demoteShard(0)
+	s.editDisk(2, func(disk *planner.Disk) { disk.Draining = true })
+	job := s.decideNext().Job
+	require.Equal(t, planner.Demote, job.Purpose)
+	require.NotNil(t, job.Fallback)
+	require.Equal(t, planner.Drain, job.Fallback.Purpose)
+	require.True(t, s.runJob(job.Fallback), "the other flash disk is a target")
+}

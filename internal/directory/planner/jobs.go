@@ -34,6 +34,11 @@ func (l *layout) planJob() (*Job, time.Time) {
 	if job != nil && job.Purpose != Compact {
 		job.Fallback = l.planFallbackCompaction(job.Urgency)
 	}
+	if job != nil && job.Purpose == Demote { // the move may find space on flash
+		if move := l.planRequiredMove(); move != nil {
+			move.Fallback, job.Fallback = job.Fallback, move
+		}
+	}
 	return job, recheckAt
 }
 
@@ -130,7 +135,7 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 	}
 	convertAt := l.getConversionTime()
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
-	draining := l.filterKept(func(stored state.Shard) bool { return l.Disks[stored.Disk].Draining })
+	requiredMove := l.planRequiredMove()
 	moving := l.filterKept(func(stored state.Shard) bool { return stored.Disk == l.MoveFrom })
 	mustPurge := l.isPurgeDue()
 	switch {
@@ -140,10 +145,8 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 		return l.planDemotion(mustPurge), time.Time{}
 	case mustPurge:
 		return l.planCompaction(l.getPurgeUrgency()), time.Time{}
-	case len(draining) > 0:
-		return l.planMove(draining, Drain, UrgencyRequested), time.Time{}
-	case l.violatesRackSpread() && l.Volume.MissingCount == 0:
-		return l.planSpread(), time.Time{}
+	case requiredMove != nil:
+		return requiredMove, time.Time{}
 	case isDue(convertAt):
 		return l.planRewrite(metadata.BuildStripe, Convert, UrgencyRoutine), time.Time{}
 	case l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes):
@@ -154,6 +157,17 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 		return l.planRebalance(moving), time.Time{}
 	}
 	return nil, GetEarliest(purgeAt, convertAt)
+}
+
+// planRequiredMove returns the volume's drain or spread, or nil.
+func (l *layout) planRequiredMove() *Job {
+	switch draining := l.filterKept(func(stored state.Shard) bool { return l.Disks[stored.Disk].Draining }); {
+	case len(draining) > 0:
+		return l.planMove(draining, Drain, UrgencyRequested)
+	case l.violatesRackSpread() && l.Volume.MissingCount == 0:
+		return l.planSpread()
+	}
+	return nil
 }
 
 // GetEarliest returns the earlier of two times, of which a zero one means never.
@@ -243,10 +257,14 @@ func (l *layout) planMove(leaving []state.Shard, purpose Purpose, urgency Urgenc
 	return job
 }
 
+// hasForcedDrain reports whether a forced drain waits for the volume. A shard moves only after the volume's repair.
+func (l *layout) hasForcedDrain() bool {
+	return slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return l.Disks[stored.Disk].IsDrainForced })
+}
+
 func (l *layout) getSpacePriority(purpose Purpose) space.Priority {
-	isDrainForced := func(stored state.Shard) bool { return l.Disks[stored.Disk].IsDrainForced }
 	switch {
-	case purpose == Compact, purpose == Repair && l.lacksRedundancy(), purpose == Drain && slices.ContainsFunc(l.kept, isDrainForced):
+	case purpose == Compact, purpose == Repair && l.lacksRedundancy(), (purpose == Drain || purpose == Repair) && l.hasForcedDrain():
 		return space.Critical
 	case purpose == Convert, purpose == Demote:
 		return space.Reclaim

@@ -3,6 +3,8 @@ package planner
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 )
@@ -51,6 +53,12 @@ func (l *layout) violatesRackSpread() bool {
 		}
 	}
 	return false
+}
+
+// CanSpreadOverRacks reports whether a move would spread the volume better. It ignores deletes.
+func CanSpreadOverRacks(input Input) bool {
+	input.Tombstones, input.Trash = roaring.New(), nil
+	return newLayout(&input).violatesRackSpread()
 }
 
 func (l *layout) planSpread() *Job {

@@ -44,7 +44,9 @@ func (l *layout) planRepair() *Job {
 		return job
 	}
 	job := l.planFragmentRebuild(urgency)
-	job.Placement.Priority, job.Fallback = space.Background, l.planCriticalRepair(urgency)
+	if job.Fallback = l.planCriticalRepair(urgency); !l.hasForcedDrain() {
+		job.Placement.Priority = space.Background
+	}
 	return job
 }
 

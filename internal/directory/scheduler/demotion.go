@@ -19,7 +19,7 @@ const (
 // demoter chooses the shards that leave each flash disk that has too little free space.
 type demoter struct {
 	nextAt time.Time
-	// chosen holds each volume's chosen shards until they have been removed.
+	// chosen holds each volume's chosen shards until they have been removed, or their space is no longer needed.
 	chosen map[cluster.VolumeID][]planner.DemotionCandidate
 	// excess is that of the latest pass.
 	excess map[cluster.DiskID]fleet.FlashExcess
@@ -62,22 +62,30 @@ type volumeReader interface {
 	GetVolume(id cluster.VolumeID) (*state.Volume, error)
 }
 
-// chooseDemotions adds shards until those chosen on each disk cover its excess. It returns the volumes to examine.
+// chooseDemotions adds and drops shards so that those chosen on each disk just cover its excess. It returns the volumes to examine.
 func (s *Scheduler) chooseDemotions(view volumeReader, excess map[cluster.DiskID]fleet.FlashExcess, machineCount int) (changed []cluster.VolumeID, err error) {
 	d, coveredBytes := &s.demoter, map[cluster.DiskID]int64{}
-	if d.chosen == nil {
-		d.chosen = map[cluster.VolumeID][]planner.DemotionCandidate{}
-	}
-	addCoverage := func(candidate planner.DemotionCandidate) {
-		if s.canMoveVolume(candidate.Volume) { // otherwise it frees no space, so the next shard is chosen too
-			coveredBytes[candidate.Shard.Disk] += candidate.FreedBytes
+	var movable, blocked []planner.DemotionCandidate
+	for id, chosen := range d.chosen {
+		if s.canMoveVolume(id) {
+			movable = append(movable, chosen...)
+		} else {
+			blocked = append(blocked, chosen...)
 		}
 	}
-	for id, chosen := range d.chosen {
-		for _, candidate := range chosen {
-			if addCoverage(candidate); excess[candidate.Shard.Disk].IsUrgent && !d.excess[candidate.Shard.Disk].IsUrgent {
-				changed = append(changed, id)
-			}
+	slices.SortFunc(movable, planner.CompareDemotionCandidates)
+	d.chosen = map[cluster.VolumeID][]planner.DemotionCandidate{}
+	for index, candidate := range slices.Concat(movable, blocked) {
+		id, disk := candidate.Volume, candidate.Shard.Disk
+		isNeeded := coveredBytes[disk] < excess[disk].Bytes
+		if isNeeded {
+			d.chosen[id] = append(d.chosen[id], candidate)
+		}
+		if index < len(movable) { // a blocked shard frees no space, so the next one is chosen too
+			coveredBytes[disk] += candidate.FreedBytes
+		}
+		if !isNeeded || excess[disk].IsUrgent && !d.excess[disk].IsUrgent {
+			changed = append(changed, id)
 		}
 	}
 	d.excess = excess
@@ -98,26 +106,25 @@ func (s *Scheduler) chooseDemotions(view volumeReader, excess map[cluster.DiskID
 		for ; len(candidates) > 0 && coveredBytes[disk] < excess[disk].Bytes; candidates = candidates[1:] {
 			id := candidates[0].Volume
 			d.chosen[id], changed = append(d.chosen[id], candidates[0]), append(changed, id)
-			addCoverage(candidates[0])
+			coveredBytes[disk] += candidates[0].FreedBytes
 		}
 	}
 	return changed, nil
 }
 
 func (s *Scheduler) canMoveVolume(id cluster.VolumeID) bool {
-	_, isDegraded := s.underReplicated[id]
-	e := s.entries[id]
-	return !isDegraded && (e == nil || e.failureCount+e.history.NoSpaceCount == 0)
+	underReplication, e := s.underReplicated[id], s.entries[id]
+	return underReplication.ReadableCount >= underReplication.NominalCount && (e == nil || e.failureCount+e.history.NoSpaceCount == 0)
 }
 
-// listDemotionCandidates returns the sealed volumes' shards on disk that are not chosen yet, in the order of demotion.
+// listDemotionCandidates returns the sealed volumes' shards on disk that can move and are not chosen yet, in the order of demotion.
 func (s *Scheduler) listDemotionCandidates(view volumeReader, ids []cluster.VolumeID, disk cluster.DiskID, machineCount int) (candidates []planner.DemotionCandidate, err error) {
 	for _, id := range ids {
 		volume, err := view.GetVolume(id)
 		if err != nil {
 			return nil, err
 		}
-		if volume == nil || !volume.Sealed {
+		if volume == nil || !volume.Sealed || !s.canMoveVolume(id) {
 			continue
 		}
 		for _, stored := range volume.Shards {

@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestClipsAndThenTheOldestImagesLeaveAFlashDiskUntilItsExcessIsCovered(t *testing.T) {
@@ -59,4 +60,42 @@ func TestClipsAndThenTheOldestImagesLeaveAFlashDiskUntilItsExcessIsCovered(t *te
 	input.Volume.Shards = input.Volume.Shards[1:]
 	s.demoter.fillInput(&input)
 	require.NotContains(t, s.demoter.chosen, ids[2])
+}
+
+func TestShortAbsenceOfAHolderDemotesOnlyTheExcess(t *testing.T) {
+	const flash, volumeBytes = cluster.DiskID(1), 100 << 20
+	machine, _ := statetest.NewPair(t)
+	machine.AddStore("one", 1, flash)
+	machine.AddStore("two", 2, 2)
+	s := New(t.Context(), Options{})
+	var ids []cluster.VolumeID
+	for index := range cluster.ShardID(5) {
+		var created cluster.Volume
+		created.WriteReplicas[0] = [2]cluster.WriteReplica{{Shard: 2*index + 1, Disk: flash, Process: 1}, {Shard: 2*index + 2, Disk: 2, Process: 2}}
+		volume := machine.MustGetVolume(machine.MustApply(state.CreateVolume{Volume: created}).Volume)
+		report := volume.GetReport(volume.Shards[0])
+		report.Open, report.End, report.SizeBytes = false, 1, volumeBytes
+		machine.MustApply(state.ReportShards{Process: 1, Disk: flash, Shards: []metadata.ShardReport{report}})
+		machine.MustApply(state.SealVolume{Volume: volume.Volume.ID, FinalLength: &report.End})
+		ids = append(ids, volume.Volume.ID)
+	}
+	countChosen := func(excessBytes int64) int {
+		_, err := s.chooseDemotions(machine.View, map[cluster.DiskID]fleet.FlashExcess{flash: {Bytes: excessBytes}}, 2)
+		require.NoError(t, err)
+		return len(s.demoter.chosen)
+	}
+	for _, id := range ids {
+		s.underReplicated[id] = protocol.UnderReplicatedVolume{ReadableCount: 1, NominalCount: 2}
+	}
+	require.Zero(t, countChosen(1))
+	clear(s.underReplicated)
+	require.Equal(t, 1, countChosen(1))
+
+	for _, id := range ids { // each job fails in turn
+		countChosen(1)
+		s.getEntry(id).failureCount++
+	}
+	clear(s.entries)
+	require.Equal(t, 1, countChosen(1))
+	require.Zero(t, countChosen(0))
 }

@@ -103,7 +103,11 @@ func (s *Scheduler) dispatchJobs(view state.View, now time.Time) error {
 		t.spaceDispatchAt = t.dispatchAt
 	}
 	budget := maxExamined
-	for urgency := range getUrgencyLimit(s.options.Fleet.ShouldJobsYield()) {
+	urgencyLimit := getUrgencyLimit(s.options.Fleet.ShouldJobsYield())
+	if s.options.Fleet.AwaitsFirstReports() {
+		urgencyLimit = planner.UrgencyAtRisk + 1
+	}
+	for urgency := range urgencyLimit {
 		spaceBacklog := &t.spaceBacklogs[urgency]
 		if previousCount := spaceBacklog.Len(); isSpaceRetryDue {
 			if err := s.dispatchBacklog(view, spaceBacklog, &budget); err != nil {

@@ -36,8 +36,10 @@ func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
 		summary.NoSpaceCounts[string(purpose)] = s.jobs.noSpaceCounts[purpose]
 	}
 	for index, o := range status.Operations {
-		if count := s.jobs.noSpaceCounts[planner.Drain]; count > 0 && o.Kind == protocol.OperationDrain && !o.Finished {
-			status.Operations[index].Problems = append(status.Operations[index].Problems, fmt.Sprintf("%d of the site's drain jobs are %s", count, waitingForSpace))
+		for _, purpose := range []planner.Purpose{planner.Drain, planner.Repair, planner.Demote, planner.Compact} { // each can precede a volume's drain
+			if count := s.jobs.noSpaceCounts[purpose]; count > 0 && o.Kind == protocol.OperationDrain && !o.Finished {
+				status.Operations[index].Problems = append(status.Operations[index].Problems, fmt.Sprintf("%d of the site's %s jobs are %s", count, purpose, waitingForSpace))
+			}
 		}
 	}
 	oldestFirst := func(left, right *runningJob) int { return left.startedAt.Compare(right.startedAt) }

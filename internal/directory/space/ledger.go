@@ -42,7 +42,7 @@ func (l Ledger) RemoveEndedGrants(disk cluster.DiskID, now time.Time) {
 
 // GetAccount joins a disk's latest report with its grants and the size of its closed shards.
 func (l Ledger) GetAccount(report protocol.DiskReport, storedBytes int64) Disk {
-	account := Disk{StoredBytes: storedBytes, FreeBytes: max(report.FreeBytes, 0), ReserveBytes: report.ReserveBytes, TotalBytes: report.CapacityBytes}
+	account := Disk{StoredBytes: storedBytes, OpenBytes: report.OpenBytes, FreeBytes: max(report.FreeBytes, 0), ReserveBytes: report.ReserveBytes, TotalBytes: report.CapacityBytes}
 	var grantedBytes int64
 	for _, g := range l[report.Disk] {
 		if grantedBytes += g.byteCount; g.endedAt.IsZero() {

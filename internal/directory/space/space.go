@@ -37,6 +37,8 @@ type Disk struct {
 	IsUnknown bool
 	// StoredBytes covers the closed shards, and those that running jobs build.
 	StoredBytes int64
+	// OpenBytes covers the open write replicas, which no job can move.
+	OpenBytes int64
 	// FreeBytes and ReserveBytes are those of the latest protocol.DiskReport, and TotalBytes is its CapacityBytes.
 	FreeBytes, ReserveBytes, TotalBytes int64
 	// PendingBytes is what jobs have been granted, and that report still counts as free.
@@ -45,8 +47,11 @@ type Disk struct {
 	NewVolumeBytes int64
 }
 
+// GetUsedBytes returns what the shards occupy.
+func (d *Disk) GetUsedBytes() int64 { return d.StoredBytes + d.OpenBytes }
+
 // GetCapacityBytes returns what the shards can occupy. That excludes the reserve and other data on the file system.
-func (d *Disk) GetCapacityBytes() int64 { return d.StoredBytes + max(d.FreeBytes-d.PendingBytes, 0) }
+func (d *Disk) GetCapacityBytes() int64 { return d.GetUsedBytes() + max(d.FreeBytes-d.PendingBytes, 0) }
 
 // GetUsableBytes returns the size of the largest shard that work of priority may add. It is negative within the
 // headroom of a higher priority.

@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func buildPartRecord(sequence cluster.Sequence) []byte {
@@ -280,4 +281,19 @@ func TestRecordWithAnAmbiguousSaltIsNotServed(t *testing.T) {
 	_, err := shard.ReadNeedle(1, 0, len(records[1]))
 	require.Error(t, err)
 	require.NotErrorIs(t, err, ErrDropped, "needle 1 must not count as deleted")
+}
+
+func TestShardWithAnAmbiguousSaltMayHoldItsIntactNeedle(t *testing.T) {
+	require.True(t, openWithDamagedHeader(t, buildRecords(9000, 0)).MayHold(1))
+	require.False(t, openWithDamagedHeader(t, buildRecords(9000, 0, 0)).MayHold(3), "two records confirm the salt")
+}
+
+func TestIntactNeedleBesideADamagedHeaderIsReadable(t *testing.T) {
+	records := buildRecords(9000, 0)
+	shard := openWithDamagedHeader(t, records)
+	knownbug.ExpectFailure(t, "damaged-header-decides-salt", func(t require.TestingT) {
+		record, err := shard.ReadNeedle(1, 0, len(records[1]))
+		require.NoError(t, err)
+		record.Release()
+	})
 }

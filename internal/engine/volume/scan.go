@@ -71,6 +71,7 @@ func (s *scanner) findRecords(offset int64) (records []foundRecord, _ error) {
 
 // inferSalt returns the salt with which most bytes at the start of the area verify. isFound is false if none do.
 // A damaged header verifies with a salt of its own, so a salt that a second record or one of superblocks confirms comes first.
+// It sets the source's isSaltAmbiguous.
 func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, isFound bool, _ error) {
 	defer s.releaseWindow()
 	verifiedBytes, recordCounts := map[uint32]int64{}, map[uint32]int{}
@@ -95,6 +96,7 @@ func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, is
 			}
 		}
 	}
+	s.source.super.isSaltAmbiguous = len(verifiedBytes) > 1 && recordCounts[bestSalt] < 2
 	return bestSalt, len(verifiedBytes) > 0, nil
 }
 

@@ -58,6 +58,8 @@ type superblock struct {
 	trailerBytes int64
 	// isSalvaged marks the substitute for a lost superblock, which is never written.
 	isSalvaged bool
+	// isSaltAmbiguous is set if several inferred salts are equally credible, so that the index may lack intact records.
+	isSaltAmbiguous bool
 }
 
 func selectLayout(version byte, isWriteReplica bool) index.Layout {

@@ -6,6 +6,7 @@ import (
 )
 
 type metrics struct {
+	dueDisks           prometheus.Gauge
 	scrubbedBytes      prometheus.Counter
 	scrubbedFlashBytes prometheus.Counter
 	scrubPasses        prometheus.Counter
@@ -21,6 +22,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		scrubbedFlashBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "haystore_scrub_flash_bytes_total", Help: "The part of the scrubbed bytes that is in the flash tier.",
+		}),
+		dueDisks: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "haystore_scrub_due_disks", Help: "Disks on which a shard is due for scrubbing.",
 		}),
 		scrubPasses: factory.NewCounter(prometheus.CounterOpts{
 			Name: "haystore_scrub_passes_total", Help: "Completed passes of continuous scrubbing over one disk.",

@@ -50,6 +50,12 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 	// The first sleep keeps scrubbing out of the way of a start, when caches are cold and repairs are due.
 	longestSleep := min(maxScrubSleep, period/10)
 	limit := rateLimit{bytesPerSecond: s.MaxBytesPerSecond}
+	var dueCount float64 // this disk's part of the gauge
+	setDueCount := func(count float64) {
+		s.metrics.dueDisks.Add(count - dueCount)
+		dueCount = count
+	}
+	defer setDueCount(0)
 	for sleep := longestSleep; ; {
 		if wakeup.Sleep(ctx, sleep); ctx.Err() != nil {
 			return
@@ -58,6 +64,11 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 		var totalBytes int64
 		now := s.Clock.GetWallTime()
 		times, oldest, totalBytes = times.selectShards(disk.ListShards(), now, period)
+		if oldest != nil && !now.Before(time.UnixMilli(times[oldest.GetInfo().Shard]).Add(period)) {
+			setDueCount(1)
+		} else {
+			setDueCount(0)
+		}
 		if sleep = longestSleep; oldest != nil {
 			sleep = min(sleep, max(time.UnixMilli(times[oldest.GetInfo().Shard]).Add(period).Sub(now), time.Until(limit.nextStart)))
 		}

@@ -17,5 +17,6 @@ The audit knows in both that no process can vouch for the tail. Failing for that
 Only a directory commit before each 201 would separate them.
 
 **Tests.** `TestVolumeKeepsItsRedundancyUntilAnAbsentWriteReplicaIsAbandoned` and `TestDeadMachineAfterRestartOfEveryProcess` were changed to expect the refusal before they force the removal. `TestWritersCountBecomesTheMinimumLengthIfNoStoreConfirmsIt` covers the writer's seal. `TestAuditReportsATailThatAllWriteReplicasMayHaveLost` covers the report.
+`TestAuditFailsAfterAllWriteReplicasHaveLostTheirTail` is expected to fail.
 
 **Cost.** A node that dies in a power loss of all four holders needs `--force` or `accept-loss` to be removed.

@@ -17,4 +17,5 @@ The store then indexes the larger record. Gateways verify its content, jobs veri
 
 **Cost.** None.
 
-A read from that shard gives an error. `MayHold` is false for the intact needle, so the shard does not count as its last copy. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and `TestRecordWithAnAmbiguousSaltIsNotServed` now asserts that behaviour.
+While two salts are equally credible, `MayHold` is true for every needle, so the file is kept until other shards have them all (`TestShardWithAnAmbiguousSaltMayHoldItsIntactNeedle`).
+A read of the intact needle from that shard still gives an error. A second scan with the directory's salt would end that, and has not been tried. `TestIntactNeedleBesideADamagedHeaderIsReadable` is expected to fail.

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/api/admin"
+)
+
+func TestDrainSucceedsOnlyOnceDrainingNodesHaveReportedNoShard(t *testing.T) {
+	f := startClientFixture(t)
+	// runDrain serves the states in order, and returns how many were requested.
+	runDrain := func(states ...[]admin.Node) (int, error) {
+		var statusCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var status admin.Status
+			if strings.HasSuffix(r.URL.Path, "/status") {
+				status.Sites[0].Nodes = states[min(int(statusCount.Add(1)), len(states))-1]
+			}
+			_ = json.NewEncoder(w).Encode(status)
+		}))
+		defer server.Close()
+		_, _, err := f.runCommand("", "admin", "drain", "--rack", "rack", "--wait", "--only-site", "a", "--url", server.URL)
+		return int(statusCount.Load()), err
+	}
+	newState := func(isDraining, isInventoried bool) []admin.Node {
+		return []admin.Node{{Name: "node", Rack: "rack", Draining: isDraining, Disks: []admin.Disk{{Inventoried: isInventoried}}}}
+	}
+	for _, rebuilt := range [][]admin.Node{nil, newState(false, false)} {
+		_, err := runDrain(rebuilt)
+		require.ErrorContains(t, err, "was cancelled")
+	}
+	statusCount, err := runDrain(newState(true, false), newState(true, false), newState(true, true))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, statusCount, 3)
+}
