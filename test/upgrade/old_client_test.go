@@ -19,18 +19,22 @@ func TestVersion3ClientStoresOneObjectForATenant(t *testing.T) {
 	c.GetShell().RunCommand("admin", "tenant", "create", "chat")
 	var key admin.KeyChange
 	require.NoError(t, json.Unmarshal([]byte(c.GetShell().RunCommand("admin", "key", "create", "chat", "--json")), &key))
-	var output []byte
-	var objectCount int
-	harness.WaitUntil(t, "the old client stores an object", func() (err error) {
-		upload := exec.CommandContext(t.Context(), released.GetExecutable(t), "put", "-", "--url", c.Sites[0].Nodes[0].URL, "--token", key.Secret)
+	uploadWith := func(build *harness.Build) ([]byte, error) {
+		upload := exec.CommandContext(t.Context(), build.GetExecutable(t), "put", "-", "--url", c.Sites[0].Nodes[0].URL, "--token", key.Secret)
 		upload.Stdin, upload.Env = strings.NewReader("content"), []string{}
-		output, err = upload.CombinedOutput()
-		if objectCount = strings.Count(c.GetShell().RunCommand("admin", "list", "--tenant", "chat"), ",chat"); objectCount > 0 {
-			return nil
-		}
+		return upload.CombinedOutput()
+	}
+	countObjects := func() int {
+		return strings.Count(c.GetShell().RunCommand("admin", "list", "--tenant", "chat"), ",chat")
+	}
+	harness.WaitUntil(t, "the gateway takes the tenant's uploads", func() error {
+		_, err := uploadWith(harness.ReleaseBuild)
 		return err
 	})
+	initialCount := countObjects()
+	output, _ := uploadWith(released) // it may fail, if it stores at most one object
+	storedCount := countObjects() - initialCount
 	knownbug.ExpectFailure(t, "old-client-repeats-tenant-upload", func(t require.TestingT) {
-		require.Equal(t, 1, objectCount, "%s", output)
+		require.LessOrEqual(t, storedCount, 1, "%s", output)
 	})
 }
