@@ -6,10 +6,15 @@ Models found, fixed and checked all of these.
 
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
 - [The balancers' retry budget never applies to images](balancers/balancer-retry-budget-misses-images.md)
+- [The Go client of cluster version 3 stores eight objects for one failed upload with a tenant's key](clients/old-client-repeats-tenant-upload.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four fragments, or during a resync](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignores the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
 - [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
+- [An approved drain can wait until disks are added](directory/approved-drain-waits-for-space.md)
+- [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
+- [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
+- [After the loss of all its nodes, repairs fill a smaller site and stop uploads](directory/repairs-of-empty-site-keep-no-reserve.md)
 - [The download of an unreadable object of 6 to 16 MiB is reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
 - [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
 - [A listing shows an S3 key whose takedown is pending](names/listing-shows-taken-down-key.md)
@@ -20,6 +25,7 @@ Models found, fixed and checked all of these.
 - [A direct upgrade from cluster version 2 forgets half of the idempotency keys](upgrades/direct-upgrade-forgets-keys.md)
 - [With frozen disks, an upload is refused after up to 34 s instead of 30](uploads/frozen-disks-delay-refusal.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
+- [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
 - [A tus upload of several requests completes only while both directories have a majority](uploads/tus-completion-needs-directories.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
@@ -30,7 +36,10 @@ Models found, fixed and checked all of these.
 - [A delayed drain or resync limit undoes a later one](access/late-drain-undoes-later-change.md)
 - [A signed path or key takes a second object after two holders return with old logs](access/two-old-register-logs-reuse-path.md)
 - [`erased` ignores the object that a repeated S3 write replaced](deletes/s3-erased-despite-repeated-put.md)
+- [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
+- [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
 - [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
+- [Each site can be substituted from the other during a cut](operations/each-site-substitutes-the-other.md)
 - [Live objects answered 404 after both directories were bootstrapped without a restore](restore/bootstrap-denies-ids-of-stopped-holders.md)
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
@@ -85,6 +94,19 @@ Models found, fixed and checked all of these.
 - [nginx dropped metadata whose name has a dot](balancers/nginx-drops-dotted-metadata.md)
 - [nginx repeated S3 writes that a gateway had already applied](balancers/nginx-repeats-s3-put.md)
 - [After a site's loss, nginx waited 30 s for one dark gateway of the other site](balancers/nginx-waits-for-dark-gateway-of-other-site.md)
+- [With its own transport, the Go client could not read a gzip object](clients/custom-transport-cannot-read-gzip.md)
+- [The Python and JavaScript examples failed for a private tenant](clients/examples-fail-for-private-tenant.md)
+- [One ID of another tenant ended `get` and `delete`, with a wrong summary](clients/foreign-id-ends-batch.md)
+- [With a private tenant's upload-only key, a repeated `put --manifest` uploaded no new file](clients/private-upload-key-cannot-resume-put.md)
+- [A mass delete delayed later purges of the CDN by minutes](clients/purge-script-lags-mass-delete.md)
+- [One dead gateway stopped all purges of the CDN](clients/purge-script-needs-first-gateway.md)
+- [A resumed listing gained a column if the first tenant was created meanwhile](clients/resumed-list-changes-columns.md)
+- [`Head` and `CheckExistence` ignored the Go client's retry budget](clients/retry-budget-ignores-head.md)
+- [The export to S3 altered objects with `Content-Encoding: gzip`](clients/s3-export-decodes-gzip.md)
+- [With a rate-limited key, the export to S3 copied nothing](clients/s3-export-fails-with-key-rate.md)
+- [The export to S3 omitted every object with a file name, and exited with 0](clients/s3-export-skips-objects-with-filename.md)
+- [The documented migration of a bucket dropped a key, and its check passed](clients/s3-migration-merges-unicode-spellings.md)
+- [A takedown skipped the S3 rows of its list, and exited with 0](clients/takedown-list-skips-s3-names.md)
 - [`admin erase` destroyed the trash of another object with the same content](deletes/erase-purges-equal-trash.md)
 - [`admin erase` of a large object destroyed the trash of version 1 volumes](deletes/erase-purges-version-1-trash.md)
 - [`admin erase` exited with 0 but skipped the parts while a holder was stopped](deletes/erase-skips-parts-of-silent-store.md)
@@ -95,7 +117,20 @@ Models found, fixed and checked all of these.
 - [`erased` ignored the object that a recovery had made, or had failed to finish](deletes/erased-despite-recovered-copy.md)
 - [A torn append in a shared block was forgotten, and never erased](deletes/erased-despite-torn-block.md)
 - [The feed answered 410 in a site that was only late](deletes/feed-gap-after-election-in-cut.md)
+- [The feed skipped a replayed delete without a 410](deletes/feed-omits-replayed-delete.md)
 - [A replaced site served deleted objects for 40 s after its fence](deletes/fenced-site-serves-deleted.md)
+- [After a restore, a new consumer of the feed always got 410](deletes/restored-feed-refuses-new-consumer.md)
+- [`HaystoreScrubStalled` fires on a new node, and the name table's alert is silent while all its members are stopped](directory/alerts-misread-new-or-stopped-processes.md)
+- [A store in a crash loop is never repaired, and fires no alert](directory/crash-loop-is-never-repaired.md)
+- [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
+- [After an election, the audit passes with both replicas on one machine](directory/election-hides-shared-machine.md)
+- [A new leader takes flash disks for hard disks](directory/election-moves-images-off-flash.md)
+- [Before cluster version 4 is committed, `drain --force` is not forced](directory/forced-drain-is-unforced-before-commit.md)
+- [`drain --force` never moves the fragment of a degraded stripe](directory/forced-drain-waits-for-degraded-stripes.md)
+- [`HaystorePanic` fires without a panic](directory/panic-alert-fires-without-panic.md)
+- [A rack's restart moves the whole flash tier to hard disks](directory/rack-restart-empties-flash.md)
+- [Stopped gateways pause the repair of a dead store](directory/stopped-gateways-pause-repair.md)
+- [`status` says 0% full for disks that are 95% full](directory/used-share-ignores-open-volumes.md)
 - [A DELETE ignored `If-Unmodified-Since`, and deleted](gateway/delete-ignores-unmodified-since.md)
 - [The gateway that had acknowledged a delete sent its read to a holder that served it](gateway/direct-read-follows-own-delete.md)
 - [A download continued after its object had expired](gateway/download-continues-after-expiry.md)
@@ -128,16 +163,20 @@ Models found, fixed and checked all of these.
 - [A copy of a taken-down S3 key got 503 for ever](names/s3-copy-of-taken-down-key-gets-503.md)
 - [Each overwrite took permanent space in the name table](names/s3-overwrites-grow-name-table.md)
 - [S3 overwrites pushed native deletes out of the delete history](names/s3-overwrites-trim-delete-history.md)
+- [Concurrent copies of an S3 key to itself got 412 although `If-Match` was true](names/s3-self-copy-fails-true-if-match.md)
 - [A copy of an S3 key to itself brought the deleted key back](names/s3-self-copy-undoes-delete.md)
 - [A taken-down S3 key answered 304, so caches kept it](names/s3-takedown-answers-304.md)
 - [Rollbacks of one site after the other were reported as a loss of names](names/sequential-rollbacks-stop-names.md)
 - [A member whose name table did not open retried for ever](names/table-open-failure-never-rejoins.md)
 - [One unreadable sector of a name table stopped half of all S3 writes](names/table-read-error-stops-s3-writes.md)
 - [Names reverted without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
+- [`accept-loss` gave up an open volume whose replicas the other site recorded](operations/accept-loss-ignores-open-replicas-of-peer.md)
 - [`admin audit` asked a replaced site, and passed although the substitute was empty](operations/audit-asks-replaced-site.md)
+- [`drain --wait` reports "holds no copies" when the directory is rebuilt](operations/drain-wait-succeeds-at-directory-rebuild.md)
 - [The drill passed a standby whose `directory.max_cluster_version` was too low](operations/drill-ignores-standby-version-limit.md)
 - [Starting a standby with a used generation stopped the live site's directory for good](operations/new-standby-replaces-live-substitute.md)
 - [A substitution with a used generation succeeded without a fence](operations/reissued-generation-skips-fence.md)
+- [`admin restart --all` waits without end in a site with uneven racks](operations/restart-waits-forever-for-uneven-racks.md)
 - [`directory backup --from-disk` exited with 0 although the log had lost its end](restore/backup-ignores-truncated-log.md)
 - [`directory backup --from-disk` omitted all names without a warning](restore/disk-backup-silently-omits-names.md)
 - [A backup that lacked names passed `verify` and `restore`](restore/incomplete-backup-passes-verify.md)
@@ -160,9 +199,11 @@ Models found, fixed and checked all of these.
 - [An outage of 55 s opened a gap that needed an operator](time/short-outage-opens-time-gap.md)
 - [A used signed path took a second object after a time gap and a substitution](time/substitution-after-time-gap-reuses-signed-path.md)
 - [A gateway with a wrong clock gave its objects a wrong upload time for good](time/wrong-clock-stores-wrong-upload-time.md)
+- [A gateway of an older build stayed ready after the commit, and denied S3 keys](upgrades/old-gateway-stays-ready-after-commit.md)
 - [A tus completion with an unknown outcome kept its chunks](uploads/interrupted-tus-completion-keeps-chunks.md)
 - [The keyed repeat of a large upload timed out, and that of a deleted object was compared by a weak hash](uploads/large-keyed-repeat-times-out.md)
 - [One tenant's refused conditional PUTs stopped every upload at a gateway that reported ready](uploads/refused-puts-block-uploads.md)
+- [A substitute's live tus uploads got 404 from the survivor and from the replaced site](uploads/survivor-asks-replaced-registers.md)
 - [A keyed or signed upload's duplicate outlasted the delete of an unreported winner](uploads/unreported-winner-keeps-duplicate.md)
 - [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
 - [`substitute-site` fenced the only site that had the old objects, without `--force`](operations/substitution-check-ignores-resync.md)

@@ -131,7 +131,7 @@ func waitForSettledStatus(c *harness.Cluster, upload history.Event) (status stri
 }
 
 func isSettledStatus(status string) bool {
-	return strings.Contains(status, ",erased,") || strings.Contains(status, "may have left a")
+	return strings.Contains(status, ",erased,") || strings.Contains(status, "may have left ")
 }
 
 func TestAppendThatReachedOnlySomeStoresKeepsItsRepeatPending(t *testing.T) {
@@ -150,7 +150,7 @@ func TestAppendThatReachedOnlySomeStoresKeepsItsRepeatPending(t *testing.T) {
 	c.WaitUntilRecovered()
 	// After a slow append, the gateway prefers its spare volume. That is sealed empty, and its files are removed without a compaction.
 	if status := waitForSettledStatus(c, repeat); strings.Contains(appendPaths, getVolumeText(earlier)) || !strings.Contains(status, ",erased,") {
-		require.Contains(t, status, "may have left a copy")
+		require.Contains(t, status, "may have left the copy")
 		waitUntilErased(c.GetShell(), repeat.ID)
 	}
 	require.NoError(t, checkAbsentFromDisks(c, readLastBytes(t, repeat)))

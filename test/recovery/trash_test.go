@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -28,7 +29,7 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	shell.RunCommand("admin", "audit", "--wait")
 	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
 	shell.ConvertAll()
-	shell.RunCommand("admin", "recover", deleted.ID)
+	recoveredID := objectid.Pattern.FindAllString(shell.RunCommand("admin", "recover", deleted.ID), 2)[1]
 	shell.RunCommand("admin", "seal", "--all", "--wait")
 	shell.RunCommand("admin", "compact", "--all", "--wait")
 	volumeID, _, _ := strings.Cut(deleted.ID, "-")
@@ -38,6 +39,8 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	// The cluster cannot tell the wiped disk from a detached one.
 	shell.RequireRefusal("confirm-destroyed "+holder.Name, "admin", "erasure-status", deleted.ID)
 	shell.RunCommand("admin", "confirm-destroyed", holder.Name, "--only-site", "a")
+	shell.RequireRefusal("confirm-in-use "+recoveredID, "admin", "erasure-status", deleted.ID)
+	shell.RunCommand("admin", "confirm-in-use", recoveredID)
 	shell.PurgeObjects(deleted.ID)
 }
 
