@@ -136,7 +136,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 	added := flags.StringSlice("add-store", nil, "`SITE=HOST:PORT`, the rpc_address of a store of this site that was added or moved after the backup")
 	skipped := flags.StringSlice("skip-store", nil, "`[SITE=]NAME` of a node that is down, has moved or lacks a disk")
 	omitsKeyless := flags.Bool("skip-keyless-volumes", false, "give up the volumes whose key neither the backup nor a gateway has")
-	acceptsIncomplete := flags.Bool("accept-incomplete", false, "restore a backup that may lack names or other records")
+	acceptsIncomplete := flags.Bool("accept-incomplete", false, "restore although the backup or the gateways' name logs may lack names or other records")
 	keepsPublicBuckets := flags.Bool("keep-public-buckets", false, "restore the S3 buckets' public ACLs and policies; pass it only if none was withdrawn since the backup")
 	_, _ = command.MarkFlagRequired("input"), command.MarkFlagRequired("deleted")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
@@ -167,8 +167,9 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 				fmt.Fprintf(command.OutOrStdout(), "Stores read: %d. Stores skipped: %d. Volumes skipped for lack of a key: %d.\n",
 					totals.ReadStoreCount, totals.SkippedStoreCount, totals.KeylessCount)
 				printTableRowCount(command.OutOrStdout(), totals)
+				printNameLogResult(command.OutOrStdout(), totals)
 				for _, name := range totals.FormerlyPublicBuckets {
-					fmt.Fprintf(command.OutOrStdout(), "Bucket %s was public in the backup, and is restored as private. Put its policy or ACL again if it is to be public.\n", name)
+					fmt.Fprintf(command.OutOrStdout(), "Bucket %s was public, and is restored as private. Put its policy or ACL again if it is to be public.\n", name)
 				}
 				for gateway, problem := range totals.LogProblems {
 					fmt.Fprintf(command.OutOrStdout(), "Warning: gateway %s: %s. Once both directories run, repeat the deletes and takedowns since the backup.\n", gateway, problem)
@@ -178,6 +179,14 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 			return err
 		})
 	})
+}
+
+func printNameLogResult(output io.Writer, totals backup.Totals) {
+	if len(totals.NameLogProblems) > 0 {
+		fmt.Fprintf(output, "Warning: S3 writes and deletes since the backup may be missing: %s.\n", strings.Join(totals.NameLogProblems, "; "))
+	} else if totals.TableRowCount+totals.LoggedRowCount > 0 {
+		fmt.Fprintf(output, "Replayed %d rows from the gateways' name logs, which have no gap since the backup.\n", totals.LoggedRowCount)
+	}
 }
 
 func readObjectIDs(path string) ([]objectid.ID, error) {

@@ -85,6 +85,7 @@ type Directory struct {
 	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
 	nodeHandoverAt       time.Time
 	registerLogPositions registerlayout.LogPositions
+	nameLogGateways      atomic.Pointer[gatewaySample]
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }

@@ -2,13 +2,11 @@ package directory
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/tenancy"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -50,19 +48,7 @@ func bindOperatorChange[Request any](records *tenancy.Records, edit func(tenancy
 }
 
 func (l *leader) saveTenancyOnGateway(ctx context.Context, records metadata.TenancyRecords) error {
-	var healthy, others []cluster.Endpoint
-	l.state.ReadTopology(func(topology *replicated.Topology) {
-		for _, node := range topology.Nodes {
-			switch {
-			case node.Removed || node.Node.URL == "":
-			case node.Health == cluster.Healthy:
-				healthy = append(healthy, node.Node.Endpoint)
-			default:
-				others = append(others, node.Node.Endpoint)
-			}
-		}
-	})
-	gateways := slices.Concat(healthy, others)
+	gateways := l.listGateways()
 	if len(gateways) == 0 { // the other site's gateways fetch the change
 		return nil
 	}

@@ -153,6 +153,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetCondition, s.getCondition)
 	rpc.Handle(server, protocol.ListGatewayRecords, s.listGatewayRecords)
 	rpc.Handle(server, protocol.ReplicateLogLines, s.deleteLog.AppendReplicatedLines)
+	rpc.Handle(server, protocol.LogNameRows, s.deleteLog.AppendNameRows)
 	rpc.Handle(server, protocol.SaveTenancy, s.Tenants.SaveRecords)
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)
@@ -179,6 +180,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.nameResolver.Run(ctx) })
 	loops.Go(func() { s.fetchPeerTime(ctx) })
 	loops.Go(func() { s.Trash.RunLogReplay(ctx) })
+	loops.Go(func() { s.deleteLog.RunNameLogPruning(ctx) })
 	loops.Wait()
 	s.deleteLog.Flush()
 }

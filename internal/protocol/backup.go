@@ -20,6 +20,8 @@ var (
 var (
 	// ReplicateLogLines returns once the receiver has synced another gateway's entries to its own log.
 	ReplicateLogLines = NewNodeMethod[LogLines, Empty]("ReplicateLogLines", AllowNodes)
+	// LogNameRows returns once the receiver has synced committed rows of the name table to its name log.
+	LogNameRows = NewNodeMethod[[]TableRow, Empty]("LogNameRows", AllowDirectories)
 	// SaveTenancy returns once the receiver has merged committed records, and synced its file.
 	SaveTenancy = NewNodeMethod[metadata.TenancyRecords, Empty]("SaveTenancy", AllowDirectories)
 )
@@ -55,6 +57,8 @@ type ScanSyncRecordsResponse struct {
 type ListGatewayRecordsRequest struct {
 	ListDeletesRequest
 	IsTakedownLog bool `cbor:"IsTakedownLog,omitempty"`
+	// IsNameLog selects the name log.
+	IsNameLog bool `cbor:"IsNameLog,omitempty"`
 	// CopyLinkLogName, unless empty, is one of CopyLinkLogNames, and selects that log.
 	CopyLinkLogName string `cbor:"CopyLinkLogName,omitempty"`
 	// ListsNodes selects GatewayRecords.KnownDisks and Gateways in place of a log.
@@ -72,6 +76,10 @@ type GatewayRecords struct {
 	LogProblem string `cbor:"LogProblem,omitempty"`
 	// CopyLinks replaces Deleted in a page of a log of copy links.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
+	// NameRows does so in a page of the name log.
+	NameRows []TableRow `cbor:"NameRows,omitempty"`
+	// NameLogStartUnix, unless zero, is the time until which the name log is pruned. It accompanies a page of any log.
+	NameLogStartUnix int64 `cbor:"NameLogStartUnix,omitempty"`
 	// KnownDisks and Gateways are those of the gateway's volume map.
 	KnownDisks []metadata.KnownDisk `cbor:"KnownDisks,omitempty"`
 	Gateways   []cluster.Node       `cbor:"Gateways,omitempty"`

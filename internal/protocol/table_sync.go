@@ -80,6 +80,8 @@ type TablePush struct {
 	// IsCaughtUp is set once the receiver's epoch has confirmed every entry that an earlier one may have.
 	IsCaughtUp bool       `cbor:"IsCaughtUp,omitempty"`
 	Page       *TablePage `cbor:"Page,omitempty"`
+	// NeedsLog makes the receiver call LogNameRows after its commit. It is set from cluster version 5 on.
+	NeedsLog bool `cbor:"NeedsLog,omitempty"`
 	// RowVersion is the highest version of the sender's rows, and RequiredVersion the least with which a group may serve.
 	RowVersion      uint64 `cbor:"RowVersion,omitempty"`
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
@@ -95,9 +97,21 @@ type TablePage struct {
 
 // TablePushResponse confirms a TablePush.
 type TablePushResponse struct {
-	Receiver TableMark `cbor:"Receiver"`
-	IsFull   bool      `cbor:"IsFull,omitempty"`
+	Receiver  TableMark     `cbor:"Receiver"`
+	IsFull    bool          `cbor:"IsFull,omitempty"`
+	LogResult NameLogResult `cbor:"LogResult,omitempty"`
 }
+
+// NameLogResult is one site's outcome of LogNameRows. That of both sites is the higher one.
+type NameLogResult uint8
+
+// The values are part of the wire format.
+const (
+	// NameLogSkipped means that there are no rows, or that no gateway has registered in the site.
+	NameLogSkipped NameLogResult = iota
+	NameLogFailed
+	NameLogSynced
+)
 
 // TableLookup names rows of the sender's outbox.
 type TableLookup struct {

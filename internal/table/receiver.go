@@ -55,7 +55,11 @@ func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none 
 		l.isCaughtUp.Store(true)
 		err = l.commitVerification()
 	}
-	return protocol.TablePushResponse{Receiver: meta.Mark, IsFull: l.isFull()}, err
+	response := protocol.TablePushResponse{Receiver: meta.Mark, IsFull: l.isFull()}
+	if err == nil && push.NeedsLog { // outlasts the call, in case the sender is lost for good
+		response.LogResult = l.logRows(context.WithoutCancel(ctx), push.Rows, redundantLogTimeout)
+	}
+	return response, err
 }
 
 // commitNewerRows commits command with those of rows that are newer than this group's.

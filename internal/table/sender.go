@@ -120,7 +120,7 @@ func (l *leader) fillPush(push *protocol.TablePush, readRows func(state.View) er
 			return state.ErrEpochEnded
 		}
 		push.RowVersion, push.RequiredVersion = meta.RowVersion, max(meta.RequiredVersion, l.requiredVersion.Load())
-		if push.Page != nil {
+		if push.NeedsLog = push.Page == nil && meta.HasCoverage(); push.Page != nil {
 			push.Page.IsIncomplete = !meta.IsMerged() && !meta.HasKnownLoss
 		}
 		return readRows(view)
@@ -137,9 +137,13 @@ func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (sitestr
 	for _, row := range push.Rows {
 		byteCount += estimateRowBytes(row)
 	}
-	ctx, cancel := context.WithTimeout(ctx, sitestream.GetPushTimeout(byteCount))
+	timeout := sitestream.GetPushTimeout(byteCount)
+	pushCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := rpc.CallDirectory(ctx, l.peer, protocol.PushTableRows, push)
+	response, err := rpc.CallDirectory(pushCtx, l.peer, protocol.PushTableRows, push)
+	if err == nil && push.NeedsLog {
+		err = l.logConfirmedRows(ctx, push.Rows, response.LogResult, timeout)
+	}
 	if err != nil {
 		return sitestream.Position{}, err
 	}

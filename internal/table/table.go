@@ -51,6 +51,8 @@ type Directory interface {
 	// CheckFence refuses writes while a replaced site may serve names.
 	CheckFence() error
 	GetClusterVersion() cluster.Version
+	// LogNameRows calls protocol.LogNameRows on one gateway of this site.
+	LogNameRows(context.Context, []protocol.TableRow) protocol.NameLogResult
 	GetTableGroup() protocol.TableGroup
 	// RecordTableGroup commits the fields that are still unset. It fails unless the member leads, under cluster version 4.
 	RecordTableGroup(protocol.TableGroup) error

@@ -43,8 +43,9 @@ func TestNamesSurviveARestoreAndAForcedRecovery(t *testing.T) {
 	}
 	putNames("before the backup")
 	backupPath := c.SaveBackup()
+	putNames("after the backup")
 	c.DestroyDirectories()
-	require.Contains(t, c.RestoreBackup(), "Rows of the name table: 9.")
+	require.Regexp(t, `Rows of the name table: 9\.\nReplayed \d+ rows`, c.RestoreBackup())
 	harness.WaitUntil(t, "the restored table refuses reads", func() error {
 		_, err := client.GetBucket(t.Context(), bucket.Name)
 		if require.Error(t, err); errors.Is(err, protocol.ErrNamesLost) {

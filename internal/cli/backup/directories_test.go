@@ -61,7 +61,7 @@ func (p directoryPair) restoreBackup(file io.ReadSeeker) error {
 	return err
 }
 
-// interruptedFile fails at the end of the pass that imports the names, which follows the second seek.
+// interruptedFile fails at the end of the pass that imports the names, which follows the third seek.
 type interruptedFile struct {
 	io.ReadSeeker
 	seekCount int
@@ -74,7 +74,7 @@ func (f *interruptedFile) Seek(offset int64, whence int) (int64, error) {
 
 func (f *interruptedFile) Read(buffer []byte) (int, error) {
 	byteCount, err := f.ReadSeeker.Read(buffer)
-	if err != nil && f.seekCount == 2 {
+	if err != nil && f.seekCount == 3 {
 		err = io.ErrClosedPipe
 	}
 	return byteCount, err
@@ -84,8 +84,9 @@ func TestRestoreDoesNotMixTheNamesOfTwoBackups(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		p := startDirectoryPair(t)
 		withoutNames := p.saveBackup()
-		_, err := tabletest.NewClients(p.Pair)[cluster.SiteB].CreateBucket(t.Context(), names.Bucket{Name: "photos"})
-		require.NoError(t, err)
+		client := tabletest.NewClients(p.Pair)[cluster.SiteB]
+		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "photos"})
+		require.NoError(t, errors.Join(err, client.PutObject(t.Context(), bucket, names.Object{Name: "key"}, names.Condition{})))
 		withNames := p.saveBackup()
 		p.replaceDirectories()
 

@@ -37,7 +37,7 @@ func (r *restore) readGateway(ctx context.Context, gateway Store, answered *[]St
 		return err
 	}
 	r.mutex.Lock()
-	*answered = append(*answered, gateway)
+	*answered, r.nameReplay.gateways = append(*answered, gateway), append(r.nameReplay.gateways, gateway)
 	r.mutex.Unlock()
 	request.IsTakedownLog, request.TenancyDigests = true, nil
 	return r.readGatewayLog(ctx, gateway, request)
@@ -83,6 +83,9 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 	defer r.mutex.Unlock()
 	r.header.ClusterVersion = max(r.header.ClusterVersion, page.ClusterVersion) // the backup may predate an upgrade
 	r.tenancy = r.getTenancy().MergeRecords(page.Tenancy)
+	if start := time.Unix(page.NameLogStartUnix, 0); start.After(r.nameReplay.logStart) {
+		r.nameReplay.logStart = start
+	}
 	if page.LogProblem != "" {
 		r.logProblems[gateway.getID().String()] = page.LogProblem
 	}

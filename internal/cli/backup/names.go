@@ -91,6 +91,9 @@ func (p tablePage) decodeRows() (rows []protocol.TableRow, err error) {
 // makeBucketsPrivate adds the buckets that it changes to totals.
 func makeBucketsPrivate(rows []protocol.TableRow, totals *Totals) error {
 	for index := range rows {
+		if rows[index].IsDeleted {
+			continue
+		}
 		err := names.RewriteBucketSettings(&rows[index], func(bucketName string, settings []byte) ([]byte, error) {
 			settings, wasPublic, err := s3.RemovePublicAccess(settings)
 			if wasPublic {

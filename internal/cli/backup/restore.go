@@ -26,6 +26,7 @@ import (
 const (
 	maxConcurrentListings = 32
 	recordsPerPush        = 1000
+	bucketsPerPush        = 32
 	memberTimeout         = 2 * time.Second
 )
 
@@ -44,7 +45,7 @@ type RestoreOptions struct {
 	SkippedStores []string
 	// OmitsKeylessVolumes permits volumes whose key neither the backup nor a gateway has.
 	OmitsKeylessVolumes bool
-	// AcceptsIncomplete permits a backup that has Header.Omissions.
+	// AcceptsIncomplete permits a backup that has Header.Omissions, and Totals.NameLogProblems.
 	AcceptsIncomplete bool
 	// KeepsPublicBuckets restores the buckets' public ACLs and policies, which may have been removed since the backup.
 	KeepsPublicBuckets bool
@@ -73,6 +74,7 @@ type restore struct {
 	answeredGateways []Store
 	// earlierRecords has those of the backup that start with metadata.RestoreRecordPrefix.
 	earlierRecords []metadata.SkippedStore
+	nameReplay     nameReplay
 }
 
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
@@ -86,6 +88,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		return totals, fmt.Errorf("%w\nrestore another backup, or pass --accept-incomplete", err)
 	}
 	r.latestRecordUnix = totals.latestRecordUnix
+	backupVersion := r.header.ClusterVersion // the gateways may raise the header's
 	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
 		return totals, fmt.Errorf("backup is of cluster %s, expected %s", r.header.Cluster, own)
 	}
@@ -158,7 +161,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err
 	}
-	if err := r.importNames(ctx, &totals); err != nil {
+	if err := r.importNames(ctx, backupVersion, slices.Concat(r.listSkippedGateways(gateways), unreadGateways), &totals); err != nil {
 		return totals, fmt.Errorf("restore the names: %w", err)
 	}
 	gatewayRecords := r.listGatewayRecords(gateways, unreadGateways)
@@ -305,18 +308,11 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 	return volumeCount, nil
 }
 
-func (r *restore) importNames(ctx context.Context, totals *Totals) error {
+func (r *restore) visitBackupRows(visit func([]protocol.TableRow) error) error {
 	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	_, err := readAllPages(r.File, func(metadata.SyncRecords) error { return nil }, func(rows []protocol.TableRow) error {
-		if !r.KeepsPublicBuckets {
-			if err := makeBucketsPrivate(rows, totals); err != nil {
-				return err
-			}
-		}
-		return r.importer.pushTableRows(ctx, rows)
-	})
+	_, err := readAllPages(r.File, func(metadata.SyncRecords) error { return nil }, visit)
 	return err
 }
 

@@ -33,6 +33,10 @@ type Totals struct {
 	ReadStoreCount, SkippedStoreCount, KeylessCount int
 	// LogProblems maps SITE=NAME of each gateway whose delete log was incomplete to the reason.
 	LogProblems map[string]string
+	// LoggedRowCount is that of the rows in the gateways' name logs, including repetitions.
+	LoggedRowCount int
+	// NameLogProblems says why acknowledged writes of names may be missing.
+	NameLogProblems []string
 	// FormerlyPublicBuckets names the buckets whose public access the restore has removed.
 	FormerlyPublicBuckets []string
 	// latestRecordUnix is the directory's time of the backup's latest volume or tombstone, or zero.

@@ -25,13 +25,7 @@ func (r *restore) listGatewayRecords(gateways []Store, unreadGateways []metadata
 	newSkippedRecord := func(id metadata.SkippedStore) metadata.SkippedStore {
 		return metadata.SkippedStore{Site: id.Site, Name: metadata.SkippedGatewayPrefix + id.Name}
 	}
-	for _, id := range r.skipped[:len(r.SkippedStores)] {
-		isStoreOnly := len(r.header.Gateways) > 0 && containsNode(r.header.Stores, id) && !containsNode(gateways, id)
-		if !isStoreOnly && !containsNode(r.answeredGateways, id) {
-			records = append(records, newSkippedRecord(id))
-		}
-	}
-	for _, id := range unreadGateways {
+	for _, id := range slices.Concat(r.listSkippedGateways(gateways), unreadGateways) {
 		records = append(records, newSkippedRecord(id))
 	}
 	skippedRecords := records
@@ -45,4 +39,15 @@ func (r *restore) listGatewayRecords(gateways []Store, unreadGateways []metadata
 		}
 	}
 	return append(records, interval.EncodeRecord())
+}
+
+// listSkippedGateways returns those of SkippedStores that may be gateways, and have not answered.
+func (r *restore) listSkippedGateways(gateways []Store) (skipped []metadata.SkippedStore) {
+	for _, id := range r.skipped[:len(r.SkippedStores)] {
+		isStoreOnly := len(r.header.Gateways) > 0 && containsNode(r.header.Stores, id) && !containsNode(gateways, id)
+		if !isStoreOnly && !containsNode(r.answeredGateways, id) {
+			skipped = append(skipped, id)
+		}
+	}
+	return skipped
 }

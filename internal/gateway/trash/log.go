@@ -28,6 +28,8 @@ const (
 	logRetention = 90 * 24 * time.Hour
 	// pageLineCount bounds the lines that one call reads.
 	pageLineCount = 20_000
+	// pageNameRowBytes bounds the LogEntry.NameRows before the last line of a page.
+	pageNameRowBytes = 512 << 10
 )
 
 // LogEntry is one line of the delete log.
@@ -44,6 +46,8 @@ type LogEntry struct {
 	DroppedSince time.Time `json:"dropped_since,omitzero"`
 	// CopyOf is set in a log of copy links, where Object is the copy.
 	CopyOf cluster.NeedleKey `json:"copy_of,omitzero"`
+	// NameRows replaces Object in the name log: a []protocol.TableRow in CBOR and base64.
+	NameRows string `json:"name_rows,omitempty"`
 }
 
 // Log records a gateway's deletes in one file per day, for a restore and for the time before the directories' delete history.
@@ -51,7 +55,7 @@ type Log struct {
 	// Takedowns is a separate log, which only a restore reads.
 	Takedowns *Log
 	// So are these. chunkLinks has the links whose copies expire soon.
-	copyLinks, chunkLinks *Log
+	copyLinks, chunkLinks, names *Log
 
 	fileSystem      vfs.FS
 	name, directory string
@@ -75,11 +79,12 @@ func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 	l := newLog("deletes", logRetention)
 	l.Takedowns = newLog("takedowns", logRetention)
 	l.copyLinks, l.chunkLinks = newLog(protocol.CopyLogName, logRetention), newLog(protocol.ChunkLogName, chunkLogRetention)
+	l.names = newLog("names", logRetention) // RunNameLogPruning removes its files sooner
 	return l
 }
 
 func (l *Log) listLogs() []*Log {
-	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks}
+	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks, l.names}
 }
 
 // SetClock makes l and its other logs date their entries and files by getTime. It precedes their use.
@@ -206,7 +211,7 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 	}
 	defer file.Close()
 	lines := bufio.NewReader(io.NewSectionReader(file, offset, math.MaxInt64-offset))
-	for range pageLineCount {
+	for lineCount, nameRowBytes := 0, 0; lineCount < pageLineCount && nameRowBytes < pageNameRowBytes; lineCount++ {
 		line, err := lines.ReadBytes('\n')
 		entry, isCorrupt := decodeEntry(line)
 		if isCorrupt { // its time is unknown, so it may match any request
@@ -218,7 +223,7 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 		} else if err != nil {
 			return 0, err
 		}
-		offset += int64(len(line))
+		offset, nameRowBytes = offset+int64(len(line)), nameRowBytes+len(entry.NameRows)
 		if since := entry.DroppedSince; !since.IsZero() && since.UnixMilli() < request.BeforeUnixMilli && entry.Time.UnixMilli() >= request.SinceUnixMilli {
 			gapErr = fmt.Errorf("%w: it dropped entries, or lost them with its data_dir, from %s to %s", ErrLogIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
 		}
@@ -226,7 +231,7 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 			continue
 		}
 		isInRange := entry.Time.UnixMilli() >= request.SinceUnixMilli && entry.Time.UnixMilli() < request.BeforeUnixMilli
-		if id, err := objectid.Parse(entry.Object); err == nil && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
+		if id, err := objectid.Parse(entry.Object); (err == nil || entry.NameRows != "") && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
 			visit(entry, id)
 		}
 	}

@@ -29,7 +29,10 @@ func (s *Service) ListLoggedDeletes(_ context.Context, request protocol.ListDele
 
 // ReadRestorePage returns a page of the log that request selects. It omits the deletes whose outcome is unknown.
 func (l *Log) ReadRestorePage(request protocol.ListGatewayRecordsRequest) (page protocol.GatewayRecords, err error) {
+	page.NameLogStartUnix = max(l.GetNameLogStart().Unix(), 0)
 	switch {
+	case request.IsNameLog:
+		page.NameRows, page.Next, err = l.listNameRows(request.ListDeletesRequest)
 	case slices.Contains(protocol.CopyLinkLogNames, request.CopyLinkLogName):
 		page.CopyLinks, page.Next, err = l.FindLog(request.CopyLinkLogName).ListCopyLinks(request.ListDeletesRequest)
 	case request.CopyLinkLogName != "":

@@ -58,9 +58,14 @@ func (l *Log) AppendReplicatedLines(_ context.Context, request protocol.LogLines
 	if log == nil || len(request.Lines) > maxQueuedBytes || !bytes.HasSuffix(request.Lines, []byte("\n")) {
 		return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "LogName %q is unknown, or Lines exceeds %d bytes or lacks its final newline", request.LogName, maxQueuedBytes)
 	}
-	if err := log.queue.getFailure(); err != nil {
-		log.requestWrite() // only a write ends the failure
-		return protocol.Empty{}, err
+	return protocol.Empty{}, log.writeUnlessFailing(request.Lines)
+}
+
+// writeUnlessFailing is writeLines for a caller that turns to another gateway after an error.
+func (l *Log) writeUnlessFailing(lines []byte) error {
+	if err := l.queue.getFailure(); err != nil {
+		l.requestWrite() // only a write ends the failure
+		return err
 	}
-	return protocol.Empty{}, log.writeLines(log.GetTime(), request.Lines)
+	return l.writeLines(l.GetTime(), lines)
 }

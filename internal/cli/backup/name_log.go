@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// A restore imports the union of the backup's rows and those of the gateways' name logs. The higher version wins, so
+// neither order nor repetition matters. Only the buckets' rows are kept in memory.
+
+// nameReplay is the state of importNames. restore.mutex guards it during readGateway.
+type nameReplay struct {
+	// gateways has those that have answered, including unlisted ones.
+	gateways []Store
+	// logStart is the latest protocol.GatewayRecords.NameLogStartUnix.
+	logStart time.Time
+	buckets  names.BucketSet
+	// problems is the set of reasons why acknowledged writes may be missing.
+	problems       map[string]bool
+	loggedRowCount int
+}
+
+// importNames takes the version of the backup's header, and the gateways that the restore has left unread.
+func (r *restore) importNames(ctx context.Context, backupVersion cluster.Version, unreadGateways []metadata.SkippedStore, totals *Totals) error {
+	replay := &r.nameReplay
+	replay.problems = map[string]bool{}
+	request := r.newNameLogRequest()
+	if err := r.visitNameRows(ctx, request, replay.buckets.AddRows); err != nil {
+		return err
+	}
+	totals.LoggedRowCount = replay.loggedRowCount
+	if totals.TableRowCount+totals.LoggedRowCount == 0 {
+		return nil
+	}
+	err := r.visitNameRows(ctx, request, func(rows []protocol.TableRow) error {
+		rows, lacksBucket, err := replay.buckets.ResolveRows(rows)
+		if lacksBucket {
+			replay.problems["the logs have objects of a bucket that neither they nor the backup have"] = true
+		}
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		return r.importer.pushTableRows(ctx, rows)
+	})
+	if err != nil {
+		return err
+	}
+	totals.NameLogProblems = r.listNameLogProblems(backupVersion, unreadGateways)
+	// A cluster that has never logged is restored as its own release would have done.
+	if hasLogs := backupVersion >= cluster.Version5 || totals.LoggedRowCount > 0; hasLogs && len(totals.NameLogProblems) > 0 && !r.AcceptsIncomplete {
+		return fmt.Errorf("S3 writes and deletes since the backup may be missing: %s\nstart those gateways, restore a newer backup, or pass --accept-incomplete",
+			strings.Join(totals.NameLogProblems, "; "))
+	}
+	// The buckets follow that refusal, because a repeated restore could not change their settings.
+	for rows := range slices.Chunk(replay.buckets.ListRows(), bucketsPerPush) {
+		if !r.KeepsPublicBuckets {
+			if err := makeBucketsPrivate(rows, totals); err != nil {
+				return err
+			}
+		}
+		if err := r.importer.pushTableRows(ctx, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newNameLogRequest omits the entries from before a pruned one, if the backup has them: that one may have deleted their rows.
+func (r *restore) newNameLogRequest() protocol.ListGatewayRecordsRequest {
+	request, start := r.newLogRequest(), r.nameReplay.logStart
+	request.IsNameLog = true
+	if completeSince := start.Add(maxClockSkew); completeSince.After(r.header.StartedAt.Add(-maxClockSkew)) {
+		r.nameReplay.problems["the backup is too old for the name logs, which are pruned until "+start.UTC().Format(time.RFC3339)] = true
+	} else {
+		request.SinceUnixMilli = max(request.SinceUnixMilli, completeSince.UnixMilli())
+	}
+	return request
+}
+
+// visitNameRows calls visit for each page of the backup and of the name logs.
+func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewayRecordsRequest, visit func([]protocol.TableRow) error) error {
+	if err := r.visitBackupRows(visit); err != nil {
+		return err
+	}
+	for _, gateway := range r.nameReplay.gateways {
+		for hasMore := true; hasMore; hasMore = request.Cursor != "" {
+			page, err := r.fetchGatewayRecords(ctx, gateway, request)
+			if err != nil {
+				return fmt.Errorf("gateway %s: %w", gateway.getID(), err)
+			}
+			if r.nameReplay.loggedRowCount += len(page.NameRows); page.LogProblem != "" {
+				r.nameReplay.problems[fmt.Sprintf("the name log of gateway %s has a gap", gateway.getID())] = true
+			}
+			if err := visit(page.NameRows); err != nil {
+				return err
+			}
+			request.Cursor = page.Next
+		}
+	}
+	return nil
+}
+
+func (r *restore) listNameLogProblems(backupVersion cluster.Version, unreadGateways []metadata.SkippedStore) []string {
+	problems := r.nameReplay.problems
+	if backupVersion < cluster.Version5 {
+		problems["the backup predates cluster version 5, with which the name logs begin"] = true
+	}
+	for _, id := range unreadGateways {
+		if !containsNode(r.nameReplay.gateways, id) {
+			problems[fmt.Sprintf("gateway %s was not read", id)] = true
+		}
+	}
+	for gateway, problem := range r.logProblems { // only the delete log records a replaced data_dir
+		problems[fmt.Sprintf("gateway %s: %s", gateway, problem)] = true
+	}
+	return slices.Sorted(maps.Keys(problems))
+}

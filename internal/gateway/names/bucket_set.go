@@ -1,0 +1,66 @@
+package names
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// BucketSet keeps the latest row or tombstone of each bucket during a restore. The zero value is empty.
+type BucketSet struct{ rowByName map[string]protocol.TableRow }
+
+// AddRows takes rows of any kind, in any order.
+func (s *BucketSet) AddRows(rows []protocol.TableRow) error {
+	if s.rowByName == nil {
+		s.rowByName = map[string]protocol.TableRow{}
+	}
+	for _, row := range rows {
+		if name := string(row.Key[1:]); row.Key[0] == prefixBucket && row.Version > s.rowByName[name].Version {
+			s.rowByName[name] = row
+		}
+	}
+	return nil
+}
+
+// ListRows returns the rows and tombstones in the order of their keys.
+func (s *BucketSet) ListRows() (rows []protocol.TableRow) {
+	for _, name := range slices.Sorted(maps.Keys(s.rowByName)) {
+		rows = append(rows, s.rowByName[name])
+	}
+	return rows
+}
+
+// ResolveRows follows the last AddRows. It omits the buckets' rows, and the objects of buckets that are gone.
+// lacksBucket is set if such an object is newer than every row of its bucket's name, so that a row is missing.
+func (s *BucketSet) ResolveRows(rows []protocol.TableRow) (resolved []protocol.TableRow, lacksBucket bool, _ error) {
+	for _, row := range rows {
+		if row.Key[0] == prefixBucket {
+			continue
+		}
+		if row.Key[0] == prefixObject && !row.IsDeleted {
+			bucketRow := s.rowByName[string(row.Key[1:slices.Index(row.Key, 0)])]
+			isOrphan, err := isOrphanObject(row, bucketRow)
+			if err != nil {
+				return nil, false, err
+			} else if isOrphan {
+				lacksBucket = lacksBucket || row.Version > bucketRow.Version
+				continue
+			}
+		}
+		resolved = append(resolved, row)
+	}
+	return resolved, lacksBucket, nil
+}
+
+func isOrphanObject(objectRow, bucketRow protocol.TableRow) (bool, error) {
+	if bucketRow.Version == 0 || bucketRow.IsDeleted {
+		return true, nil
+	}
+	object, err := decodeValue(objectRow)
+	if err != nil {
+		return false, err
+	}
+	bucket, err := decodeValue(bucketRow)
+	return object.BucketID != bucket.BucketID, err
+}
