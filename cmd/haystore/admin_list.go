@@ -92,7 +92,7 @@ func (f *scanFlags) checkTenants(ctx context.Context, session *adminSession) (ha
 // describeSelection returns the flags that decide the content of a list.
 func describeSelection(command *cobra.Command) string {
 	var arguments []string
-	for _, name := range []string{"since", "before", "tenant", "partition", "json"} {
+	for _, name := range []string{"since", "before", "tenant", "partition", "json", "s3-objects"} {
 		if flag := command.Flags().Lookup(name); flag != nil && flag.Value.String() != flag.DefValue {
 			arguments = append(arguments, "--"+name+"="+flag.Value.String())
 		}
@@ -122,6 +122,7 @@ leave them out.`,
 	command.Flags().StringVar(&cursor, "cursor", "", "continue an interrupted listing from the `position` in its error message")
 	command.Flags().BoolVar(&format.IsJSON, "json", false, "print one JSON object per line")
 	command.Flags().BoolVar(&omitsTenants, "no-tenant-column", false, "omit the CSV column for tenants, as a listing does that starts before the cluster has any")
+	command.Flags().BoolVar(&options.filter.IsNamed, "s3-objects", false, "list the objects that were stored for S3 keys, whether or not a key still has them")
 	command.MarkFlagsMutuallyExclusive("output", "cursor")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
 		scan, err := options.newScan(session)

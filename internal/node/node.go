@@ -126,6 +126,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		adminOptions.Trash = n.gateway.NewNamedTrash()
 	} else {
 		deleteLog := trash.NewLog(n.FS, filepath.Join(config.DataDirectory, gatewayDirectoryName), n.logger)
+		go deleteLog.RunNameLogPruning(ctx)
 		logEndUnix := deleteLog.FindEndUnix()
 		n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) { request.DisabledLogEndUnix = logEndUnix })
 	}

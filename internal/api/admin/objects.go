@@ -38,9 +38,11 @@ const (
 // ObjectFilter selects objects by their upload time, from Since up to, and excluding, Before. Zero is no bound.
 type ObjectFilter struct {
 	Since, Before time.Time
+	// IsNamed selects the objects that were stored for S3 keys, in place of the others.
+	IsNamed bool
 }
 
-// Object is a live object that has no name.
+// Object is a live object.
 type Object struct {
 	ID         string    `json:"id"`
 	Size       int64     `json:"size"`
@@ -123,6 +125,9 @@ func (l *lister) parseQuery(query url.Values) (position cluster.NeedleKey, err e
 			l.Since, err = time.Parse(time.RFC3339, value)
 		case "before":
 			l.Before, err = time.Parse(time.RFC3339, value)
+		case "s3_objects":
+			expected = "true or false"
+			l.IsNamed, err = strconv.ParseBool(value)
 		case "limit":
 			expected = fmt.Sprint("1 to ", maxPageObjects)
 			if l.limit, err = strconv.Atoi(value); l.limit < 1 || l.limit > maxPageObjects {
@@ -132,7 +137,7 @@ func (l *lister) parseQuery(query url.Values) (position cluster.NeedleKey, err e
 			expected = `the "next" of a page`
 			position, err = ParsePosition(value)
 		default:
-			return position, errcode.Errorf(errcode.Invalid, "parameter %q is unknown, expected since, before, limit or cursor", key)
+			return position, errcode.Errorf(errcode.Invalid, "parameter %q is unknown, expected since, before, s3_objects, limit or cursor", key)
 		}
 		if err != nil {
 			return position, errcode.Errorf(errcode.Invalid, "%s is %q, expected %s", key, value, expected)
@@ -210,7 +215,7 @@ func (l *lister) addObjects(ctx context.Context, volume protocol.VolumeStatus, s
 		if clockErr != nil {
 			return 0, false, clockErr
 		}
-		if header.Kind == needle.KindPart || header.MediaCode == objectid.NamedMediaCode || isExpired || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
+		if header.Kind == needle.KindPart || (header.MediaCode == objectid.NamedMediaCode) != l.IsNamed || isExpired || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
 			continue
 		}
 		id := signer.Sign(objectid.FromHeader(header))

@@ -86,6 +86,9 @@ func fetchPage[Page any](ctx context.Context, c *Client, path string, filter Obj
 			query.Set(key, bound.Format(time.RFC3339Nano))
 		}
 	}
+	if filter.IsNamed {
+		query.Set("s3_objects", "true")
+	}
 	groups := make([]*nodeGroup, len(c.groups))
 	for index, group := range c.groups {
 		groups[index] = &nodeGroup{urls: group.urls}

@@ -13,12 +13,18 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/gateway/trash"
 )
 
 // authorizeRead verifies the ID and any credential, and returns the Cache-Control of a successful response.
 func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ objectid.ID, cacheControl []byte, _ error) {
 	isSigned := request.QueryArgs().Has("signature")
 	id, tenant, err := g.checkReadAccess(request, idText, isSigned)
+	if errors.Is(err, trash.ErrNamed) { // an object that has lost its name has no other way to be read
+		if _, adminErr := g.authorizeToken(request, auth.ScopeAdmin); adminErr == nil {
+			return id, []byte("no-store"), nil
+		}
+	}
 	maxAge, sharedMaxAge := g.GetMaxAge(tenant), g.Config.PurgedCacheMaxAge.Get()
 	var lifetime time.Duration
 	if err == nil && id.ExpiresUnix != 0 {

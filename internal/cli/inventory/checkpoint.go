@@ -70,7 +70,7 @@ func (f ListFile) WriteList(ctx context.Context, scan *Scan) error {
 	if err != nil {
 		return fmt.Errorf("%w; remove %s to start again", err, f.Path+checkpointSuffix)
 	}
-	scan.Filter, scan.Cursor = admin.ObjectFilter{Since: progress.Since, Before: progress.Before}, progress.Cursor
+	scan.Filter.Since, scan.Filter.Before, scan.Cursor = progress.Since, progress.Before, progress.Cursor
 	appendBytes := func(data []byte) error {
 		_, err := file.Write(data)
 		if err == nil {

@@ -1,27 +1,28 @@
 # A restore loses every S3 write since the backup
 
-Status: open
+Status: fixed
 
 **Found by** a model reviewing the journal.
 
-**How it shows.** After a restore and `accept-name-loss`, a key that was created since the backup answers 404. One that was overwritten or deleted has its old
-object again, or answers 503 once that is collected. The bytes of the lost keys stay, and can be neither listed nor erased. An accepted loss after a rollback of both sites has the same effect.
+**How it showed.** After a restore and `accept-name-loss`, a key that was created since the backup answered 404. One that was overwritten or deleted had its old
+object again, or answered 503 once that was collected. The bytes of the lost keys stayed, and could be neither listed nor read.
 
-**Cause.** Names exist only in the table. A needle proves no commit, because refused PUTs have needles too.
+**Cause.** Names existed only in the table. A needle proves no commit, because refused PUTs have needles too.
 
-**Design of the fix.** It has not been built.
+**Fix.** The two groups of the table send each push's rows to a gateway's [name log](../../../docs/design/names.md#name-log), and a push is confirmed only once one has synced them.
+A restore merges the logs with the backup by version, and refuses a gap without `--accept-incomplete`. `admin list --s3-objects` and the admin token reach objects without a name.
 
-1. The response to a write returns the committed rows with their version, including the tombstones of parts and the row of the garbage queue. The receipt keeps them until the outbox is trimmed, for repetitions.
-2. The gateway appends them to a log beside its delete log, and sends them to a second gateway as it does deletes. It acknowledges only after both are synced. That sync replaces the one of `name-version`.
-3. The restore reads those logs from the backup's start on, and pushes their rows after the backup's. The higher version wins, so neither order nor repetition matters, and no condition is evaluated again.
-4. An unacknowledged write may be missing, although later ones depended on it. So the restore drops an object whose bucket is absent, and a garbage row's IDs that a restored row still names.
-5. If every gateway's log, or its copy, covers the interval, the restore imports the acceptance itself and keeps public buckets public. Otherwise it names the gaps, and `accept-name-loss` stays necessary.
-6. `accept-name-loss` replays the same logs first, which also covers a rollback of both sites.
-7. `admin list` and `erase` take named objects that no row reaches.
+**Rejected.** The first design had the writing gateway log its own response. A gateway that is killed after the commit then leaves an unlogged overwrite,
+whose garbage row destroys the object that the restore brings back. A repeated write would also have needed its rows in the receipt.
+Logging during the push saves a sync's latency, but would log writes that a merge reverts.
 
-**Open questions.** The log holds names in clear text, while the table's tombstones do not, so it needs a retention: until the second backup after a record, for example.
-A cheaper log of keys alone would let those keys answer 503, but could not bring them back.
+**Cost.** Two calls within a site and two syncs, in sequence, for each push, and about 350 bytes on each of two gateways for a small PUT.
+Sequential 4 KiB PUTs on one busy machine had medians of 65 and 69 ms before, and 63 and 70 ms after, so the added latency is below that noise. Slow disks pay both syncs.
+A restore reads the logs twice, one gateway at a time. Deleted names stay in the logs for 8 days.
 
-**Expected cost.** One call within the site and about 250 bytes on two nodes for each write.
+**Limits.** The logs begin with cluster version 5. A gateway's `data_dir` that is an old copy shows no gap, so `accept-name-loss` stays a step of every restore, and buckets still become private.
+That command replays nothing: after a rollback of both sites, a restore does. A write that only one site could log has one copy.
 
-**Test.** `TestRestoreKeepsTheWritesOfNamesSinceTheBackup` is expected to fail. Its cluster needs gateways once they hold the log.
+**Tests.** `TestRestoreKeepsTheWritesOfNamesSinceTheBackup`, `TestWriteOfANameFailsUntilAGatewayLogsIt`, `TestRestoreRefusesIncompleteNameLogsWithoutTheFlag`,
+`TestNameLogIsPagedAndPrunedByAgeAndSize`, `TestAdminTokenListsReadsAndTakesDownAnS3ObjectByItsID`.
+On real processes, two runs of over 4,000 S3 writes and deletes, with two gateways killed and both directories destroyed under load, left no wrong key among 2,494. One run also lost a gateway for good.
