@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -52,7 +53,12 @@ func (l *leader) getGarbagePrefix() []byte {
 
 // newGarbageRow orders the queue by the versions, in which its rows become due.
 func (l *leader) newGarbageRow(request protocol.TableWrite, ids []string) protocol.TableRow {
-	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), l.machine.GetMeta().Version)
+	meta := l.machine.GetMeta()
+	position := meta.Version
+	if meta.ClusterVersion < cluster.Version5 { // the order of version 4, which may still be rolled back to
+		position = uint64(l.options.Clock.GetWallTime().UnixMilli())
+	}
+	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), position)
 	return protocol.TableRow{Key: append(key, request.ID.Nonce[:]...), Tag: request.GarbageTag, ObjectIDs: ids, Value: request.GuardKey}
 }
 

@@ -157,6 +157,7 @@ Models found, fixed and checked all of these.
 - [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
 - [A restore published a bucket that had been made private](names/restore-reopens-private-bucket.md)
 - [A multipart completion acknowledged a deleted part](names/restored-upload-completes-with-deleted-part.md)
+- [After a rollback to cluster version 4's release, deleted S3 objects stayed on the disks](names/rollback-blocks-s3-garbage.md)
 - [DeleteBucket never answered beside concurrent writes](names/s3-bucket-delete-never-returns.md)
 - [An interrupted DeleteBucket left parts that nobody could delete](names/s3-bucket-delete-orphans-parts.md)
 - [A stored Cache-Control let caches serve a deleted S3 object for a year](names/s3-cache-control-outlasts-delete.md)

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The garbage queue was ordered by the wall time, and its scan stops at the first row that is not due.
 
-**Fix.** It is ordered by the row version, which decides when a row is due.
+**Fix.** From cluster version 5 on, it is ordered by the row version, which decides when a row is due.
 
 **Cost.** None.
 
