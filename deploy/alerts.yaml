@@ -158,7 +158,7 @@ groups:
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/use/uploads.md#where-the-state-is
       - alert: HaystoreUnreferencedObjects
         # After a crash, the counter rises before its first scrape.
-        expr: haystore_gateway_unreferenced_objects_total > 0 unless haystore_gateway_unreferenced_objects_total == haystore_gateway_unreferenced_objects_total offset 1h
+        expr: haystore_gateway_unreferenced_objects_total > 0 unless haystore_gateway_unreferenced_objects_total == last_over_time(haystore_gateway_unreferenced_objects_total[1h] offset 1h)
         labels: {severity: warning}
         annotations:
           summary: Gateway {{ $labels.instance }} has kept objects whose IDs may have reached no client.
@@ -271,7 +271,7 @@ groups:
           description: docs/operate/upgrades.md says how to replace the member that is in the minority.
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/upgrades.md#a-members-state-differs
       - alert: HaystorePanic
-        expr: sum by (site, scope) (increase(haystore_panics_total[1h]) > 0 or (haystore_panics_total > 0 unless haystore_panics_total offset 1h))
+        expr: sum by (site, scope) (increase(haystore_panics_total[1h]) > 0 or (haystore_panics_total > 0 unless last_over_time(haystore_panics_total[1h] offset 1h)))
         labels: {severity: warning}
         annotations:
           summary: A bug has ended requests or jobs of site {{ $labels.site }} in {{ $labels.scope }}.

@@ -219,3 +219,115 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
         exp_samples: [{labels: '{alertname="HaystoreNameTableUnavailable"}', value: 1}]
+  - name: an outage raises each of its alerts within 20 minutes
+    interval: 1m
+    input_series:
+      - {series: 'haystore_directory_link_up{site="a"}', values: 0x20}
+      - {series: 'haystore_directory_accepts_uploads{site="a"}', values: 0x20}
+      - {series: 'haystore_directory_mass_failure{site="a"}', values: 1x20}
+      - {series: 'haystore_directory_short_volumes{site="a",redundancy="unreadable"}', values: 1x20}
+      - {series: 'haystore_directory_incomplete_volumes{site="a"}', values: 1x20}
+      - {series: 'haystore_directory_oldest_unerased_delete_age_seconds{site="a"}', values: 96x20}
+      - {series: 'haystore_directory_erase_deadline_seconds{site="a"}', values: 100x20}
+      - {series: 'haystore_directory_rollbacks_total{site="a"}', values: 0x9 1x10}
+      - {series: 'haystore_directory_repaired_tombstone_sets_total{site="a"}', values: 0x20}
+      - {series: 'haystore_directory_state_comparisons_total{site="a",result="different"}', values: 1x20}
+      - {series: 'haystore_consensus_is_leader{site="a"}', values: 0x20}
+      - {series: 'haystore_consensus_live_voters{site="a"}', values: 2x20}
+      - {series: 'haystore_consensus_stuck{site="a"}', values: 1x20}
+      - {series: 'haystore_consensus_disk_free_bytes{site="a"}', values: 1000x20}
+      - {series: 'haystore_consensus_stored_bytes{site="a"}', values: 1000x20}
+      - {series: 'haystore_store_lease_remaining_seconds{site="a",instance="one"}', values: 0x20}
+      - {series: 'haystore_store_disk_copies{site="a",instance="one"}', values: 5x20}
+      - {series: 'haystore_certificate_expiry_timestamp_seconds{site="a"}', values: 86400x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HaystoreLinkDown"}', value: 1}
+          - {labels: '{alertname="HaystoreUploadsRefused"}', value: 1}
+          - {labels: '{alertname="HaystoreMassFailure"}', value: 1}
+          - {labels: '{alertname="HaystoreVolumesUnreadable"}', value: 1}
+          - {labels: '{alertname="HaystoreNeedlesMissing"}', value: 1}
+          - {labels: '{alertname="HaystoreErasureOverdue"}', value: 1}
+          - {labels: '{alertname="HaystoreDirectoryLostState"}', value: 1}
+          - {labels: '{alertname="HaystoreDirectoryStateDiffers"}', value: 1}
+          - {labels: '{alertname="HaystoreDirectoryWithoutLeader"}', value: 1}
+          - {labels: '{alertname="HaystoreDirectoryMemberMissing"}', value: 1}
+          - {labels: '{alertname="HaystoreDirectoryMemberStuck"}', value: 1}
+          - {labels: '{alertname="HaystoreDirectoryDiskFilling"}', value: 1}
+          - {labels: '{alertname="HaystoreStoreWithoutLease"}', value: 1}
+          - {labels: '{alertname="HaystoreCertificateExpiring"}', value: 1}
+  - name: failing requests, slow reads and a mass delete are reported
+    interval: 15s
+    input_series:
+      - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="200"}', values: 0+980x80}
+      - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="503"}', values: 0+20x80}
+      - {series: 'haystore_gateway_request_duration_seconds_bucket{site="a",operation="read",le="0.1"}', values: 0x80}
+      - {series: 'haystore_gateway_request_duration_seconds_bucket{site="a",operation="read",le="1"}', values: 0+1000x80}
+      - {series: 'haystore_gateway_request_duration_seconds_bucket{site="a",operation="read",le="+Inf"}', values: 0+1000x80}
+      - {series: 'haystore_directory_deleted_needles_total{site="a"}', values: 0x60 0+15000x19}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="HaystoreRequestsFailing"}', value: 1}
+          - {labels: '{alertname="HaystoreReadsSlow"}', value: 1}
+          - {labels: '{alertname="HaystoreDeleteRateHigh"}', value: 1}
+  - name: work that stays undone for 13 hours is reported
+    interval: 4m
+    input_series:
+      - {series: 'haystore_directory_unconfirmed_volumes{site="a"}', values: 1x200}
+      - {series: 'haystore_directory_rack_violations{site="a"}', values: 1x200}
+      - {series: 'haystore_directory_short_volumes{site="a",redundancy="at_risk"}', values: 1x200}
+      - {series: 'haystore_directory_short_volumes{site="a",redundancy="degraded"}', values: 1x200}
+      - {series: 'haystore_directory_waiting_jobs{site="a",purpose="convert"}', values: 200x200}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13h
+        exp_samples:
+          - {labels: '{alertname="HaystoreVolumesUnconfirmed"}', value: 1}
+          - {labels: '{alertname="HaystoreRackViolations"}', value: 1}
+          - {labels: '{alertname="HaystoreVolumesAtRisk"}', value: 1}
+          - {labels: '{alertname="HaystoreVolumesDegraded"}', value: 1}
+          - {labels: '{alertname="HaystoreBacklogGrowing"}', value: 1}
+  - name: a restart, missed scrapes and a new node raise no alert
+    interval: 1m
+    input_series:
+      - {series: 'haystore_directory_link_up{site="a"}', values: 1x69 stale _x4 1x74}
+      - {series: 'haystore_directory_accepts_uploads{site="a"}', values: 1x69 stale _x4 1x74}
+      - {series: 'haystore_directory_mass_failure{site="a"}', values: 0x69 stale _x4 0x74}
+      - {series: 'haystore_directory_incomplete_volumes{site="a"}', values: 0x69 stale _x4 0x74}
+      - {series: 'haystore_directory_short_volumes{site="a",redundancy="at_risk"}', values: 0x69 9x9 0x69}
+      - {series: 'haystore_directory_short_volumes{site="a",redundancy="degraded"}', values: 0x69 9x9 0x69}
+      - {series: 'haystore_directory_unconfirmed_volumes{site="a"}', values: 0x69 9x9 0x69}
+      - {series: 'haystore_directory_rack_violations{site="a"}', values: 0x69 9x29 0x49}
+      - {series: 'haystore_directory_nodes{site="a",health="down"}', values: 0x69 1x9 0x69}
+      - {series: 'haystore_directory_waiting_jobs{site="a",purpose="convert"}', values: 0x69 200x29 0x49}
+      - {series: 'haystore_directory_deleted_needles_total{site="a"}', values: 0+600x69 stale _x4 0+600x74}
+      - {series: 'haystore_directory_oldest_unerased_delete_age_seconds{site="a"}', values: 90x69 stale _x4 90x74}
+      - {series: 'haystore_directory_erase_deadline_seconds{site="a"}', values: 100x69 stale _x4 100x74}
+      - {series: 'haystore_directory_rollbacks_total{site="a"}', values: 0x69 stale _x4 0x74}
+      - {series: 'haystore_directory_repaired_tombstone_sets_total{site="a"}', values: 0x69 stale _x4 0x74}
+      - {series: 'haystore_directory_state_comparisons_total{site="a",result="equal"}', values: 7x69 stale _x4 7x74}
+      - {series: 'haystore_consensus_is_leader{site="a"}', values: 1x150}
+      - {series: 'haystore_consensus_live_voters{site="a"}', values: 5x69 4x9 5x69}
+      - {series: 'haystore_consensus_stuck{site="a"}', values: 0x69 stale _x4 0x74}
+      - {series: 'haystore_consensus_disk_free_bytes{site="a"}', values: 10000000000x69 stale _x4 10000000000x74}
+      - {series: 'haystore_consensus_stored_bytes{site="a"}', values: 1000x69 stale _x4 1000x74}
+      - {series: 'haystore_certificate_expiry_timestamp_seconds{site="a"}', values: 8640000x69 stale _x4 8640000x74}
+      - {series: 'haystore_table_rows{site="a"}', values: 9x69 stale _x4 9x74}
+      - {series: 'haystore_table_unavailable{site="a"}', values: 0x69 stale _x3 1 0x74}
+      - {series: 'haystore_table_names_lost{site="a"}', values: 0x69 stale _x4 0x74}
+      - {series: 'haystore_store_lease_remaining_seconds{site="a",instance="new"}', values: _x70 0 30x79}
+      - {series: 'haystore_store_disk_copies{site="a",instance="new"}', values: _x70 5x80}
+      - {series: 'haystore_damaged_copies_total{site="a",instance="new"}', values: _x70 0x80}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[150m])', eval_time: 150m, exp_samples: []}
+  - name: a missed scrape does not repeat the alerts for an old panic or an old kept object
+    interval: 1m
+    input_series:
+      - {series: 'haystore_panics_total{site="a",scope="job"}', values: 1x69 stale _x4 1x74}
+      - {series: 'haystore_gateway_unreferenced_objects_total{site="a"}', values: 7x69 stale _x4 7x74}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[80m])', eval_time: 145m, exp_samples: []}

@@ -41,7 +41,7 @@ func GetFlashExcess(account space.Disk, freeShare float64) FlashExcess {
 	return FlashExcess{Bytes: thresholds.DemotionBytes - account.FreeBytes, IsUrgent: account.FreeBytes < thresholds.UrgentBytes}
 }
 
-// ListFlashExcess returns the flash disks that have an excess, and planner.Input.MachineCount.
+// ListFlashExcess returns the excess of each settled flash disk, and planner.Input.MachineCount.
 func (f *Fleet) ListFlashExcess(freeShare float64) (excessByDisk map[cluster.DiskID]FlashExcess, machineCount int) {
 	excessByDisk = map[cluster.DiskID]FlashExcess{}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
@@ -50,8 +50,8 @@ func (f *Fleet) ListFlashExcess(freeShare float64) (excessByDisk map[cluster.Dis
 			if !report.IsFlash {
 				continue
 			}
-			if excess := GetFlashExcess(f.getSpace(topology, id), freeShare); excess.Bytes > 0 && f.describeDisk(topology, id, now).IsSettled {
-				excessByDisk[id] = excess
+			if f.describeDisk(topology, id, now).IsSettled {
+				excessByDisk[id] = GetFlashExcess(f.getSpace(topology, id), freeShare)
 			}
 		}
 	})

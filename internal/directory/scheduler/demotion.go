@@ -77,7 +77,8 @@ func (s *Scheduler) chooseDemotions(view volumeReader, excess map[cluster.DiskID
 	d.chosen = map[cluster.VolumeID][]planner.DemotionCandidate{}
 	for index, candidate := range slices.Concat(movable, blocked) {
 		id, disk := candidate.Volume, candidate.Shard.Disk
-		isNeeded := coveredBytes[disk] < excess[disk].Bytes
+		_, isKnown := excess[disk]
+		isNeeded := !isKnown || coveredBytes[disk] < excess[disk].Bytes
 		if isNeeded {
 			d.chosen[id] = append(d.chosen[id], candidate)
 		}

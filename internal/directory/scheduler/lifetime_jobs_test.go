@@ -130,6 +130,7 @@ func (s *lifetimeSite) dispatchBacklogs() {
 				continue
 			}
 			if assessed := s.assessRecord(v); assessed.Job == nil || assessed.Job.Urgency != urgency {
+				v.queuedUrgency = planner.UrgencyCount // it has left the backlog, and a measurement may restore its urgency
 				s.examineRecord(v)
 			} else if !s.tryJob(v, assessed) {
 				*backlog = append(*backlog, v)

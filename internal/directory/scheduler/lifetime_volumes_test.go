@@ -234,6 +234,7 @@ func editRecord(volume *state.Volume, command state.Command, nowUnix int64) {
 		c.EditVolume(volume)
 	case state.RecordPurge:
 		c.EditVolume(volume)
+		c.MarkAbsentParity(volume)
 	case state.AbortJob:
 		c.EditVolume(volume)
 	case state.StartJob:

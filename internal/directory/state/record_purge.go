@@ -31,15 +31,15 @@ func (c RecordPurge) applyTo(t *transaction) error {
 		c.Shards = slices.DeleteFunc(c.Shards, func(purged PurgedShard) bool { return !t.isDiskCurrent(purged.Shard.Disk, purged.Process) })
 		t.updateVolume(volume, func(volume *Volume) {
 			if c.EditVolume(volume); t.meta.ClusterVersion >= cluster.Version5 {
-				c.markAbsentParity(volume)
+				c.MarkAbsentParity(volume)
 			}
 		})
 	}
 	return err
 }
 
-// markAbsentParity sets HasLostPurge for each parity fragment that a data fragment's purge has left out.
-func (c RecordPurge) markAbsentParity(volume *Volume) {
+// MarkAbsentParity sets HasLostPurge for each parity fragment that a data fragment's purge has left out.
+func (c RecordPurge) MarkAbsentParity(volume *Volume) {
 	isPurged := func(stored Shard) bool {
 		return slices.ContainsFunc(c.Shards, func(purged PurgedShard) bool { return purged.Shard == stored.GetKey() })
 	}

@@ -8,3 +8,5 @@ Status: fixed
 - **Cost:** the estimate can be wrong if the deletes are uneven. A store then refuses the job, which waits for space.
   The new stripe needs room for one compacted fragment on a sixth machine; the last 1% of each disk is kept for such work.
 - **Test:** `TestDeletesLetADegradedStripeBeRepairedInAFullSite`.
+- **Changed test:** the fix left 13 repairs undone in `TestSiteWithMixedDisksRunsAtNinetyPercentAndLosesTwoRacks`. None of them was in a backlog: the simulation, unlike the scheduler, did not queue a job again whose urgency had changed and then changed back.
+  It does now. Its limits, workload and seed are the same.
