@@ -18,7 +18,6 @@ Models found, fixed and checked all of these.
 - [The download of an unreadable object of 6 to 16 MiB is reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
 - [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
 - [A listing shows an S3 key whose takedown is pending](names/listing-shows-taken-down-key.md)
-- [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
 - [An S3 read can return an older value than an earlier read](names/s3-read-misses-earlier-read.md)
 - [A fatal error of the name table ends the directory's process](names/table-failure-ends-directory.md)
 - [A purge in place fails on a file system without a free block](store/purge-fails-on-full-file-system.md)
@@ -155,6 +154,7 @@ Models found, fixed and checked all of these.
 - [A multipart completion acknowledged bytes that only one site had](names/multipart-completes-without-substitute.md)
 - [Reads of names waited 5 s for their 503 during a restore](names/name-reads-wait-during-restore.md)
 - [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
+- [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
 - [A restore published a bucket that had been made private](names/restore-reopens-private-bucket.md)
 - [A multipart completion acknowledged a deleted part](names/restored-upload-completes-with-deleted-part.md)
 - [After a rollback to cluster version 4's release, deleted S3 objects stayed on the disks](names/rollback-blocks-s3-garbage.md)
