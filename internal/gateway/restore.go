@@ -13,8 +13,8 @@ func (s *Service) listGatewayRecords(_ context.Context, request protocol.ListGat
 		return s.listKnownNodes(), nil
 	}
 	response, err := s.deleteLog.ReadRestorePage(request)
-	if s.Registers.GetLayout() != nil {
-		response.ClusterVersion = cluster.Version3
+	if response.ClusterVersion = s.Objects.GetClusterVersion(); s.Registers.GetLayout() != nil {
+		response.ClusterVersion = max(response.ClusterVersion, cluster.Version3)
 	}
 	if request.TenancyDigests != nil {
 		response.Tenancy = s.Tenants.ListDifferingRecords(*request.TenancyDigests)

@@ -143,6 +143,7 @@ func New(options Options) (*Service, error) {
 	s.nameResolver = named.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()
+	s.deleteLog.Site = options.Node.Endpoint.Site.String()
 	s.deleteLog.SetReplication(s.replicateLogLines)
 	s.deleteLog.SetClock(s.Objects.ExpiryClock.GetCorrectedTime)
 	return s, nil

@@ -149,3 +149,21 @@ func TestIncompleteBackupIsRestoredWithTheFlag(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestInterruptedRestoreDoesNotContinueWithAnotherChoiceOfPublicBuckets(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startDirectoryPair(t)
+		client := tabletest.NewClients(p.Pair)[cluster.SiteB]
+		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "photos", Settings: []byte(`{"public_acl":true}`)})
+		require.NoError(t, errors.Join(err, client.PutObject(t.Context(), bucket, names.Object{Name: "key"}, names.Condition{})))
+		file := p.saveBackup()
+		p.replaceDirectories()
+
+		_, err = Restore(t.Context(), RestoreOptions{
+			Lost: p.newClient(cluster.SiteB, cluster.SiteB), Target: p.newClient(cluster.SiteB, cluster.SiteA),
+			File: &interruptedFile{ReadSeeker: bytes.NewReader(file)}, KeepsPublicBuckets: true,
+		})
+		require.ErrorContains(t, err, "restore the names")
+		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(file)), "--keep-public-buckets")
+	})
+}

@@ -82,6 +82,9 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.header.ClusterVersion = max(r.header.ClusterVersion, page.ClusterVersion) // the backup may predate an upgrade
+	if !page.Tenancy.IsEmpty() {                                                // an import at an earlier version drops them, and a restarted gateway knows no version
+		r.header.ClusterVersion = max(r.header.ClusterVersion, cluster.Version4)
+	}
 	r.tenancy = r.getTenancy().MergeRecords(page.Tenancy)
 	if start := time.Unix(page.NameLogStartUnix, 0); start.After(r.nameReplay.logStart) {
 		r.nameReplay.logStart = start

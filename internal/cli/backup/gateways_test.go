@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestRestoreReadsTheLogsFromTheLatestRecordOfAPostdatedBackup(t *testing.T) {
@@ -20,4 +21,14 @@ func TestRestoreReadsTheLogsFromTheLatestRecordOfAPostdatedBackup(t *testing.T) 
 	require.NoError(t, err)
 	r := &restore{header: header, latestRecordUnix: totals.latestRecordUnix}
 	require.Equal(t, savedAt.Add(-maxClockSkew).UnixMilli(), r.newLogRequest().SinceUnixMilli)
+}
+
+func TestGatewaysRaiseTheClusterVersionOfAnOlderBackup(t *testing.T) {
+	r := &restore{header: Header{ClusterVersion: cluster.Version3}}
+	r.addGatewayRecords(Store{}, protocol.GatewayRecords{ClusterVersion: cluster.Version3})
+	require.Equal(t, cluster.Version3, r.header.ClusterVersion)
+	r.addGatewayRecords(Store{}, protocol.GatewayRecords{Tenancy: metadata.TenancyRecords{Tenants: []metadata.Tenant{{ID: 1, Name: "shop"}}}})
+	require.Equal(t, cluster.Version4, r.header.ClusterVersion, "version 3 would drop the tenant")
+	r.addGatewayRecords(Store{}, protocol.GatewayRecords{ClusterVersion: cluster.Version5})
+	require.Equal(t, cluster.Version5, r.header.ClusterVersion)
 }

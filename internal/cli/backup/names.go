@@ -144,7 +144,7 @@ func checkTableUnused(ctx context.Context, target *rpc.DirectoryClient, mark pro
 	// A request whose Checked equals its Sender opens no session.
 	session, err := callDirectory(ctx, protocol.OpenTableSession, target, protocol.TableSessionRequest{Sender: mark, Checked: mark, Ranges: protocol.AllHashRanges})
 	if err == nil && session.SenderMark.Epoch != 0 && session.SenderMark != mark {
-		return fmt.Errorf("an interrupted restore has left the names of another backup in site %s: stop its members, move their data_dir aside, and bootstrap them again", target.Site)
+		return fmt.Errorf("an interrupted restore has left the names of another backup, or of a run that differed in --keep-public-buckets, in site %s: stop its members, move their data_dir aside, and bootstrap them again", target.Site)
 	}
 	return err
 }

@@ -103,6 +103,9 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if status := target.Directory; status.Imported {
 		return totals, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
 	}
+	if r.KeepsPublicBuckets { // the rows of an interrupted restore keep their settings, because the versions are equal
+		_, _ = io.WriteString(fileHash, "public") // never fails
+	}
 	tableMark := protocol.TableMark{Epoch: fileHash.Sum64() | 1, Index: 1}
 	if target.Versions.Committed >= cluster.Version4 { // only after an earlier import
 		if err := checkTableUnused(ctx, r.Target, tableMark); err != nil {

@@ -40,6 +40,8 @@ type LogEntry struct {
 	TokenName string `json:"token"`
 	Client    string `json:"client"`
 	RequestID string `json:"request_id"`
+	// Site, unless empty, is that of the gateway which served the delete.
+	Site string `json:"site,omitempty"`
 	// Status is that of the response. Any other than 204 leaves the outcome unknown.
 	Status int `json:"status"`
 	// DroppedSince, unless zero, marks a line that replaces the dropped entries from then until Time.
@@ -52,6 +54,8 @@ type LogEntry struct {
 
 // Log records a gateway's deletes in one file per day, for a restore and for the time before the directories' delete history.
 type Log struct {
+	// Site is the name of the gateway's. It is set before the log's use.
+	Site string
 	// Takedowns is a separate log, which only a restore reads.
 	Takedowns *Log
 	// So are these. chunkLinks has the links whose copies expire soon.
@@ -163,9 +167,14 @@ func (l *Log) beginDay(path string) (vfs.File, error) {
 // ErrLogIncomplete accompanies a valid page of a log that lacks entries of the requested time range.
 var ErrLogIncomplete = errors.New("the delete log is incomplete")
 
-// ListDeletes returns the unsigned IDs of a page of matching entries, and the cursor of the next page or "".
+// ListDeletes returns the unsigned IDs of a page of matching entries, and the cursor of the next page or "". It omits
+// the entries that the other site has replicated, which only a restore reads.
 func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, err error) {
-	next, err = l.visitEntries(request, func(_ LogEntry, id objectid.ID) { ids = append(ids, id) })
+	next, err = l.visitEntries(request, func(entry LogEntry, id objectid.ID) {
+		if entry.Site == "" || entry.Site == l.Site {
+			ids = append(ids, id)
+		}
+	})
 	return ids, next, err
 }
 

@@ -40,7 +40,7 @@ func (q *entryQueue) getFailure() error {
 // RecordDeletes adds one entry for each of ids, with the other fields from entry. Those of a successful delete are
 // replicated, and it fails if no gateway has them.
 func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) error {
-	if entry.Status == http.StatusNoContent {
+	if entry.Site = l.Site; entry.Status == http.StatusNoContent {
 		return l.writeReplicatedLines(entry.Time, encodeEntries(entry, ids))
 	}
 	l.recordLines(entry.Time, encodeEntries(entry, ids))

@@ -77,3 +77,24 @@ func TestMalformedReplicatedLinesAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, "LogName")
 	}
 }
+
+func TestOnlyARestoreReadsTheDeletesOfTheOtherSite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for peerSite, expectedCount := range map[string]int{"a": 1, "b": 0} {
+			peer := newLogFixture(vfs.NewMemory())
+			own, recordDelete := newReplicatedLog(cluster.Version5, func(ctx context.Context, lines protocol.LogLines) error {
+				_, err := peer.AppendReplicatedLines(ctx, lines)
+				return err
+			})
+			own.Site, peer.Site = "a", peerSite
+			require.NoError(t, recordDelete())
+			request := protocol.ListDeletesRequest{BeforeUnixMilli: time.Now().UnixMilli() + 1}
+			ids, _, err := peer.ListDeletes(request)
+			require.NoError(t, err)
+			require.Len(t, ids, expectedCount)
+			page, err := peer.ReadRestorePage(protocol.ListGatewayRecordsRequest{ListDeletesRequest: request})
+			require.NoError(t, err)
+			require.Len(t, page.Deleted, 1)
+		}
+	})
+}
