@@ -35,6 +35,8 @@ const (
 	Budgeted
 	// AnyGeneration marks the calls that reach a standby or a replaced site, and that those may make.
 	AnyGeneration
+	// AtMostOnce marks calls that the transport never repeats, because the caller has to know of every possible execution.
+	AtMostOnce
 
 	AllowNodes       = AllowLocalNode | AllowRemoteNode
 	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory

@@ -14,7 +14,7 @@ var (
 	// ReadTable is linearizable within the member's group.
 	ReadTable = NewDirectoryMethod[TableRead, TableReadResponse]("ReadTable", AllowNodes)
 	// WriteTable is served in the hash range's home site, and returns once both sites have its outcome. It is idempotent.
-	WriteTable = NewDirectoryMethod[TableWrite, TableWriteResponse]("WriteTable", AllowNodes|LeaderOnly)
+	WriteTable = NewDirectoryMethod[TableWrite, TableWriteResponse]("WriteTable", AllowNodes|LeaderOnly|AtMostOnce)
 	// TakeGarbage returns rows of the garbage queue whose objects the caller is to delete.
 	TakeGarbage = NewDirectoryMethod[Empty, []TableRow]("TakeGarbage", AllowLocalNode|LeaderOnly)
 	// FinishGarbage removes the rows with these keys, once their objects are deleted.

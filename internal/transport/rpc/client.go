@@ -103,8 +103,8 @@ func wrapError(d protocol.Descriptor, endpoint cluster.Endpoint, err error) erro
 }
 
 // callPeer runs attempt, and repeats it once if it failed on a connection that is older than the call: the peer may
-// have restarted since.
-func (c *Client) callPeer(ctx context.Context, key peerKey, attempt func(*peer) (reply frame, isReused bool, err error)) (frame, error) {
+// have restarted since. It never repeats a call whose flags have protocol.AtMostOnce.
+func (c *Client) callPeer(ctx context.Context, key peerKey, flags protocol.Flags, attempt func(*peer) (reply frame, isReused bool, err error)) (frame, error) {
 	if ctx.Err() != nil {
 		return frame{}, context.Cause(ctx)
 	}
@@ -116,7 +116,9 @@ func (c *Client) callPeer(ctx context.Context, key peerKey, attempt func(*peer) 
 	reply, isReused, err := attempt(target)
 	if err != nil && isReused && ctx.Err() == nil {
 		c.peers.dropIdle(target)
-		reply, _, err = attempt(target)
+		if flags&protocol.AtMostOnce == 0 {
+			reply, _, err = attempt(target)
+		}
 	}
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -128,7 +130,7 @@ func (c *Client) callPeer(ctx context.Context, key peerKey, attempt func(*peer) 
 }
 
 func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (frame, error) {
-	return c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
+	return c.callPeer(ctx, key, flags, func(target *peer) (reply frame, isReused bool, err error) {
 		var stream *Stream
 		if flags&protocol.BulkData != 0 {
 			if stream, isReused, err = c.acquirePooled(ctx, target); err != nil {
@@ -144,7 +146,7 @@ func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags protocol
 }
 
 func (c *Client) openStream(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (stream *Stream, err error) {
-	_, err = c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
+	_, err = c.callPeer(ctx, key, flags, func(target *peer) (reply frame, isReused bool, err error) {
 		stream = nil
 		if flags&(protocol.BulkData|protocol.Unpaced) == protocol.BulkData {
 			stream = c.peers.removeIdle(target)
