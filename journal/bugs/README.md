@@ -154,6 +154,7 @@ Models found, fixed and checked all of these.
 - [A multipart completion acknowledged bytes that only one site had](names/multipart-completes-without-substitute.md)
 - [Reads of names waited 5 s for their 503 during a restore](names/name-reads-wait-during-restore.md)
 - [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
+- [An S3 write can run twice if its home group is rebuilt during the call](names/repeated-call-runs-name-write-twice.md)
 - [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
 - [A restore published a bucket that had been made private](names/restore-reopens-private-bucket.md)
 - [A multipart completion acknowledged a deleted part](names/restored-upload-completes-with-deleted-part.md)
@@ -183,8 +184,12 @@ Models found, fixed and checked all of these.
 - [A backup that lacked names passed `verify` and `restore`](restore/incomplete-backup-passes-verify.md)
 - [An earlier release's `directory backup` replaced a backup by one without names, tenants and keys](restore/old-backup-command-omits-names.md)
 - [An earlier release's `directory restore` dropped the names of a new backup](restore/old-restore-command-drops-names.md)
+- [The runbook of a rebuild passes `--new-cluster`](restore/rebuild-runbook-declares-new-cluster.md)
+- [`recover --since --only-site` selects deletes through the other site](restore/recover-only-site-selects-other-site.md)
+- [A repeated restore reports buckets as private, and leaves them public](restore/repeated-restore-keeps-public-buckets.md)
 - [A restore after an interrupted one brought deleted S3 keys back](restore/repeated-restore-revives-deleted-keys.md)
 - [A restore ended the trash retention](restore/restore-ends-trash-retention.md)
+- [A restore of a backup from cluster version 3 undoes the last revocations](restore/restore-of-version-3-undoes-revocation.md)
 - [A restore undid a delete whose gateway had an old or unwritable log](restore/restore-trusts-old-delete-log.md)
 - [A restore undid the revocations and `--private` of the last 5 s](restore/restore-undoes-last-revocation.md)
 - [The audit counted stale parity while a data fragment lagged](store/audit-counts-stale-parity.md)
