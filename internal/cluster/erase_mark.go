@@ -14,6 +14,8 @@ const (
 	FirstDiscardMark = 2*FirstUploadFence + MaxNeedleCount
 	// FirstLinkMark follows the last discard mark.
 	FirstLinkMark = FirstDiscardMark + MaxNeedleCount
+	// FirstRecoveryKey follows the last link mark.
+	FirstRecoveryKey = FirstLinkMark + MaxNeedleCount
 )
 
 // GetDiscardMark returns the key whose tombstone says that the needle was discarded, so that no client can need it recovered.
@@ -24,4 +26,9 @@ func (k NeedleKey) GetDiscardMark() NeedleKey {
 // GetLinkMark returns the key whose tombstone says that copy links cover the needle's earlier attempts and parts.
 func (k NeedleKey) GetLinkMark() NeedleKey {
 	return NeedleKey{Volume: k.Volume, Sequence: k.Sequence + FirstLinkMark}
+}
+
+// GetRecoveryKey returns the key whose copy links name the objects that were recovered from the needle. It has no tombstone.
+func (k NeedleKey) GetRecoveryKey() NeedleKey {
+	return NeedleKey{Volume: k.Volume, Sequence: k.Sequence + FirstRecoveryKey}
 }

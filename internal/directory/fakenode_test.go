@@ -134,6 +134,7 @@ func (n *fakeNode) startProcess() {
 		rpc.Handle(server, protocol.FenceShard, n.fenceShard)
 		rpc.Handle(server, protocol.ConfirmShards, n.confirmShards)
 		rpc.Handle(server, protocol.ListOrphanVolumes, n.listOrphanVolumes)
+		rpc.Handle(server, protocol.FindWinners, findFirstNeedleAsWinner)
 		n.registerShardHandlers(server)
 		rpc.Handle(server, protocol.PurgeShard, n.purgeShard)
 		rpc.Handle(server, protocol.RunJob, n.runJob)

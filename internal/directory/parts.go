@@ -162,11 +162,19 @@ func (s collectedSite) ListPartsInUse(ctx context.Context, volume cluster.Volume
 	return response.Parts, response.Process != volume.WriterProcess, err
 }
 
-func (s collectedSite) DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error {
+func (s collectedSite) DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey, areDiscards bool) error {
 	for batch := range slices.Chunk(needles, collectorBatchSize) {
-		if _, err := s.leader.deleteNeedles(ctx, protocol.DeleteNeedlesRequest{Needles: batch}); err != nil {
+		request := protocol.DeleteNeedlesRequest{Needles: batch}
+		if areDiscards {
+			request.Discards = batch
+		}
+		if _, err := s.leader.deleteNeedles(ctx, request); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *leader) discardNeedles(ctx context.Context, needles []cluster.NeedleKey) error {
+	return collectedSite{l}.DeleteNeedles(ctx, needles, true)
 }

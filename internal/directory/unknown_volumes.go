@@ -50,14 +50,14 @@ func (s *guardedSite) ListVolumes(ctx context.Context, start cluster.VolumeID) (
 	return s.collectedSite.ListVolumes(ctx, start)
 }
 
-func (s *guardedSite) DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error {
+func (s *guardedSite) DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey, areDiscards bool) error {
 	if len(needles) == 0 {
 		return nil
 	}
 	if err := s.checkListingComplete(ctx); err != nil {
 		return err
 	}
-	return s.collectedSite.DeleteNeedles(ctx, needles)
+	return s.collectedSite.DeleteNeedles(ctx, needles, areDiscards)
 }
 
 func (s *guardedSite) checkListingComplete(ctx context.Context) error {

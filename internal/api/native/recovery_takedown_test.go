@@ -51,7 +51,7 @@ func TestRecoveryDiscardsItsObjectAfterAConcurrentTakedown(t *testing.T) {
 
 			var copies []metadata.CopyLink
 			waittest.WaitUntil(t, "the new object is linked to the original", func() bool {
-				copies = f.directories[0].listCopyLinks(original.Needle)
+				copies = f.directories[0].listCopyLinks(original.Needle.GetRecoveryKey())
 				return len(copies) > 0
 			})
 			discarded, err := objectid.Parse(copies[0].CopyID)

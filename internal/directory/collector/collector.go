@@ -56,8 +56,8 @@ type Site interface {
 	ScanParts(ctx context.Context, store cluster.Endpoint, request protocol.ScanPartsRequest) (protocol.ScanPartsResponse, error)
 	// ListPartsInUse asks the volume's writer. isGone means that the directory considers it dead, which may be wrong.
 	ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error)
-	// DeleteNeedles returns once both sites have committed the tombstones.
-	DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error
+	// DeleteNeedles returns once both sites have committed the tombstones, with discard marks if areDiscards is set.
+	DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey, areDiscards bool) error
 	// AddIncompleteManifests makes the audit fail while one of the manifests is live.
 	AddIncompleteManifests(ctx context.Context, id cluster.VolumeID, manifests metadata.NeedleSet) error
 	// SetBlocked commits whether a pass has failed. GetBlockedDuration returns for how long all have, under any leader.

@@ -46,7 +46,7 @@ type fakeSite struct {
 	mutex               sync.Mutex
 	volumes             []*fakeVolume
 	deletedAt           map[cluster.NeedleKey]time.Time
-	inUse               []cluster.NeedleKey
+	inUse, discards     []cluster.NeedleKey
 	isWriterGone        bool
 	writerErr           error
 	isForced            bool
@@ -134,8 +134,11 @@ func (s *fakeSite) ListPartsInUse(context.Context, cluster.Volume) ([]cluster.Ne
 	return slices.Clone(s.inUse), false, s.writerErr
 }
 
-func (s *fakeSite) DeleteNeedles(_ context.Context, needles []cluster.NeedleKey) error {
+func (s *fakeSite) DeleteNeedles(_ context.Context, needles []cluster.NeedleKey, areDiscards bool) error {
 	defer s.beginCall()()
+	if areDiscards {
+		s.discards = append(s.discards, needles...)
+	}
 	for _, key := range needles {
 		if !s.isDeleted(key) {
 			s.deletedAt[key] = time.Now()
@@ -152,6 +155,19 @@ func TestPassDeletesExactlyTheAbandonedParts(t *testing.T) {
 	site.deletedAt[deletedManifest], site.inUse = time.Now(), []cluster.NeedleKey{inUse}
 	require.NoError(t, site.runPass(t.Context()))
 	require.ElementsMatch(t, []cluster.NeedleKey{deletedManifest, abandoned, ofDeleted}, slices.Collect(maps.Keys(site.deletedAt)))
+}
+
+func TestPassDiscardsOnlyThePartsThatNoRecoveryNeeds(t *testing.T) {
+	site := newFakeSite()
+	abandoned, ofTrash, ofDiscarded := site.appendNeedle(1), site.appendNeedle(1), site.appendNeedle(1)
+	trashManifest, discardedManifest := site.appendNeedle(1, ofTrash), site.appendNeedle(1, ofDiscarded)
+	for _, key := range []cluster.NeedleKey{trashManifest, discardedManifest, discardedManifest.GetDiscardMark()} {
+		site.deletedAt[key] = time.Now()
+	}
+	site.isWriterGone = true
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, site.runPass(t.Context())) })
+	require.True(t, site.isDeleted(ofTrash))
+	require.ElementsMatch(t, []cluster.NeedleKey{abandoned, ofDiscarded}, site.discards)
 }
 
 func TestUncertaintyStopsOnlyThatWritersSweep(t *testing.T) {

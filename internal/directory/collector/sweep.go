@@ -75,7 +75,7 @@ func (s *sweep) deleteAbandonedParts(ctx context.Context) ([]cluster.NeedleKey, 
 	if err := s.checkAmbiguity(len(abandoned)); err != nil {
 		return nil, err
 	}
-	return abandoned, s.site.DeleteNeedles(ctx, abandoned)
+	return abandoned, s.deleteParts(ctx, abandoned)
 }
 
 func (s *sweep) checkAmbiguity(partCount int) error {
@@ -132,7 +132,7 @@ func (s *sweep) fenceUploads(ctx context.Context, candidates partSet) error {
 	if err := s.checkAmbiguity(len(candidates)); err != nil || len(fences) == 0 {
 		return err
 	}
-	if err := s.site.DeleteNeedles(ctx, fences); err != nil {
+	if err := s.site.DeleteNeedles(ctx, fences, false); err != nil {
 		return fmt.Errorf("fence uploads: %w", err)
 	}
 	wakeup.Sleep(ctx, fenceDelay)

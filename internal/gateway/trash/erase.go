@@ -38,19 +38,33 @@ func (s *Service) EraseObjects(ctx context.Context, texts []string) ([]protocol.
 		return nil, errcode.Errorf(errcode.Unavailable, "erase needs cluster version %d: commit the upgrade, or run \"admin compact\"", cluster.Version4)
 	}
 	collector := &markCollector{}
-	if _, err := s.CheckPurge(context.WithValue(ctx, markCollectorKey{}, collector), texts); err != nil {
+	markCtx := context.WithValue(ctx, markCollectorKey{}, collector)
+	if _, err := s.CheckPurge(markCtx, texts); err != nil {
 		return nil, err
 	}
-	for marks := range slices.Chunk(collector.marks, protocol.MaxDeleteBatch) {
-		if _, err := callDirectory(ctx, s.Directory, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: marks}); err != nil {
-			return nil, err
-		}
+	if err := s.commitMarks(markCtx); err != nil {
+		return nil, err
 	}
 	outcomes, err := s.CheckPurge(ctx, texts)
 	for index, outcome := range outcomes {
 		outcomes[index].NeedsRepeat = collector.isIncomplete && outcome.State == protocol.ObjectPending
 	}
 	return outcomes, err
+}
+
+// commitMarks commits the marks of the markCollector of ctx, if any. No check may run concurrently.
+func (s *Service) commitMarks(ctx context.Context) error {
+	collector, isErasing := ctx.Value(markCollectorKey{}).(*markCollector)
+	if !isErasing {
+		return nil
+	}
+	for marks := range slices.Chunk(collector.marks, protocol.MaxDeleteBatch) {
+		if _, err := callDirectory(ctx, s.Directory, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: marks}); err != nil {
+			return err
+		}
+	}
+	collector.marks = nil
+	return nil
 }
 
 // addMarks adds those of marks that the volume lacks.

@@ -3,6 +3,7 @@ package trash
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 
@@ -33,6 +34,8 @@ type fakeErasureSite struct {
 	tombstones  map[cluster.VolumeID]*roaring.Bitmap
 	copyLinks   []metadata.CopyLink
 	searchCount int
+	// storeCallCount counts the FindStoredNeedles requests.
+	storeCallCount int
 }
 
 const objectVolume, linkedVolume = 1, 2
@@ -67,6 +70,7 @@ func (f *fakeErasureSite) listUnmarkedNeedles(volume cluster.VolumeID) *roaring.
 
 func (f *fakeErasureSite) registerStore(server *rpc.Server) {
 	handleLocked(f, server, protocol.FindStoredNeedles, func(request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles) {
+		f.storeCallCount++
 		if request.Volume == linkedVolume && f.isLinkedStoreSilent {
 			return response
 		}
@@ -96,8 +100,10 @@ func (f *fakeErasureSite) registerDirectory(server *rpc.Server, store cluster.En
 			Deleted: metadata.NewNeedleSet(roaring.And(tombstones, request.Needles.ToBitmap())), Garbage: metadata.NewNeedleSet(tombstones),
 			Purgeable: metadata.NewNeedleSet(roaring.BitmapOf(uint32(purgeableKey.Sequence))), NamesAttempts: true, Shards: []protocol.JobSource{{Endpoint: store}},
 		}
-		if request.Volume == objectVolume {
-			response.CopyLinks = f.copyLinks
+		for _, link := range f.copyLinks {
+			if link.Object.Volume == request.Volume && request.Needles.ToBitmap().Contains(uint32(link.Object.Sequence)) {
+				response.CopyLinks = append(response.CopyLinks, link)
+			}
 		}
 		return response
 	})
@@ -174,13 +180,57 @@ func TestEraseReportsAnIncompleteSearch(t *testing.T) {
 }
 
 func TestLiveCopyKeepsAnErasurePendingUntilItIsConfirmed(t *testing.T) {
+	eraseOriginal := func(isConfirmed bool) protocol.ObjectOutcome {
+		f := newFakeErasureSite()
+		recovered := f.object
+		f.hasRecord, recovered.Needle = true, cluster.NeedleKey{Volume: linkedVolume, Sequence: 9}
+		f.copyLinks = []metadata.CopyLink{{Object: f.object.Needle, CopyID: recovered.FormatUnsigned()}}
+		if isConfirmed {
+			f.links = []metadata.CopyLink{newInUseLink(recovered)}
+		}
+		outcome, _ := f.eraseObject(t)
+		return outcome
+	}
+	require.Contains(t, eraseOriginal(false).Detail, "confirm-in-use")
+	require.Equal(t, protocol.ObjectErased, eraseOriginal(true).State)
+}
+
+func TestEraseKeepsTheTrashOfARecoveredObjectThatIsConfirmedInUse(t *testing.T) {
+	for name, test := range map[string]struct{ isOriginal, isConfirmed, expectsTrash bool }{
+		"confirmed result":   {isConfirmed: true, expectsTrash: true},
+		"unconfirmed result": {},
+		"confirmed original": {isOriginal: true, isConfirmed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeErasureSite()
+			linked := f.object
+			f.hasRecord, linked.Needle = true, trashKey
+			f.copyLinks = []metadata.CopyLink{{Object: f.object.Needle.GetRecoveryKey(), CopyID: linked.FormatUnsigned()}}
+			if test.isOriginal {
+				f.copyLinks[0].Object = f.object.Needle
+			}
+			if test.isConfirmed {
+				f.links = []metadata.CopyLink{newInUseLink(linked)}
+			}
+			_, unmarked := f.eraseObject(t)
+			require.Equal(t, test.expectsTrash, slices.Contains(unmarked, uint32(trashKey.Sequence)))
+		})
+	}
+}
+
+func TestEraseChecksAChainOfLinksInOnePass(t *testing.T) {
+	const firstSequence, chainLength = 10, 100
 	f := newFakeErasureSite()
-	recovered := f.object
-	f.hasRecord, recovered.Needle = true, cluster.NeedleKey{Volume: linkedVolume, Sequence: 9}
-	f.copyLinks = []metadata.CopyLink{{Object: f.object.Needle, CopyID: recovered.FormatUnsigned()}}
-	outcome, _ := f.eraseObject(t)
-	require.Contains(t, outcome.Detail, "confirm-in-use")
-	f.links = []metadata.CopyLink{newInUseLink(recovered)}
-	outcome, _ = f.eraseObject(t)
+	f.hasRecord = true
+	previous := f.object
+	for index := range cluster.Sequence(chainLength) {
+		replaced := f.object
+		replaced.Needle = cluster.NeedleKey{Volume: linkedVolume, Sequence: firstSequence + index}
+		f.tombstones[linkedVolume].Add(uint32(replaced.Needle.Sequence))
+		f.copyLinks, previous = append(f.copyLinks, metadata.CopyLink{Object: previous.Needle, CopyID: replaced.FormatUnsigned()}), replaced
+	}
+	outcome, unmarked := f.eraseObject(t)
 	require.Equal(t, protocol.ObjectErased, outcome.State)
+	require.Equal(t, []uint32{0, 2, 3}, unmarked)
+	require.Less(t, f.storeCallCount, chainLength/5)
 }

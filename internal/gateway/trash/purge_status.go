@@ -76,8 +76,11 @@ func (s *Service) checkObjects(ctx context.Context, verified []verifiedID, areCo
 func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (err error) {
 	visited := map[metadata.CopyLink]bool{}
 	for len(links) > 0 && err == nil {
-		for _, link := range links {
-			visited[link] = true
+		if err = s.commitMarks(ctx); err != nil { // a timeout of a later pass must not prevent their purge
+			return err
+		}
+		if links, err = s.addIndirectLinks(ctx, verified, links, visited); err != nil {
+			return err
 		}
 		links, err = s.checkLinks(ctx, verified, links)
 		links = slices.DeleteFunc(links, func(link metadata.CopyLink) bool { return visited[link] })
@@ -138,12 +141,10 @@ func (s *Service) checkLinks(ctx context.Context, verified []verifiedID, links [
 
 // reportLiveCopy makes owner pending, unless an administrator has confirmed that the application uses copyID.
 func (s *Service) reportLiveCopy(ctx context.Context, owner verifiedID, copyID objectid.ID) error {
-	inUseLink := newInUseLink(copyID)
-	links, err := callDirectory(ctx, s.Directory, protocol.ListGroupLinks, []cluster.NeedleKey{inUseLink.Object})
-	if err != nil || slices.Contains(links, inUseLink) {
+	if isConfirmed, err := s.isConfirmedInUse(ctx, copyID); err != nil || isConfirmed {
 		return err
 	}
-	signed, err := s.Objects.SignRecordedID(inUseLink.CopyID)
+	signed, err := s.Objects.SignRecordedID(copyID.FormatUnsigned())
 	owner.markPending("its upload left the copy %s: wait, or delete that ID unless your application uses it. "+
 		"If it is a recovered object that should stay, run \"admin confirm-in-use %[1]s\"", signed)
 	return err
@@ -156,6 +157,9 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 	}
 	found, err := s.findRemains(ctx, volume, sequences, contentSearch{})
 	if err != nil {
+		return nil, err
+	}
+	if found.copyLinks, err = s.resolveRecoveryLinks(ctx, found.copyLinks); err != nil {
 		return nil, err
 	}
 	found = s.collectMarks(ctx, ids, found)

@@ -94,7 +94,7 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	}
 	entry := upload.DeferOutcome()
 	defer func() { entry.RecordOutcome(id.outcome.State == protocol.ObjectRecovered) }()
-	links := []metadata.CopyLink{{Object: id.Needle, CopyID: recovered.FormatUnsigned()}}
+	links := []metadata.CopyLink{{Object: id.Needle.GetRecoveryKey(), CopyID: recovered.FormatUnsigned()}}
 	// A takedown follows only direct links, so the new object also gets those of the original.
 	for _, copied := range append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID) {
 		links = append(links, metadata.CopyLink{Object: recovered.Needle, CopyID: copied.FormatUnsigned()})

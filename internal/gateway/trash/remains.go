@@ -49,7 +49,7 @@ func (r remains) hasMark(mark cluster.NeedleKey) bool {
 
 // findRemains asks every holder. Parity comes last, because only the other shards can tell which needles do not match search.
 func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, search contentSearch) (remains, error) {
-	located, err := s.locateDeleted(ctx, volume, sequences)
+	located, err := s.locateDeleted(ctx, volume, roaring.Or(sequences, roaring.AddOffset(sequences, uint32(cluster.FirstRecoveryKey))))
 	found := remains{
 		volume: volume, deleted: located.Deleted.ToBitmap(), stored: roaring.New(), garbage: located.Garbage.ToBitmap(), purgeable: located.Purgeable.ToBitmap(),
 		copyLinks: located.CopyLinks, namesAttempts: located.NamesAttempts, matches: roaring.New(), obstacle: located.Obstacle,

@@ -1,0 +1,54 @@
+package collector
+
+import (
+	"context"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// deleteParts discards parts, except that those of a recoverable manifest become trash. A gateway leaves such parts if it
+// cannot read the manifest during the delete.
+func (s *sweep) deleteParts(ctx context.Context, parts []cluster.NeedleKey) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	isRecoverable, err := s.findRecoverableParts(ctx)
+	if err != nil {
+		return err
+	}
+	var trash, discards []cluster.NeedleKey
+	for _, part := range parts {
+		if isRecoverable[part] {
+			trash = append(trash, part)
+		} else {
+			discards = append(discards, part)
+		}
+	}
+	if err := s.site.DeleteNeedles(ctx, trash, false); err != nil {
+		return err
+	}
+	return s.site.DeleteNeedles(ctx, discards, true)
+}
+
+// findRecoverableParts returns the parts of the readable manifests that have a tombstone and no discard mark.
+func (s *sweep) findRecoverableParts(ctx context.Context) (map[cluster.NeedleKey]bool, error) {
+	isRecoverable := map[cluster.NeedleKey]bool{}
+	for _, id := range s.volumes {
+		volume, err := s.site.GetVolume(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		trash := roaring.AndNot(volume.Tombstones, roaring.AddOffset64(volume.Tombstones, -int64(cluster.FirstDiscardMark)))
+		volume.Tombstones = roaring.Flip(trash, 0, uint64(cluster.FirstUploadFence)) // scanVolume skips these
+		// Every purged needle is unreadable, so the error is expected.
+		_ = s.scanVolume(ctx, volume, func(page protocol.ScanPartsResponse) {
+			for _, part := range page.NamedParts {
+				isRecoverable[part] = true
+			}
+		})
+	}
+	return isRecoverable, ctx.Err()
+}
