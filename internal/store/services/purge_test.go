@@ -409,3 +409,16 @@ func TestStaleParityIsPurgedInSeveralBatches(t *testing.T) {
 	survivors[4] = nil
 	require.NoError(t, c.decodeNeedle(holders[5], survivors, 6))
 }
+
+// With two holders absent, the second batch decodes from the parity blocks that the first has patched.
+func TestLaterBatchDecodesFromThePatchedParity(t *testing.T) {
+	c := newTestCluster(t)
+	for range 8 {
+		c.addRecord(4<<20 + 100_000)
+	}
+	holders := c.addStripe(siteA)
+	survivors := slices.Clone(holders)
+	survivors[3], survivors[4] = nil, nil
+	require.NoError(t, holders[5].purgeShard(survivors, 0, 2))
+	require.NoError(t, c.decodeNeedle(holders[5], survivors, 6))
+}
