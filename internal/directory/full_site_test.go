@@ -244,3 +244,21 @@ func TestRepairsAfterTheLossOfAllNodesLeaveSpaceForUploads(t *testing.T) {
 		knownbug.ExpectFailure(t, "repairs-of-empty-site-keep-no-reserve", func(t require.TestingT) { require.NotContains(t, problem, "is full") })
 	})
 }
+
+func TestDegradedStripeIsCompactedAlthoughOnlyItsHoldersHaveSpace(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 7)
+		id, holders, others := site.writeStripe()
+		site.setFreeBytes(volumeBytes/4, holders...)
+		site.setFreeBytes(0, others...)
+		holders[0].stop()
+		site.awaitJobsWithoutSpace("repair", 1)
+		generation := site.getVolume(id).Shards[0].Info.Generation
+		for start := cluster.Sequence(0); start < 100; start += 10 {
+			site.deleteRange(id, start, start+3)
+		}
+		time.Sleep(30 * time.Second) // virtual
+		isCompacted := slices.ContainsFunc(site.getVolume(id).Shards, func(stored protocol.ShardStatus) bool { return stored.Info.Generation > generation })
+		knownbug.ExpectFailure(t, "degraded-stripes-never-compacted", func(t require.TestingT) { require.True(t, isCompacted) })
+	})
+}

@@ -56,6 +56,9 @@ func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
 		job = l.planRewrite(metadata.BuildReplicas, Repair, urgency)
 	}
 	if l.isSettled() && l.isCompactionDue() { // which would otherwise wait for the repair
+		if replicas := l.planShrinkingReplicas(urgency); replicas != nil {
+			job = replicas
+		}
 		compaction := l.planRewrite(metadata.BuildStripe, Repair, urgency)
 		compaction.Placement.Priority, compaction.Fallback, job = space.Critical, job, compaction
 	}
@@ -63,6 +66,17 @@ func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
 		rebuild := l.planFragmentRebuild(urgency)
 		rebuild.Targets, rebuild.Fallback, job = rebuild.Targets[:1], job, rebuild
 	}
+	return job
+}
+
+// planShrinkingReplicas returns nil unless two replicas are smaller than the kept fragments. They may then use the
+// holders' reserves, so they need no space on a further machine.
+func (l *layout) planShrinkingReplicas(urgency Urgency) *Job {
+	job := l.planRewrite(metadata.BuildReplicas, Compact, urgency)
+	if cluster.ReplicasPerSite*job.Placement.SizeBytes >= int64(len(l.kept))*l.getSizeBytes()/cluster.DataFragments {
+		return nil
+	}
+	job.Purpose, job.MayUseFlash = Repair, true
 	return job
 }
 

@@ -37,3 +37,25 @@ func TestRebalancingMarginNarrowsAsTheSiteFills(t *testing.T) {
 		require.Equal(t, expectedSources, planner.NewBalance(disks, 0.1).ListSources())
 	}
 }
+
+func TestDegradedStripeWithMuchGarbageNeedsOnlyTheReservesOfItsHolders(t *testing.T) {
+	for deletedPerTen, expectsReplicas := range map[int]bool{3: false, 6: true} {
+		s := newStripedSite(t, 8)
+		s.setAvailability(0, planner.Lost)
+		for sequence := range needleCount {
+			if sequence%10 < deletedPerTen {
+				s.input.Tombstones.AddInt(sequence)
+			}
+		}
+		for decision := s.decideNext(); decision.Revise != nil || decision.Measure != nil; decision = s.decideNext() {
+			s.takeStep()
+		}
+		compaction := s.decideNext().Job.Fallback
+		require.Equal(t, metadata.BuildStripe, compaction.Kind)
+		require.Equal(t, expectsReplicas, compaction.Fallback != nil)
+		if expectsReplicas {
+			require.Equal(t, metadata.BuildReplicas, compaction.Fallback.Kind)
+			require.Len(t, compaction.Fallback.Placement.Replaced, cluster.StripeFragments-1)
+		}
+	}
+}
