@@ -85,6 +85,7 @@ paths:
         - &ifNoneMatch {name: If-None-Match, in: header, schema: {type: string}}
         - &expires {name: expires, in: query, description: Part of a signed URL., schema: {type: integer, format: int64}}
         - &signature {name: signature, in: query, description: Part of a signed URL., schema: {type: string}}
+        - &signedBy {name: signed_by, in: query, description: Part of a signed URL that a key has requested. That key's revocation ends the URL., schema: {type: string}}
       responses:
         "200":
           description: The object, with the Content-Type and the stored headers of its upload.
@@ -124,7 +125,7 @@ paths:
       operationId: headObject
       summary: Read an object's headers
       security: *readSecurity
-      parameters: [*routing, *gateway, *ifMatch, *ifNoneMatch, *expires, *signature]
+      parameters: [*routing, *gateway, *ifMatch, *ifNoneMatch, *expires, *signature, *signedBy]
       responses:
         "200": {description: The object exists., headers: *objectHeaders}
         "304": *notModified
@@ -154,7 +155,7 @@ paths:
       operationId: getLocations
       summary: List the gateways in this site that hold the object's bytes
       security: *readSecurity
-      parameters: [*expires, *signature]
+      parameters: [*expires, *signature, *signedBy]
       responses:
         "200":
           description: Hints, which hold for the ID's volume, or for a range of its sequence numbers.
@@ -178,7 +179,7 @@ paths:
       operationId: getGateway
       summary: Name the gateway to which a load balancer should send one read
       security: *readSecurity
-      parameters: [*expires, *signature]
+      parameters: [*expires, *signature, *signedBy]
       responses:
         "204":
           description: A hint, which does not show that the object exists.
@@ -300,6 +301,7 @@ paths:
       security: [token: [], {}]
       parameters:
         - {name: signature, in: query, description: "With the other parameters of a signed path, replaces the token.", schema: {type: string}}
+        - *signedBy
         - {name: ttl, in: query, description: "With a token: seconds after which the object expires.", schema: {type: integer, minimum: 1}}
         - {name: Tus-Resumable, in: header, schema: {type: string, enum: [1.0.0]}}
         - {name: Upload-Length, in: header, schema: {type: integer, format: int64}}

@@ -56,11 +56,29 @@ func (s *testSite) awaitAccurateUsage(expectedCount int64) {
 	waittest.WaitUntil(s.t, "the usage is published", func() bool { return s.hasUsage(expectedCount, true) })
 }
 
+// newUnsettledUsage has one object behind the unfinished needle 0.
+func newUnsettledUsage(volume cluster.VolumeID) []protocol.UnsettledUsage {
+	return []protocol.UnsettledUsage{{Start: cluster.NeedleKey{Volume: volume, Sequence: 1}, Counters: objectUsage}}
+}
+
+func TestUnsettledUsageIsSkippedAfterTheHeadersAreCounted(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		volume := site.nodes[0].openVolume(2, 2, 2, 2)
+		fromHeaders := metadata.SettledCount{Volume: volume.ID, NeedleCount: 2, IsFromHeaders: true, Usage: []metadata.UsageRange{{End: 2, Counters: objectUsage}}}
+		mustCall(site, protocol.ReportOutcomes, protocol.OutcomeReport{Writer: volume.WriterProcess, Counts: []metadata.SettledCount{fromHeaders}})
+		site.awaitAccurateUsage(1)
+		mustCall(site, protocol.ReportOutcomes, protocol.OutcomeReport{Writer: volume.WriterProcess, Counts: []metadata.SettledCount{{Volume: volume.ID}}, UnsettledUsage: newUnsettledUsage(volume.ID)})
+		time.Sleep(12 * time.Second)
+		require.True(t, site.hasUsage(1, true))
+	})
+}
+
 func TestUnsettledUsageCountsOnce(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site, _ := startUpgradedCluster(t, 1)
 		volume := site.nodes[0].openVolume(2, 2, 2, 2)
-		report := protocol.OutcomeReport{Writer: volume.WriterProcess, Counts: []metadata.SettledCount{{Volume: volume.ID}}, UnsettledUsage: objectUsage}
+		report := protocol.OutcomeReport{Writer: volume.WriterProcess, Counts: []metadata.SettledCount{{Volume: volume.ID}}, UnsettledUsage: newUnsettledUsage(volume.ID)}
 		mustCall(site, protocol.ReportOutcomes, report)
 		site.awaitAccurateUsage(1)
 		report.UnsettledUsage, report.Counts[0].NeedleCount, report.Counts[0].Usage = nil, 2, []metadata.UsageRange{{End: 2, Counters: objectUsage}}

@@ -39,7 +39,13 @@ type OutcomeReport struct {
 	TenantUncertainty []metadata.UsageCounter `cbor:"TenantUncertainty,omitempty" since:"5"`
 	// UnsettledUsage sums the writer's acknowledged objects beyond Counts, which an unfinished upload may hold back for days.
 	// The leader keeps it in memory.
-	UnsettledUsage []metadata.UsageCounter `cbor:"UnsettledUsage,omitempty" since:"5"`
+	UnsettledUsage []UnsettledUsage `cbor:"UnsettledUsage,omitempty" since:"5"`
+}
+
+// UnsettledUsage sums a volume's acknowledged objects from the needle Start on.
+type UnsettledUsage struct {
+	Start    cluster.NeedleKey       `cbor:"Start"`
+	Counters []metadata.UsageCounter `cbor:"Counters"`
 }
 
 // ListLinks returns the links from the groups to Needles, without those whose IDs are malformed.

@@ -88,6 +88,19 @@ func TestRevocationEndsAnOpenDownload(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestRevocationEndsOpenTusRequests(t *testing.T) {
+	f := newIdempotencyFixture(t)
+	f.setKeyRevoked(false)
+	created := f.sendRequest(http.MethodPost, signedurl.UploadsPath, nil, "Authorization", keyAuthorization, headerTusResumable, tusVersion, headerUploadLength, "3")
+	patch := f.beginPatch(created.header.Get("Location"), 0, 2, "").sendText("1")
+	creation := f.dialGateway().sendText("POST %s HTTP/1.1\r\nHost: test\r\nAuthorization: %s\r\nTus-Resumable: %s\r\nUpload-Length: 0\r\nTransfer-Encoding: chunked\r\n\r\n",
+		signedurl.UploadsPath, keyAuthorization, tusVersion)
+	f.setKeyRevoked(true)
+	patch.sendText("2").readResponse().requireError(t, http.StatusForbidden, "forbidden")
+	creation.sendText("0\r\n\r\n").readResponse().requireError(t, http.StatusUnauthorized, "unauthorized")
+	require.Zero(t, f.fakeWriter.appendCount.Load())
+}
+
 func TestRevocationEndsResumableUploads(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	f.setKeyRevoked(false)

@@ -105,7 +105,7 @@ func (g *Gateway) admitTusBody(request *fasthttp.RequestCtx, idText []byte, isCl
 		return nil
 	}
 	if string(request.Path()) == signedurl.UploadsPath {
-		_, err := g.checkUploadCreation(request)
+		_, _, err := g.checkUploadCreation(request)
 		return err
 	}
 	upload, err := g.openUpload(request, idText)
@@ -148,7 +148,7 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 	if isPlainUpload(request) {
 		return g.serveUpload(request, nil)
 	}
-	initial, err := g.checkUploadCreation(request)
+	initial, terms, err := g.checkUploadCreation(request)
 	if err != nil {
 		return err
 	}
@@ -158,6 +158,9 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 		if httpserver.RefuseBody(request, body.Size); body.Size > 0 {
 			return errInvalidCreation
 		}
+		return err
+	}
+	if err := g.checkUploadCredential(request, terms); err != nil {
 		return err
 	}
 	conn := httpserver.GetConn(request)
@@ -170,15 +173,15 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 	return nil
 }
 
-func (g *Gateway) checkUploadCreation(request *fasthttp.RequestCtx) (initial resumable.State, _ error) {
-	terms, err := g.authorizeUpload(request)
+func (g *Gateway) checkUploadCreation(request *fasthttp.RequestCtx) (initial resumable.State, terms uploadTerms, err error) {
+	terms, err = g.authorizeUpload(request)
 	if err = cmp.Or(err, checkTusVersion(request)); err != nil {
-		return initial, err
+		return initial, terms, err
 	}
 	initial, err = parseUploadCreation(request, terms)
 	headers, headersErr := g.parseStoredHeaders(&request.Request.Header)
 	initial.Headers = []byte(headers)
-	return initial, cmp.Or(err, headersErr, g.Tenants.CheckQuota(terms.tenant, initial.Length), g.CheckLink())
+	return initial, terms, cmp.Or(err, headersErr, g.Tenants.CheckQuota(terms.tenant, initial.Length), g.CheckLink())
 }
 
 func parseUploadCreation(request *fasthttp.RequestCtx, terms uploadTerms) (initial resumable.State, err error) {

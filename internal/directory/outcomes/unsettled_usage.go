@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // unsettledUsageTTL exceeds the interval of a writer's reports. The objects of a dead writer are counted from their headers.
@@ -19,21 +19,21 @@ type unsettledUsage struct {
 }
 
 type writerUsage struct {
-	counters   []metadata.UsageCounter
+	sums       []protocol.UnsettledUsage
 	receivedAt time.Time
 }
 
-func (u *unsettledUsage) replaceCounters(writer cluster.ProcessID, counters []metadata.UsageCounter) {
+func (u *unsettledUsage) replaceCounters(writer cluster.ProcessID, sums []protocol.UnsettledUsage) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.writers == nil {
 		u.writers = map[cluster.ProcessID]writerUsage{}
 	}
-	u.writers[writer] = writerUsage{counters, time.Now()}
+	u.writers[writer] = writerUsage{sums, time.Now()}
 }
 
-// ListUnsettledUsage returns the sums of the acknowledged objects that the committed counters lack.
-func (r *Recorder) ListUnsettledUsage() (counters []metadata.UsageCounter) {
+// ListUnsettledUsage returns the sums of the writers' last reports. The committed counters may have some of them by now.
+func (r *Recorder) ListUnsettledUsage() (sums []protocol.UnsettledUsage) {
 	u := &r.unsettled
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -41,7 +41,7 @@ func (r *Recorder) ListUnsettledUsage() (counters []metadata.UsageCounter) {
 		return time.Since(usage.receivedAt) > unsettledUsageTTL
 	})
 	for _, usage := range u.writers {
-		counters = append(counters, usage.counters...)
+		sums = append(sums, usage.sums...)
 	}
-	return counters
+	return sums
 }

@@ -25,6 +25,7 @@
 //	T tenant              metadata.Tenant
 //	K access key          metadata.Credential
 //	C gen. expiry tenant  metadata.Usage of one generation of counters
+//	Z needle              metadata.UsageCounter of a deleted object that no report has settled
 //	q                     UsageStatus
 //	G                     metadata.ClusterUsage
 //	U volume              UnsettledVolume
@@ -79,6 +80,8 @@ const (
 	prefixUsageCounter = 'C'
 	prefixUsageStatus  = 'q'
 	prefixClusterUsage = 'G'
+
+	prefixUnsettledDelete = 'Z'
 
 	prefixRegisterLog = 'Y'
 )

@@ -85,6 +85,7 @@ var RecordTypes = map[string]reflect.Type{
 	"RegisterLayout":  reflect.TypeFor[metadata.RegisterLayout](),
 	"Tenant":          reflect.TypeFor[metadata.Tenant](),
 	"UndecidedNeedle": reflect.TypeFor[metadata.UnacknowledgedNeedle](),
+	"UnsettledDelete": reflect.TypeFor[metadata.UsageCounter](),
 	"UnsettledVolume": reflect.TypeFor[UnsettledVolume](),
 	"UsageStatus":     reflect.TypeFor[UsageStatus](),
 	"Volume":          reflect.TypeFor[Volume](),

@@ -47,6 +47,7 @@ func (v *Volume) describeUnsettled(site cluster.Site) (record UnsettledVolume) {
 
 // indexUnsettledVolume takes the arguments of putVolume.
 func (t *transaction) indexUnsettledVolume(previous, volume *Volume) {
+	t.dropSettledDeletes(previous, volume)
 	site, key := t.meta.Incarnation.GetSite(), makeKey(prefixUnsettledVolume, uint64(volume.Volume.ID))
 	switch record := volume.describeUnsettled(site); record {
 	case previous.describeUnsettled(site):

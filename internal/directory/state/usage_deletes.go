@@ -40,7 +40,9 @@ func (t *transaction) countDeletes(records []metadata.DeleteRecord) {
 		status.Deletes = DeleteSample{TimeUnix: t.nowUnix}
 	}
 	before := status.Deletes.estimateUncertainty()
-	for _, id := range t.selectFirstDeletes(ids, &status.Deletes) {
+	ids = t.selectFirstDeletes(ids, &status.Deletes)
+	t.recordUnsettledDeletes(ids)
+	for _, id := range ids {
 		if current.AddObject(id.Tenant, id.ExpiresUnix, id.Size, -1); status.isRecounted(id.Needle) {
 			recounted.AddObject(id.Tenant, id.ExpiresUnix, id.Size, -1)
 		}

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -42,16 +40,6 @@ type RecountUsage struct {
 	IsVolumeEnd bool `cbor:"IsVolumeEnd"`
 }
 
-// hasUnsettledTombstones reports whether a later report may add a deleted object from start on. Its delete has changed only
-// the old generation, so the recount must read that needle after the report.
-func hasUnsettledTombstones(volume *Volume, tombstones *roaring.Bitmap, start cluster.Sequence) bool {
-	end := cluster.FirstUploadFence
-	if volume.Sealed {
-		end = volume.FinalLength
-	}
-	return volume.TracksOutcomes && start < end && tombstones.IntersectsWithInterval(uint64(start), uint64(end))
-}
-
 func (c RecountUsage) applyTo(t *transaction) error {
 	status := t.getUsageStatus()
 	if !status.IsRecounting || status.Generation != c.Generation || status.RecountCursor != c.Cursor {
@@ -74,12 +62,13 @@ func (c RecountUsage) applyTo(t *transaction) error {
 	}
 	t.addToCounters(status.Generation+1, counters.ListCounters())
 	// A report since the page was read leaves further needles to the next page.
-	volume := t.getVolume(c.End.Volume)
-	awaitsReport := t.meta.ClusterVersion >= cluster.Version5 && volume != nil && hasUnsettledTombstones(volume, tombstones, c.End.Sequence)
-	if c.IsVolumeEnd && !awaitsReport && (volume == nil || volume.SettledCount <= c.End.Sequence) {
+	if volume := t.getVolume(c.End.Volume); c.IsVolumeEnd && (volume == nil || volume.SettledCount <= c.End.Sequence) {
 		status.RecountCursor = cluster.NeedleKey{Volume: c.End.Volume + 1}
 		// A later report may add an object whose delete the recount has passed.
-		status.Uncertainty.ObjectCount += int64(tombstones.CardinalityInRange(uint64(c.End.Sequence), uint64(cluster.FirstUploadFence)))
+		t.addToCounters(status.Generation+1, t.listUnsettledDeletes(c.End))
+		if t.meta.ClusterVersion < cluster.Version5 || c.End.Volume.GetIncarnation() != t.meta.Incarnation { // such deletes may have no record
+			status.Uncertainty.ObjectCount += int64(tombstones.CardinalityInRange(uint64(c.End.Sequence), uint64(cluster.FirstUploadFence)))
+		}
 	}
 	t.putUsageStatus(status)
 	return nil

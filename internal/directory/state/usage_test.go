@@ -117,3 +117,24 @@ func TestRecountSkipsObjectsThatWereDeletedBeforeTheirReport(t *testing.T) {
 	machine.MustApply(state.RecountUsage{Cursor: requireObjectCount(t, machine, 1).RecountCursor})
 	require.False(t, requireObjectCount(t, machine, 1).IsRecounting)
 }
+
+// A writer's reports lag behind its deletes, so each page finds a tombstone beyond the settled count.
+func TestRecountEndsWhileUnsettledObjectsAreDeleted(t *testing.T) {
+	machine, _ := statetest.NewPair(t)
+	machine.MustApply(state.InitializeUsage{})
+	volume := machine.MustApply(state.CreateVolume{}).Volume
+	firstReport, _ := newUsageReport(volume, 2)
+	lastReport, ids := newUsageReport(volume, 7)
+	machine.MustApply(newObjectDeletes(ids[1], ids[2]))
+	machine.MustApply(state.BeginRecount{})
+	machine.MustApply(newObjectDeletes(ids[2], ids[3]))
+	machine.MustApply(firstReport)
+	machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume, Sequence: 7}})) // a tus chunk
+	machine.MustApply(state.RecountUsage{IDs: objectid.AppendUnsigned(nil, ids[:2]...), End: ids[2].Needle, IsVolumeEnd: true})
+	machine.MustApply(newObjectDeletes(ids[4]))
+	machine.MustApply(state.RecountUsage{Cursor: cluster.NeedleKey{Volume: volume + 1}})
+	machine.MustApply(lastReport)
+	status := requireObjectCount(t, machine, 3)
+	require.False(t, status.IsRecounting)
+	require.Zero(t, status.Uncertainty)
+}

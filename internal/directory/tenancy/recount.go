@@ -38,9 +38,7 @@ func (m Meter) runRecounts(ctx context.Context) {
 		switch {
 		case err == nil && status.IsRecounting:
 			if err = m.recountPage(ctx, status); err == nil {
-				if next, _, _ := m.readStatus(); next.RecountCursor != status.RecountCursor { // otherwise it awaits a writer's report
-					pause = recountPagePause
-				}
+				pause = recountPagePause
 			} else if ctx.Err() == nil {
 				warnings.Do(func() { m.Logger.Warn("cannot recount the usage", "cursor", status.RecountCursor, "error", err) })
 			}
@@ -70,13 +68,18 @@ func (m Meter) recountPage(ctx context.Context, status state.UsageStatus) error 
 	return err
 }
 
+// getRecountLimit returns the first needle that a recount leaves to the writer's reports.
+func getRecountLimit(volume *state.Volume, meta state.Meta) cluster.Sequence {
+	if volume.TracksOutcomes && !volume.MayLackReports(meta) || !volume.Sealed && volume.SettledCount > 0 {
+		return volume.SettledCount
+	}
+	return cluster.FirstUploadFence
+}
+
 func (m Meter) readPage(ctx context.Context, volume *state.Volume, command *state.RecountUsage) error {
-	start, limit := cluster.Sequence(0), cluster.FirstUploadFence
+	start, limit := cluster.Sequence(0), getRecountLimit(volume, m.State.GetMeta())
 	if volume.Volume.ID == command.Cursor.Volume {
 		start = command.Cursor.Sequence
-	}
-	if volume.TracksOutcomes && !volume.MayLackReports(m.State.GetMeta()) || !volume.Sealed && volume.SettledCount > 0 {
-		limit = volume.SettledCount
 	}
 	ids, next, err := m.ListObjects(ctx, volume, start)
 	command.IDs = objectid.AppendUnsigned(nil, slices.DeleteFunc(ids, func(id objectid.ID) bool { return id.Needle.Sequence >= limit })...)

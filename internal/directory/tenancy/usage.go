@@ -43,7 +43,7 @@ type Meter struct {
 	// ScanGarbage visits the objects whose names are gone, and which the name table has yet to delete.
 	ScanGarbage func(context.Context, func(objectid.ID)) error
 	// ListUnsettledUsage and ListObjects are those of outcomes.Recorder.
-	ListUnsettledUsage func() []metadata.UsageCounter
+	ListUnsettledUsage func() []protocol.UnsettledUsage
 	ListObjects        func(context.Context, *state.Volume, cluster.Sequence) (ids []objectid.ID, next cluster.Sequence, _ error)
 	Logger             *slog.Logger
 }
@@ -111,10 +111,9 @@ func (m Meter) sumCounters(ctx context.Context, peer metadata.SiteUsage, isPeerS
 			sums[key] = sums[key].Add(usage)
 		}
 	}
-	err = m.State.View(func(view state.View) error { return view.ScanUsageCounters(status.Generation, addCounter) })
-	for _, counter := range m.ListUnsettledUsage() {
-		addCounter(counter.Key, counter.Usage)
-	}
+	err = m.State.View(func(view state.View) error {
+		return errors.Join(view.ScanUsageCounters(status.Generation, addCounter), m.scanUnsettledUsage(view, addCounter))
+	})
 	var total metadata.Usage
 	for _, usage := range sums {
 		total = total.Add(usage)
@@ -135,6 +134,26 @@ func (m Meter) sumCounters(ctx context.Context, peer metadata.SiteUsage, isPeerS
 		command = nil
 	}
 	return command, err
+}
+
+// scanUnsettledUsage skips the sums of objects that the directory counts from their headers, as after a writer's pause or a rebuild.
+func (m Meter) scanUnsettledUsage(view state.View, visit func(metadata.UsageKey, metadata.Usage)) error {
+	meta, err := view.GetMeta()
+	if err != nil {
+		return err
+	}
+	for _, sum := range m.ListUnsettledUsage() {
+		volume, err := view.GetVolume(sum.Start.Volume)
+		if err != nil {
+			return err
+		}
+		if volume != nil && getRecountLimit(volume, meta) <= sum.Start.Sequence {
+			for _, counter := range sum.Counters {
+				visit(counter.Key, counter.Usage)
+			}
+		}
+	}
+	return nil
 }
 
 func isNegligible(uncertainty, usage metadata.Usage) bool {

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // unreportedUsage has the acknowledged objects of one volume that the directory may not have counted.
@@ -41,14 +43,18 @@ func (t usageTable) listRanges(volume cluster.VolumeID, end cluster.Sequence) []
 }
 
 // sumUnsentObjects covers the objects that are in no range.
-func (t usageTable) sumUnsentObjects() []metadata.UsageCounter {
-	counters := metadata.UsageCounters{}
-	for _, usage := range t {
-		for _, id := range usage.objects {
+func (t usageTable) sumUnsentObjects() (sums []protocol.UnsettledUsage) {
+	for _, volume := range slices.Sorted(maps.Keys(t)) {
+		start, counters := cluster.FirstUploadFence, metadata.UsageCounters{}
+		for _, id := range t[volume].objects {
+			start = min(start, id.Needle.Sequence)
 			counters.AddObject(id.Tenant, id.ExpiresUnix, id.Size, 1)
 		}
+		if len(counters) > 0 {
+			sums = append(sums, protocol.UnsettledUsage{Start: cluster.NeedleKey{Volume: volume, Sequence: start}, Counters: counters.ListCounters()})
+		}
 	}
-	return counters.ListCounters()
+	return sums
 }
 
 // GetUnreportedBytes returns the size of the tenant's acknowledged objects that the directory has not heard of.

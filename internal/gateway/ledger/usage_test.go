@@ -29,7 +29,7 @@ func TestUsageBehindAnUnfinishedUploadIsReported(t *testing.T) {
 	f.reportErr = nil
 	f.sendOneReport()
 	expected := []metadata.UsageCounter{{Key: metadata.UsageKey{Tenant: tenant}, Usage: metadata.Usage{ObjectCount: 1, ByteCount: size}}}
-	require.Equal(t, expected, last.UnsettledUsage)
+	require.Equal(t, []protocol.UnsettledUsage{{Start: id.Needle, Counters: expected}}, last.UnsettledUsage)
 	require.Empty(t, last.Counts[0].Usage)
 	require.Zero(t, f.GetUnreportedBytes(tenant))
 

@@ -84,6 +84,9 @@ func (u *Upload) skipRecordedBytes(ctx context.Context, received io.Reader) erro
 // storeChunk stores the bytes from the upload's offset to end. It deletes the chunk unless that extends the recorded chain.
 func (u *Upload) storeChunk(ctx context.Context, received io.Reader, end int64) error {
 	previous, size, token := u.LastChunk, end-u.Offset, rand.Uint64()|1
+	if err := u.verifyAccess(); err != nil {
+		return err
+	}
 	if err := u.announceChunk(ctx, token); err != nil || u.ObjectID != "" {
 		return err
 	}

@@ -86,7 +86,7 @@ type Upload struct {
 	ID string
 	// Object is set once the upload is complete.
 	Object *objectid.ID
-	// CheckAccess, unless nil, may refuse the completion after the last byte.
+	// CheckAccess, unless nil, may refuse a chunk or the completion after its last byte.
 	CheckAccess func() error
 
 	objects  *objects.Service
@@ -247,6 +247,13 @@ func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Co
 	return upload.FillIdempotencyRecord(proposal, content)
 }
 
+func (u *Upload) verifyAccess() error {
+	if u.CheckAccess == nil {
+		return nil
+	}
+	return u.CheckAccess()
+}
+
 // recordOutcome must follow storeObject. isRecorded means that the upload's state has its result.
 func (u *Upload) recordOutcome(isRecorded bool) {
 	u.stored.RecordOutcome(isRecorded)
@@ -284,10 +291,8 @@ func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reade
 		Body: io.MultiReader(received, rest), MediaType: u.MediaType, Headers: storedheaders.Fields(u.Headers), TTL: u.ObjectTTL,
 		IsAbandoned: renewer.isTerminated,
 		VerifyBody: func(uint32) error {
-			if u.CheckAccess != nil {
-				if err := u.CheckAccess(); err != nil {
-					return err
-				}
+			if err := u.verifyAccess(); err != nil {
+				return err
 			}
 			return renewer.renewLease(true)
 		},
