@@ -13,8 +13,14 @@ func (s *Service) IsPrivate(tenant metadata.Tenant) bool {
 	return s.Config.RequireSignedURLs || tenant.IsPrivate()
 }
 
-// GetMaxAge returns how long a cache may serve the tenant's objects.
+// GetMaxAge returns how long a cache may serve the tenant's objects. That is zero while its setting is unknown.
 func (s *Service) GetMaxAge(tenant metadata.Tenant) time.Duration {
+	if tenant.ID == cluster.DefaultTenant { // the only one that is served before the first sync
+		if s.Tenants.AwaitFirstSync() != nil {
+			return 0
+		}
+		tenant, _ = s.Tenants.GetTenant(tenant.ID) // never fails for this tenant
+	}
 	if maxAge, isSet := tenant.GetMaxAge(); isSet {
 		return maxAge
 	}

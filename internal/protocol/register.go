@@ -71,6 +71,8 @@ type RegisterHolders struct {
 	// RefillSources may have changes from before RestartUnix that Quorums lack, because a holder has restarted.
 	RefillSources []RegisterHolder `cbor:"RefillSources,omitempty"`
 	RestartUnix   int64            `cbor:"RestartUnix,omitempty"`
+	// RedatedUnix, unless zero, replaces a LossUnix or RestartUnix that is more than metadata.MaxEpochLead ahead.
+	RedatedUnix int64 `cbor:"RedatedUnix,omitempty"`
 }
 
 // RegisterQuorum is any Size of Holders.

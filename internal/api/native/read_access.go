@@ -25,9 +25,12 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 			return id, []byte("no-store"), nil
 		}
 	}
+	if err != nil {
+		return id, nil, err
+	}
 	maxAge, sharedMaxAge := g.GetMaxAge(tenant), g.Config.PurgedCacheMaxAge.Get()
 	var lifetime time.Duration
-	if err == nil && id.ExpiresUnix != 0 {
+	if id.ExpiresUnix != 0 {
 		lifetime, err = g.Objects.ExpiryClock.GetRemainingLifetime(id)
 		maxAge, sharedMaxAge = min(maxAge, lifetime), min(sharedMaxAge, lifetime)
 	}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 )
@@ -33,7 +34,13 @@ type RegisterMember struct {
 	IsLost bool `cbor:"9,keyasint,omitempty"`
 	// UnverifiedEpoch is set once the node has restarted. It is the first epoch whose values the member had not transferred.
 	UnverifiedEpoch uint64 `cbor:"10,keyasint,omitempty" since:"4"`
+	// RedatedUnixMilli is a later leader's time, if that found EndEpoch more than MaxEpochLead ahead of its clock.
+	RedatedUnixMilli uint64 `cbor:"11,keyasint,omitempty" since:"5"`
 }
+
+// MaxEpochLead bounds how far an epoch may be ahead of the clock, and still be taken for a time. Epochs never decrease,
+// so one fast clock misdates all later ones.
+const MaxEpochLead = 24 * time.Hour
 
 // GetEpoch returns the current epoch.
 func (l *RegisterLayout) GetEpoch() uint64 { return l.Epochs[len(l.Epochs)-1] }

@@ -158,6 +158,8 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 			return nil, nil
 		}
 		next = recordRebuild(next, meta.CorrectBackdating(meta.RebuiltUnix), c.clock.GetWallTime())
+	} else if meta.ClusterVersion >= cluster.Version5 {
+		next = RedateMembers(next, c.clock.GetWallTime())
 	}
 	return c.layout, next
 }

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
@@ -65,6 +66,9 @@ type placement struct {
 	stable, changing []candidate
 	// siteLossUnix is when the site was rebuilt without any log, or zero.
 	siteLossUnix int64
+	// siteLossRedatedUnix is siteLossUnix by its member's RedatedUnixMilli, if that is set.
+	siteLossRedatedUnix int64
+	hasRedatedMember    bool
 	// departureEpoch is the result of findDepartureEpoch, and holdingEpoch is protocol.RegisterState.HoldingEpoch.
 	departureEpoch, holdingEpoch uint64
 }
@@ -72,8 +76,10 @@ type placement struct {
 func newPlacement(layout *metadata.RegisterLayout) *placement {
 	p := &placement{RegisterLayout: layout}
 	for index := range layout.Members {
+		p.hasRedatedMember = p.hasRedatedMember || layout.Members[index].RedatedUnixMilli != 0
 		if member := newCandidate(&layout.Members[index]); member.IsSiteLoss() {
 			p.siteLossUnix = time.UnixMilli(int64(member.EndEpoch)).Unix()
+			p.siteLossRedatedUnix = getRedatedUnix(member.RegisterMember)
 		} else if member.IsInEpoch(layout.Epochs[0]) && member.EndEpoch == 0 {
 			p.stable = append(p.stable, member)
 		} else {
@@ -133,7 +139,26 @@ func (p *placement) locateHolders(key protocol.RegisterKey) protocol.RegisterHol
 			holders.LossUnix, holders.IsSiteLoss = max(holders.LossUnix, getLatestUnix(lossUnixMilli)), false
 		}
 	}
+	holders.RedatedUnix = p.findRedatedUnix(sets[:last])
 	return holders
+}
+
+// findRedatedUnix returns a time after the site's loss, and each loss and restart in sets. It is zero if no member is redated.
+func (p *placement) findRedatedUnix(sets [][]*metadata.RegisterMember) int64 {
+	if !p.hasRedatedMember {
+		return 0
+	}
+	redatedUnix := p.siteLossRedatedUnix
+	for _, member := range slices.Concat(sets...) {
+		if member.IsLost || member.UnverifiedEpoch != 0 {
+			redatedUnix = max(redatedUnix, getRedatedUnix(member))
+		}
+	}
+	return redatedUnix
+}
+
+func getRedatedUnix(member *metadata.RegisterMember) int64 {
+	return getLatestUnix(cmp.Or(member.RedatedUnixMilli, member.EndEpoch))
 }
 
 // getLatestUnix returns the latest time that a gateway's clock may have shown when an epoch began.

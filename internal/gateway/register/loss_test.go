@@ -110,9 +110,47 @@ func TestPriorLossIsUnknownUntilTheLayoutDatesARestart(t *testing.T) {
 			r := s.openRegister(0)
 			_, err := r.ReadValue(t.Context())
 			require.NoError(t, err)
-			_, err = r.GetPriorLossUnix()
+			_, err = r.GetPriorLossUnix(time.Now())
 			require.Equal(t, expected, err)
 			s.nodes["2"].isSilent.Store(true)
 		}
+	})
+}
+
+func TestLossDatedByAFastClockIsNotIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, usedUnix := newSite(t, 0), time.Now().Unix()
+		s.settleLayout()
+		fastLayout := *s.layout.Load()
+		fastLayout.Revision = uint64(time.Now().AddDate(1, 0, 0).UnixMilli())
+		s.layout.Store(&fastLayout)
+		loseLogs := func() {
+			for _, name := range []string{"0", "1", "2"} {
+				s.startNode(name, vfs.NewMemory())
+			}
+			s.settleLayout()
+		}
+		redateLosses := func() {
+			s.layout.Store(registerlayout.RedateMembers(s.layout.Load(), time.Now()))
+			s.settleLayout()
+			time.Sleep(time.Hour)
+		}
+		loseLogs()
+		require.ErrorIs(t, s.openRegister(0).CheckLoss(usedUnix, time.Now()), ErrMayBeLost)
+
+		redateLosses()
+		r, laterUseUnix := s.openRegister(0), time.Now().Unix()
+		priorLossUnix, err := r.GetPriorLossUnix(time.Now())
+		require.NoError(t, err)
+		require.ErrorIs(t, r.CheckLoss(usedUnix, time.Now()), ErrMayBeLost)
+		require.NoError(t, r.CheckLoss(laterUseUnix, time.Now()))
+		require.NoError(t, r.CheckLoss(priorLossUnix, time.Now()))
+		require.Same(t, s.layout.Load(), registerlayout.RedateMembers(s.layout.Load(), time.Now()))
+
+		time.Sleep(time.Hour)
+		loseLogs()
+		redateLosses()
+		require.ErrorIs(t, s.openRegister(0).CheckLoss(laterUseUnix, time.Now()), ErrMayBeLost)
+		require.ErrorIs(t, s.openRegister(0).CheckLoss(priorLossUnix, time.Now()), ErrMayBeLost)
 	})
 }

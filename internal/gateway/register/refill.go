@@ -57,11 +57,11 @@ type unverifiedRestart struct {
 	reportedAt   time.Time
 }
 
-func (u unverifiedRestart) getUnix(now time.Time) int64 {
+func (u unverifiedRestart) getReportedUnix(now time.Time) int64 {
 	if u.reportedAt.IsZero() {
-		return u.recordedUnix
+		return 0
 	}
-	return max(u.recordedUnix, now.Add(protocol.ClockTolerance-time.Since(u.reportedAt)).Unix())
+	return now.Add(protocol.ClockTolerance - time.Since(u.reportedAt)).Unix()
 }
 
 func haveAllAnswered(holders []protocol.RegisterHolder, answers []answer) bool {

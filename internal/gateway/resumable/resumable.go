@@ -119,7 +119,7 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 		return nil, err
 	}
 	createState := func([]byte, bool) (_ []byte, err error) {
-		u.PriorLossUnix, err = u.register.GetPriorLossUnix()
+		u.PriorLossUnix, err = u.register.GetPriorLossUnix(u.openedAt)
 		return objects.EncodeRecord(u.State), err
 	}
 	if _, err = u.register.UpdateValue(ctx, createState); err == nil && u.Length == 0 {

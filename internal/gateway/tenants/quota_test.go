@@ -20,3 +20,17 @@ func TestQuotaIsUnknownBeforeTheFirstSync(t *testing.T) {
 		require.NoError(t, f.CheckQuota(cluster.DefaultTenant, 1))
 	})
 }
+
+func TestDefaultTenantsSettingsAreUnknownBeforeTheFirstSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		require.ErrorIs(t, f.AwaitFirstSync(), ErrNoLease)
+		f.RecordClusterVersion(cluster.Version4 - 1)
+		require.NoError(t, f.AwaitFirstSync())
+		f.RecordClusterVersion(cluster.Version4)
+		require.ErrorIs(t, f.AwaitFirstSync(), ErrNoLease)
+		f.own.records.Store(newRecords(0))
+		time.Sleep(time.Minute)
+		require.NoError(t, f.AwaitFirstSync())
+	})
+}

@@ -59,8 +59,10 @@ type Registry struct {
 	// bindsURLsToKeys is set before the lease that authenticates a key, once every gateway verifies such URLs.
 	bindsURLsToKeys atomic.Bool
 	// isPolling is set once the directories are known to serve protocol.SyncTenancy.
-	isPolling              atomic.Bool
-	isSyncRequested        atomic.Bool
+	isPolling       atomic.Bool
+	isSyncRequested atomic.Bool
+	// predatesTenants is set while heartbeats have a cluster version without tenants.
+	predatesTenants        atomic.Bool
 	syncSignal, saveSignal wakeup.Signal
 	// mergeMutex orders the changes of records and keys, and fileMutex the writes of the file.
 	mergeMutex, fileMutex sync.Mutex
@@ -84,6 +86,7 @@ func Open(options Options) *Registry {
 
 // RecordClusterVersion takes that of a heartbeat.
 func (r *Registry) RecordClusterVersion(version cluster.Version) {
+	r.predatesTenants.Store(version < cluster.Version4)
 	if version >= cluster.Version4 && !r.isPolling.Swap(true) {
 		r.syncSignal.Notify()
 	}
@@ -151,6 +154,14 @@ func (r *Registry) mergeRecords(records metadata.TenancyRecords) (isChanged bool
 	r.records.Store(merged)
 	r.keys.Replace(tokens, nil)
 	return true
+}
+
+// AwaitFirstSync returns ErrNoLease if the default tenant's settings are still unknown after waitTimeout.
+func (r *Registry) AwaitFirstSync() (err error) {
+	if r.leaseEnd.Load() == nil && !r.predatesTenants.Load() {
+		_, err = r.lookUp(func() bool { return true })
+	}
+	return err
 }
 
 func (r *Registry) hasLease() bool {

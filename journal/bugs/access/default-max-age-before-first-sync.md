@@ -1,0 +1,9 @@
+# A gateway ignores the default tenant's `--max-age` before its first sync
+
+Status: fixed
+
+- **Found by:** a model testing tenants and access, from the code. A new gateway sent `gateway.max_age` although the tenant had a shorter lifetime.
+- **Cause:** the default tenant needs no lease, so an unknown setting counted as unset.
+- **Fix:** such a read requests the first sync and waits for it. If that fails, the response has `max-age=0`.
+- **Cost:** a read before the first sync waits up to 1.5 s.
+- **Test:** `TestFirstReadHasTheMaxAgeOfTheDefaultTenant`, `TestDefaultTenantsSettingsAreUnknownBeforeTheFirstSync`.
