@@ -336,6 +336,7 @@ paths:
             Upload-Expires: {required: true, schema: {type: string}}
             Haystore-Object-Id: {description: Set once the upload is complete., schema: {type: string}}
             Haystore-Completion: {description: Changes every second while a gateway completes the upload., schema: {type: string}}
+        "403": {description: The key that created the upload is revoked.}
         "404": {description: "The upload is unknown, expired or terminated."}
         "410": {description: The upload's object has expired.}
         "412": {description: Tus-Resumable is missing or has another version.}

@@ -30,4 +30,9 @@ func checkOverwriteAtTheQuota(t *testing.T, f *tenantFixture) {
 	require.ErrorContains(t, putObject("key", 106), "QuotaExceeded")
 	require.ErrorContains(t, putObject("other", 10), "QuotaExceeded")
 	require.NoError(t, putObject("key", 10))
+
+	uploader := runAdminJSON[admin.KeyChange](f, "key", "create", "full", "--scopes", "upload")
+	f.waitForStatus(http.StatusForbidden, uploader.Secret, http.MethodPost, "/v1/objects", "123456")
+	client = f.newS3Client(uploader)
+	require.ErrorContains(t, putObject("key", 9), "QuotaExceeded", "the error must not depend on the stored size")
 }

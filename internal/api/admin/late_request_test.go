@@ -67,3 +67,23 @@ func TestAbandonedChangeIsNotExecuted(t *testing.T) {
 	require.Contains(t, sendChange(http.MethodDelete, "/nodes/a-1/drain"), "not executed")
 	require.Contains(t, sendChange(http.MethodPut, resyncLimitsPath), "not executed")
 }
+
+func TestClientSendsTheRevisionThatItHasRead(t *testing.T) {
+	handler := newNodeHandler(rpctest.NewCluster(t), func(_ cluster.Site, server *rpc.Server) {
+		rpc.Handle(server, protocol.ListTenants, func(context.Context, protocol.Empty) (protocol.ListTenantsResponse, error) {
+			return protocol.ListTenantsResponse{Tenants: []metadata.Tenant{{Name: "chat", Visibility: metadata.Setting[metadata.Visibility]{Revision: 42}}}}, nil
+		})
+	})
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPatch {
+			handler.ServeHTTP(response, request)
+		} else if request.URL.RawQuery == "revision=42" {
+			_, _ = response.Write([]byte("{}"))
+		} else {
+			response.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	defer server.Close()
+	_, err := newTestClient(server.URL).UpdateTenant(t.Context(), cluster.SiteA, "chat", protocol.TenantSettings{})
+	require.NoError(t, err)
+}

@@ -21,7 +21,7 @@ const (
 var mistypedToken = regexp.MustCompile(`^["'` + "`" + `<\[].*["'` + "`" + `>\]]$|^(?i:\w*(token|secret)s?[=:])|[,;]$|^[^,;]{16,}[,;][^,;]{16}`)
 
 // attributePattern matches a word that belongs after a token, even if its key is misspelled, as in "scope=read".
-var attributePattern = regexp.MustCompile(`^(?i:name|tenant|scope|priorit|rate)\pL{0,3}[=:]`)
+var attributePattern = regexp.MustCompile(`^(?i:name|tenant|scope|priorit|rate)\pL{0,3}([=:]|$)`)
 
 // ParseTokenFile returns the tokens in a file of lines "TOKEN [name=NAME] [tenant=NAME] [scopes=A,B] [priority=batch] [rate=N]".
 // Blank lines and comments that start with "#" are ignored. With an error, which never quotes a line,

@@ -50,7 +50,7 @@ func TestTokenAttributes(t *testing.T) {
 
 func TestAttributeAtTheStartOfALineIsNoToken(t *testing.T) {
 	intact, wrapped := GenerateToken(), GenerateToken()
-	for _, line := range []string{"scopes=upload,read", " name=thumbnail-resizer rate=5", "\tTenant=photo-library", "scope=upload,delete", "rate=1000000.000000", "priority=batch"} {
+	for _, line := range []string{"scopes=upload,read", " name=thumbnail-resizer rate=5", "\tTenant=photo-library", "scope=upload,delete", "rate=1000000.000000", "priority=batch", "scopes read"} {
 		tokens, err := ParseTokenFile([]byte(intact + "\n" + wrapped + "\n" + line))
 		require.ErrorContains(t, err, "line 3: it starts with an attribute")
 		require.Equal(t, []Token{newToken(intact)}, tokens, "the wrapped line must not leave its token every scope")

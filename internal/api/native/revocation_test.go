@@ -112,6 +112,7 @@ func TestRevocationEndsResumableUploads(t *testing.T) {
 	idle, signed := createUpload(signedurl.UploadsPath), createUpload(f.signWithKey("/v1/upload-urls?max_size=2"))
 	open := f.beginPatch(createUpload(signedurl.UploadsPath), 0, 2, "").sendText("1")
 	f.setKeyRevoked(true)
+	require.Equal(t, http.StatusForbidden, f.sendTusRequest(http.MethodHead, idle).status)
 	f.sendLastPatch(idle).requireError(t, http.StatusForbidden, "forbidden")
 	f.sendLastPatch(signed).requireError(t, http.StatusForbidden, "forbidden")
 	open.sendText("2").readResponse().requireError(t, http.StatusForbidden, "forbidden")

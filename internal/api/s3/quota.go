@@ -3,6 +3,7 @@ package s3
 import (
 	"errors"
 
+	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/tenants"
 )
@@ -11,6 +12,9 @@ import (
 func (r *request) checkQuota(size int64) error {
 	refusal := r.server.Tenants.CheckQuota(r.credential.TenantID, size)
 	if !errors.Is(refusal, tenants.ErrQuotaExceeded) || r.hasParameter("uploadId") { // a part counts beside the old object
+		return refusal
+	}
+	if !r.credential.Permits(auth.ScopeDelete) { // it cannot replace an object, and must not learn that object's size
 		return refusal
 	}
 	replaced, err := r.loadObject()
