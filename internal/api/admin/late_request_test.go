@@ -75,11 +75,12 @@ func TestClientSendsTheRevisionThatItHasRead(t *testing.T) {
 		})
 	})
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodPatch {
+		switch {
+		case request.Method != http.MethodPatch:
 			handler.ServeHTTP(response, request)
-		} else if request.URL.RawQuery == "revision=42" {
+		case request.URL.RawQuery == "revision=42":
 			_, _ = response.Write([]byte("{}"))
-		} else {
+		default:
 			response.WriteHeader(http.StatusBadRequest)
 		}
 	}))
