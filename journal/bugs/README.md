@@ -36,6 +36,7 @@ Models found, fixed and checked all of these.
 - [A signed path or key takes a second object after two holders return with old logs](access/two-old-register-logs-reuse-path.md)
 - [`erased` ignores the object that a repeated S3 write replaced](deletes/s3-erased-despite-repeated-put.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
+- [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
 - [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
 - [Each site can be substituted from the other during a cut](operations/each-site-substitutes-the-other.md)
@@ -66,14 +67,19 @@ Models found, fixed and checked all of these.
 ## Fixed
 
 - [A command ignores the selected tenant, and the object becomes public](access/cli-ignores-selected-tenant.md)
+- [A gateway ignores the default tenant's `--max-age` before its first sync](access/default-max-age-before-first-sync.md)
 - [Direct reads evade a key's rate and priority](access/direct-reads-bypass-key-rate.md)
 - [A quota does not hold while one directory is down](access/directory-outage-suspends-quota.md)
 - [`erasure-status` names another tenant's object as a possible duplicate](access/erasure-names-other-tenants-object.md)
 - [An abandoned request makes a private tenant public again](access/late-tenant-change-undoes-private.md)
 - [`/metrics` names private tenants without a token](access/metrics-name-private-tenants.md)
+- [A loss of register logs that is dated over a day ahead is ignored](access/misdated-register-loss-is-ignored.md)
+- [An open tus request stores data after its key's revocation](access/open-tus-request-outlives-revocation.md)
 - [A revocation that only one site has exits with 0](access/partial-revocation-exits-zero.md)
+- [At the quota, a key that can only upload learns the size of an S3 object](access/quota-error-reveals-object-size.md)
 - [A quota refuses writes that do not raise the usage](access/quota-refuses-smaller-overwrite.md)
 - [A recount counts deleted objects, and says that it is accurate](access/recount-counts-deleted-objects.md)
+- [A recount never ends while a client makes tus uploads](access/recount-never-ends-under-tus-uploads.md)
 - [`recover --deleted-by` recovers another tenant's deletes](access/recover-selects-other-tenant.md)
 - [A restore resets every quota](access/restore-resets-quota.md)
 - [A revocation succeeds while a replaced site is unfenced](access/revocation-before-fence-gives-no-warning.md)
@@ -85,6 +91,7 @@ Models found, fixed and checked all of these.
 - [A signed path stores headers that nobody signed](access/signed-path-accepts-unsigned-headers.md)
 - [One slow upload suspends every tenant's usage and quota](access/slow-upload-hides-usage.md)
 - [An attribute at the start of a token file's line is a token with all scopes](access/token-file-takes-attribute-as-token.md)
+- [Objects behind a slow upload count twice after a gateway's pause or a rebuild](access/unsettled-usage-counts-twice.md)
 - [Behind a balancer, the Go client kept reading from the other site](balancers/client-keeps-holders-of-other-site.md)
 - [Behind HAProxy, nobody could delete at a full site, or take an object down during a cut](balancers/haproxy-full-site-refuses-deletes.md)
 - [Behind HAProxy, a refused upload consumed the next request](balancers/haproxy-refused-put-blocks-connection.md)
@@ -110,6 +117,9 @@ Models found, fixed and checked all of these.
 - [`admin erase` of a large object destroyed the trash of version 1 volumes](deletes/erase-purges-version-1-trash.md)
 - [`admin erase` exited with 0 but skipped the parts while a holder was stopped](deletes/erase-skips-parts-of-silent-store.md)
 - [`admin erase --wait` did not end beside thousands of other deleted objects](deletes/erase-times-out-on-other-trash.md)
+- [`erase` purged nothing for an S3 key that was written hundreds of times with the same content](deletes/erase-times-out-on-repeated-puts.md)
+- [`erase --wait` could not purge the abandoned parts of a failed first attempt](deletes/erase-waits-for-abandoned-parts.md)
+- [`erase --wait` waited for `trash_retention` after the directory had discarded a duplicate](deletes/erase-waits-for-discarded-duplicate.md)
 - [`erased` was reported while parity encoded a hedged duplicate](deletes/erased-despite-duplicate-in-parity.md)
 - [`erased` ignored a failed attempt from before a rebuild](deletes/erased-despite-failed-upload-before-rebuild.md)
 - [`erased` ignored a torn append in a volume with a provisional length](deletes/erased-despite-provisional-torn-append.md)
@@ -118,10 +128,10 @@ Models found, fixed and checked all of these.
 - [The feed answered 410 in a site that was only late](deletes/feed-gap-after-election-in-cut.md)
 - [The feed skipped a replayed delete without a 410](deletes/feed-omits-replayed-delete.md)
 - [A replaced site served deleted objects for 40 s after its fence](deletes/fenced-site-serves-deleted.md)
+- [A takedown or `erase` of an original ended the trash of its recovered object](deletes/original-ends-trash-of-recovered.md)
 - [After a restore, a new consumer of the feed always got 410](deletes/restored-feed-refuses-new-consumer.md)
 - [`HaystoreScrubStalled` fires on a new node, and the name table's alert is silent while all its members are stopped](directory/alerts-misread-new-or-stopped-processes.md)
 - [A store in a crash loop is never repaired, and fires no alert](directory/crash-loop-is-never-repaired.md)
-- [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [After an election, the audit passes with both replicas on one machine](directory/election-hides-shared-machine.md)
 - [A new leader takes flash disks for hard disks](directory/election-moves-images-off-flash.md)
 - [Before cluster version 4 is committed, `drain --force` is not forced](directory/forced-drain-is-unforced-before-commit.md)
