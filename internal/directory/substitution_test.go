@@ -151,3 +151,25 @@ func TestOnlyOneSiteIsSubstitutedDuringACut(t *testing.T) {
 		knownbug.ExpectFailure(t, "each-site-substitutes-the-other", func(t require.TestingT) { require.Error(t, err) })
 	})
 }
+
+func TestRebuiltSubstituteFetchesTheDeploymentRecords(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		a, _ := startCluster(t, newTestConfig(), 1, 2)
+		volume := a.nodes[0].writeVolume().ID
+		substitute := a.startStandby(cluster.SiteB)
+		a.substitutePeer(substitute)
+		mustCall(a, protocol.ConfirmUnreachable, cluster.SiteB)
+		time.Sleep(time.Minute) // the records of both sites become final and equal
+		substitute.stopDirectory()
+		substitute.bootstrapDirectory()
+		heartbeat := substitute.nodes[0].newHeartbeat()
+		heartbeat.PeerGeneration = new(cluster.SiteGeneration(0))
+		mustCall(substitute, protocol.Heartbeat, heartbeat)
+		substitute.awaitImport()
+		time.Sleep(settlingTime)
+		for _, warning := range substitute.getStatus().Warnings {
+			require.NotContains(t, warning.Text, "standby")
+		}
+		substitute.deleteRange(volume, 1, 2)
+	})
+}

@@ -12,8 +12,13 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// tenancySaveTimeout is below the timeout of an admin request.
-const tenancySaveTimeout = 3 * time.Second
+const (
+	// The sum of tenancySaveTimeout and peerTenancySaveTimeout is below the timeout of an admin request.
+	tenancySaveTimeout     = 3 * time.Second
+	peerTenancySaveTimeout = 1500 * time.Millisecond
+	// peerGatewayCount gateways of the other site are tried if none of this site saves a change.
+	peerGatewayCount = 3
+)
 
 func registerTenancyHandlers(d *Directory, server *rpc.Server) {
 	records := &tenancy.Records{State: d.state}
@@ -52,12 +57,33 @@ func (l *leader) saveTenancyOnGateway(ctx context.Context, records metadata.Tena
 	if len(gateways) == 0 { // the other site's gateways fetch the change
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, tenancySaveTimeout)
+	localCtx, cancel := context.WithTimeout(ctx, tenancySaveTimeout)
 	defer cancel()
-	if err := rpc.CallAny(ctx, l.options.Client, gateways, protocol.SaveTenancy, records); err != nil {
-		return errcode.Errorf(errcode.Unavailable, "the change is committed, but no gateway of site %s has saved it for a restore, so repeat it: %v", l.options.Endpoint.Site, err)
+	err := rpc.CallAny(localCtx, l.options.Client, gateways, protocol.SaveTenancy, records)
+	if err == nil {
+		return nil
+	}
+	if peerErr := l.saveTenancyOnPeerGateway(ctx, records); peerErr != nil {
+		return errcode.Errorf(errcode.Unavailable, "the change is committed, but no gateway has saved it for a restore, so repeat it, or after \"tenant create\" "+
+			"run \"tenant set --rotate-url-secret\": site %s: %v; other site: %v", l.options.Endpoint.Site, err, peerErr)
 	}
 	return nil
+}
+
+func (l *leader) saveTenancyOnPeerGateway(ctx context.Context, records metadata.TenancyRecords) error {
+	ctx, cancel := context.WithTimeout(ctx, peerTenancySaveTimeout)
+	defer cancel()
+	sample, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.SampleNodes, protocol.SampleNodesRequest{Count: peerGatewayCount})
+	if err != nil {
+		return err
+	}
+	var gateways []cluster.Endpoint
+	for _, node := range sample.Nodes {
+		if node.URL != "" {
+			gateways = append(gateways, node.Endpoint)
+		}
+	}
+	return rpc.CallAny(ctx, l.options.Client, gateways, protocol.SaveTenancy, records)
 }
 
 func runUsageMeter(l *leader) {

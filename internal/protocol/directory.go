@@ -20,7 +20,7 @@ var (
 	FollowRoutes    = NewDirectoryMethod[FollowRoutesRequest, FollowRoutesResponse]("FollowRoutes", AllowLocalNode|LongPoll)
 	LookupNeedle    = NewDirectoryMethod[cluster.NeedleKey, LookupNeedleResponse]("LookupNeedle", AllowAll)
 	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowAll)
-	SampleNodes     = NewDirectoryMethod[SampleNodesRequest, SampleNodesResponse]("SampleNodes", AllowNodes)
+	SampleNodes     = NewDirectoryMethod[SampleNodesRequest, SampleNodesResponse]("SampleNodes", AllowNodes|AllowRemoteDirectory)
 	RenewLease      = NewDirectoryMethod[RenewLeaseRequest, RenewLeaseResponse]("RenewLease", AllowNodes)
 	AwaitTombstones = NewDirectoryMethod[AwaitTombstonesRequest, AwaitTombstonesResponse]("AwaitTombstones", AllowNodes)
 )

@@ -58,12 +58,13 @@ func (c *Coordinator) exchangeWith(ctx context.Context, directory *rpc.Directory
 	return response.Deployments, c.mergeReport(ctx, response)
 }
 
-// syncDeployments calls the other site if their records differ, or if it may refuse this generation.
+// syncDeployments calls the other site if their records differ, if it may refuse this generation, or if this
+// generation's record is missing. The other site's peerDeployments may be those of a lost directory, so it may never call.
 func (c *Coordinator) syncDeployments(ctx context.Context) (err error) {
 	if c.State.CheckGeneration() != nil && !c.GetOwnDeployment().IsFenced {
 		return c.fenceOwnSite(ctx)
 	}
-	if !c.Link.GetStatus().IsUp() || !reflect.DeepEqual(c.getDeployments(), c.peerDeployments) {
+	if own := c.getDeployments(); !c.Link.GetStatus().IsUp() || c.isStandby(own) || !reflect.DeepEqual(own, c.peerDeployments) {
 		c.peerDeployments, err = c.exchangeWith(ctx, c.PeerDirectory)
 	}
 	return err

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** the leader answers a change once one of its gateways has synced it to its file. The restore also reads the gateways' records, so they precede the first lease.
 - **Rejected:** saving at the node that serves the admin request, which may have no gateway.
 - **Test:** `TestRestoreKeepsTheLastRevocationAndADeleteWhoseLogIsLost`.
-- **Cost:** one call and one sync for each change, under cluster version 5. The request fails, although the change is committed, if no gateway of the site can save it.
+- **Cost:** one call and one sync for each change, under cluster version 5. The request fails, although the change is committed, if no gateway [of either site](../access/tenant-create-fails-without-gateways-of-a.md) can save it.
