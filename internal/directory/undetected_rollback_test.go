@@ -129,6 +129,19 @@ func TestMemberWithoutAQuorumStopsBeingAWitness(t *testing.T) {
 	})
 }
 
+func TestMemberStaysAWitnessThroughAnOutageOf40Seconds(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 3)
+		volume := site.nodes[0].openVolume().ID
+		site.isCut.Store(true)
+		time.Sleep(2 * protocol.MaxWitnessAge)
+		stopMembers(site.members[1:])
+		time.Sleep(40 * time.Second) // the limit in docs/operate/operations.md
+		site.startMembers(site.members[1:])
+		site.requireFirstLease(volume)
+	})
+}
+
 // The witness has missed the delete, and is younger than protocol.MaxWitnessAge.
 func TestRecentlyCutOffWitnessVouchesForNoRollback(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {

@@ -6,5 +6,5 @@ Status: narrowed
 - **Cause:** a witness's status had no age limit. The same held for directory members and for the name table.
 - **Fix:** it ends a minute after the process last followed its directory. A member renews it with a read barrier every 5 s.
 - **What remains:** the cut, the snapshots, the delete and the rollback all fit into that minute. The witness then sees the same as after a short power loss of the other machines. Refusing both would need an operator after every restart of a directory during a cut.
-- **Cost:** a directory that is down for over a minute while the other site is unreachable needs `confirm-disks`, even if its nodes kept running. The simulator's `isolated-restart` now confirms after such an outage.
+- **Cost:** a directory that is down for [over 40 s](member-witness-expires-early.md) while the other site is unreachable may need `confirm-disks`, even if its nodes kept running. The simulator's `isolated-restart` now confirms after such an outage.
 - **Tests:** `TestNodeWithoutItsDirectoryStopsBeingAWitness`, `TestMemberWithoutAQuorumStopsBeingAWitness`. `TestRecentlyCutOffWitnessVouchesForNoRollback` is expected to fail.
