@@ -47,7 +47,8 @@ func TestS3API(t *testing.T) {
 		{"checksums", checkS3Checksums}, {"multipart", checkS3Multipart}, {"refusals", checkS3Refusals}, {"presigned", checkS3PresignedURLs},
 		{"public", checkS3PublicReads}, {"cors", checkS3CORS}, {"scopes", checkS3Scopes}, {"programs", checkS3Programs}, {"hls", checkS3Playlist},
 		{"outside-clients", checkS3OutsideClients}, {"haproxy", checkS3Balancer}, {"nginx", checkS3Balancer}, {"native", checkS3ObjectsAreUnlisted},
-		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
+		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"deleted-content", checkS3DeletedContent},
+		{"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
 			f := base

@@ -8,4 +8,4 @@ Status: narrowed
 - **What was done:** HEAD is unchanged. A restore now [replays the later writes of names](restore-loses-later-names.md), which removes the usual cause. The runbook "Accept a loss of names" names the repair: a plain PutObject or DeleteObject.
 - **What remains:** after a restore with incomplete name logs, or an accepted rollback, rclone still cannot repair such a key.
 - **Not tried:** letting HEAD fail only for a takedown.
-- **Test:** `TestRestoreKeepsTheWritesOfNamesSinceTheBackup` covers the replay. No test covers what remains.
+- **Test:** `TestRestoreKeepsTheWritesOfNamesSinceTheBackup` covers the replay. `TestS3API/deleted-content` is expected to fail for HEAD, and checks the repair by PutObject.

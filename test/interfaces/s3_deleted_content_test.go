@@ -1,0 +1,34 @@
+package interfaces
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+)
+
+// checkS3DeletedContent binds a name to a deleted object, as a restore with incomplete name logs does.
+func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
+	f.putText("key", "text")
+	table := f.cluster.NewNameClient(cluster.SiteB)
+	bucket, object, err := table.GetObject(t.Context(), *f.bucket, "key")
+	require.NoError(t, err)
+	upload := f.cluster.UploadObject(f.urls[1], object.Size)
+	f.cluster.DeleteObject(f.urls[1], upload)
+	deletedID, err := objectid.Parse(upload.ID)
+	require.NoError(t, err)
+	object.IDs = []objectid.ID{deletedID}
+	require.NoError(t, table.PutObject(t.Context(), bucket, object, names.Condition{}))
+
+	// rclone sends HEAD before an overwrite or a delete.
+	_, err = f.sites[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket, Key: new("key")}, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
+	knownbug.ExpectFailure(t, "restored-key-cannot-be-repaired-by-rclone", func(t require.TestingT) { require.NotContains(t, fmt.Sprint(err), "StatusCode: 503") })
+	f.putText("key", "repaired")
+	require.Equal(t, "repaired", f.getText("key"))
+}
