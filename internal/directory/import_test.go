@@ -36,11 +36,15 @@ func TestRebuildAndRestoreKeepTheAgeOfUnerasedDeletes(t *testing.T) {
 			site.stopDirectory()
 			site.bootstrapDirectory()
 		}
-		for _, replaceDirectory := range []func(){rebuildDirectory, site.saveBackup()} {
-			replaceDirectory()
+		// A restore shifts the dates by whole seconds, and rounds in favour of the trash.
+		for _, step := range []struct {
+			replaceDirectory func()
+			roundingSeconds  float64
+		}{{rebuildDirectory, 0}, {site.saveBackup(), 1}} {
+			step.replaceDirectory()
 			site.awaitStatus("the import is complete", func(status protocol.SiteStatus) bool { return status.Directory.Imported })
 			waittest.WaitUntil(t, "the garbage is found", func() bool { return site.getOldestDeleteAgeSeconds() > 0 })
-			require.GreaterOrEqual(t, site.getOldestDeleteAgeSeconds(), float64(minAgeSeconds))
+			require.GreaterOrEqual(t, site.getOldestDeleteAgeSeconds(), minAgeSeconds-step.roundingSeconds)
 		}
 	})
 }

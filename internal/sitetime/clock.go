@@ -34,7 +34,9 @@ type siteTime struct {
 	// Sample outlasts an outage of either directory.
 	*clock.Sample
 	// gap is how far Sample is ahead of Reading.ExpiredUnixMilli.
-	gap        time.Duration
+	gap time.Duration
+	// wallLead is how far the site's wall time is ahead of Sample.
+	wallLead   time.Duration
 	isDisputed bool
 }
 
@@ -55,6 +57,7 @@ func (c *Clock) FollowLeader(reading Reading) {
 	c.latest.Store(&siteTime{
 		Sample: c.Local.NewSample(time.UnixMilli(reading.SiteUnixMilli)),
 		gap:    getLead(reading.SiteUnixMilli, reading.ExpiredUnixMilli), isDisputed: reading.IsDisputed(),
+		wallLead: time.Duration(max(reading.WallUnixMilli-reading.SiteUnixMilli, 0)) * time.Millisecond,
 	})
 	c.isAgreed.CompareAndSwap(false, isNear(reading.SiteUnixMilli, reading.PeerUnixMilli))
 }
@@ -87,6 +90,16 @@ func (c *Clock) GetCorrectedTime() time.Time {
 		return siteNow
 	}
 	return now
+}
+
+// GetUploadTime is GetCorrectedTime, but keeps a node's time that is ahead together with the site's wall time. The site's
+// time is then the elapsed time, which "admin confirm-time" may yet advance.
+func (c *Clock) GetUploadTime() time.Time {
+	now := c.Local.GetWallTime()
+	if latest := c.latest.Load(); latest != nil && now.Sub(latest.GetTime().Add(latest.wallLead)).Abs() <= Tolerance {
+		return now
+	}
+	return c.GetCorrectedTime()
 }
 
 // EstimateTime returns the site's time, or the node's unconfirmed one until it has that.

@@ -207,6 +207,7 @@ Models found, fixed and checked all of these.
 - [A purge of small objects exceeded `memory_limit`](store/purge-of-small-objects-exceeds-memory.md)
 - [Stale parity could not be purged if the missed purge exceeded one batch](store/stale-parity-is-not-purged.md)
 - [The README's test command failed where `/dev/shm` is large](testing/disk-check-test-renames-across-file-systems.md)
+- [After all wall clocks stepped forward, uploads were dated by the elapsed time](time/clock-step-backdates-uploads.md)
 - [Each restart of a site's directory during a cut lost up to 2 s of elapsed time](time/directory-restarts-delay-elapsed-time.md)
 - [`erased` was reported while a stopped node had the object, after a rebuild during a time gap](time/erased-after-rebuild-in-time-gap.md)
 - [Objects expired up to a minute early after a restart with fast clocks](time/fast-clocks-expire-objects-early.md)

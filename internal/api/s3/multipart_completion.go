@@ -120,7 +120,7 @@ func (r *request) assembleObject(requested []requestedPart, etag string, expecte
 		return object, err
 	}
 	stored := attributes(upload.Attributes).selectMetadata().appendChecksum(combined).appendField(attributeUploadID, upload.ID)
-	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, ModifiedAt: r.server.Objects.ExpiryClock.GetCorrectedTime()}
+	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, ModifiedAt: r.server.Objects.ExpiryClock.GetUploadTime()}
 	return object, r.named.CompleteUpload(r.ctx, r.bucket, upload.ID, object, parts, condition)
 }
 

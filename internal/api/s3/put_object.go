@@ -101,7 +101,7 @@ func (r *request) commitUpload() error {
 	}
 	r.conn.BeginUpload(upload.GetFailure)
 	err = r.named.StoreAndBind(r.ctx, upload, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {
-		r.loggedIDs, r.upload.storedAt = []objectid.ID{id}, r.server.Objects.ExpiryClock.GetCorrectedTime()
+		r.loggedIDs, r.upload.storedAt = []objectid.ID{id}, r.server.Objects.ExpiryClock.GetUploadTime()
 		return r.upload.bind(id)
 	})
 	r.conn.BeginUpload(r.server.Link.CheckLink) // for skipping the rest of a refused body

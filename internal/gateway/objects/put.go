@@ -214,7 +214,7 @@ func (u *Upload) appendNeedle(builder *needle.RecordBuilder) (receipt writer.Rec
 		return receipt, err
 	}
 	builder.Header.Tenant = u.Tenant
-	builder.Header.UploadUnixMilli = u.service.ExpiryClock.GetCorrectedTime().UnixMilli()
+	builder.Header.UploadUnixMilli = u.service.ExpiryClock.GetUploadTime().UnixMilli()
 	ctx, cancel := u.newAppendContext(builder.Header.ExpiresUnix)
 	defer cancel()
 	if receipt, err = u.appendWithLedger(ctx, builder); err != nil {
