@@ -38,6 +38,7 @@ Models found, fixed and checked all of these.
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
 - [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
+- [rclone cannot overwrite or delete a restored key whose object is gone](names/restored-key-cannot-be-repaired-by-rclone.md)
 - [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
 - [Each site can be substituted from the other during a cut](operations/each-site-substitutes-the-other.md)
 - [Live objects answered 404 after both directories were bootstrapped without a restore](restore/bootstrap-denies-ids-of-stopped-holders.md)
@@ -90,6 +91,7 @@ Models found, fixed and checked all of these.
 - [A default presigned URL for ListParts fails with `MaxParts`](access/s3-v2-url-with-max-parts-is-refused.md)
 - [A signed path stores headers that nobody signed](access/signed-path-accepts-unsigned-headers.md)
 - [One slow upload suspends every tenant's usage and quota](access/slow-upload-hides-usage.md)
+- [`tenant create` failed without site a's gateways, and its repetition was refused](access/tenant-create-fails-without-gateways-of-a.md)
 - [An attribute at the start of a token file's line is a token with all scopes](access/token-file-takes-attribute-as-token.md)
 - [Objects behind a slow upload count twice after a gateway's pause or a rebuild](access/unsettled-usage-counts-twice.md)
 - [Behind a balancer, the Go client kept reading from the other site](balancers/client-keeps-holders-of-other-site.md)
@@ -112,6 +114,7 @@ Models found, fixed and checked all of these.
 - [With a rate-limited key, the export to S3 copied nothing](clients/s3-export-fails-with-key-rate.md)
 - [The export to S3 omitted every object with a file name, and exited with 0](clients/s3-export-skips-objects-with-filename.md)
 - [The documented migration of a bucket dropped a key, and its check passed](clients/s3-migration-merges-unicode-spellings.md)
+- [A takedown skipped a list's `BUCKET/KEY` rows if the key had a space](clients/takedown-list-skips-paths-with-spaces.md)
 - [A takedown skipped the S3 rows of its list, and exited with 0](clients/takedown-list-skips-s3-names.md)
 - [`admin erase` destroyed the trash of another object with the same content](deletes/erase-purges-equal-trash.md)
 - [`admin erase` of a large object destroyed the trash of version 1 volumes](deletes/erase-purges-version-1-trash.md)
@@ -136,6 +139,7 @@ Models found, fixed and checked all of these.
 - [A new leader takes flash disks for hard disks](directory/election-moves-images-off-flash.md)
 - [Before cluster version 4 is committed, `drain --force` is not forced](directory/forced-drain-is-unforced-before-commit.md)
 - [`drain --force` never moves the fragment of a degraded stripe](directory/forced-drain-waits-for-degraded-stripes.md)
+- [The manual promised a restart without confirmation for a minute, but a witness covers only 40 s](directory/member-witness-expires-early.md)
 - [`HaystorePanic` fires without a panic](directory/panic-alert-fires-without-panic.md)
 - [A rack's restart moves the whole flash tier to hard disks](directory/rack-restart-empties-flash.md)
 - [Stopped gateways pause the repair of a dead store](directory/stopped-gateways-pause-repair.md)
@@ -187,6 +191,7 @@ Models found, fixed and checked all of these.
 - [`drain --wait` reports "holds no copies" when the directory is rebuilt](operations/drain-wait-succeeds-at-directory-rebuild.md)
 - [The drill passed a standby whose `directory.max_cluster_version` was too low](operations/drill-ignores-standby-version-limit.md)
 - [Starting a standby with a used generation stopped the live site's directory for good](operations/new-standby-replaces-live-substitute.md)
+- [A substitute whose directory was rebuilt quickly refused deletes](operations/rebuilt-substitute-stays-standby.md)
 - [A substitution with a used generation succeeded without a fence](operations/reissued-generation-skips-fence.md)
 - [`admin restart --all` waits without end in a site with uneven racks](operations/restart-waits-forever-for-uneven-racks.md)
 - [`directory backup --from-disk` exited with 0 although the log had lost its end](restore/backup-ignores-truncated-log.md)

@@ -48,7 +48,7 @@ var (
 	// damagedID matches text that was probably meant as an ID, and so must not be skipped as a title.
 	damagedID = regexp.MustCompile(`(?i)[0-9a-f]{12}.?[a-z2-7]{12}|[a-z0-9]{32}`)
 	// objectAddress matches a cell with a URL or a path, which may name an S3 object, and so must not be skipped as a title.
-	objectAddress = regexp.MustCompile(`://|^/\S|^\S*\pL\S*/\S+$`)
+	objectAddress = regexp.MustCompile(`://|^/\S|^\S*\pL\S*/\S+$|^[0-9.-]*[a-z][a-z0-9.-]*/`)
 )
 
 // ReadList parses a manifest, or any table with one ID or object URL in each row. It takes UTF-8, or UTF-16 with a byte

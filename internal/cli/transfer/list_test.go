@@ -127,7 +127,7 @@ func TestReadListTakesOnlyTheNamedColumn(t *testing.T) {
 func TestReadListNeverTakesAnObjectsAddressForATitle(t *testing.T) {
 	for _, row := range []string{
 		"s3://clips/42/original.mp4", "S3://clips/a b.mp4", `"s3://clips/a,b"`, "s3://clips/a,id", "17;s3://clips/42", "s3://clips/v1/objects/$2",
-		"http://gateway:9000/clips/42.mp4", "see https://cdn.example/42", "cdn.example/clips/42.mp4", "/clips/a b.mp4", "clips/42.mp4",
+		"http://gateway:9000/clips/42.mp4", "see https://cdn.example/42", "cdn.example/clips/42.mp4", "/clips/a b.mp4", "clips/42.mp4", "clips/42/summer trip.mp4", "clips/2024 trip/a.jpg",
 	} {
 		for text, expected := range map[string]string{"Notice\n" + row + "\n$1\n": "line 2: ", "\n$1\n" + row + "\n": "line 3: "} {
 			_, err := ReadList(strings.NewReader(expandIDs(text)))
