@@ -1,0 +1,45 @@
+# Tests of version 4's release, and of the fixes of version 5
+
+Three models tested `45d35b1d`, and eight others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
+
+## Recorded runs
+
+| build | load | result |
+|---|---|---|
+| `45d35b1d` | 1.03 million requests, 155 faults, power losses included | no lost data, wrong bytes or undone delete |
+| `7ef0fd7d` | the AWS CLI, boto3, rclone and restic through both balancers, 59 faults | none of 4,235 files differed |
+| `697683ea` | 84,595 S3 requests with kills, pauses, cuts, rollbacks and a rebuild | one wrong `InvalidPart`, probably [a known bug](../bugs/names/s3-read-misses-earlier-read.md) |
+| `697683ea` | two rolling upgrades from `45d35b1d`, 12,157 requests with tenants' keys | none failed |
+| `2f7e80d2` | 224,000 requests, 54 faults | no disk had the bytes of an `erased` object |
+| `789b1bf6` | a rolling upgrade and a rolling restart, 2,151 S3 writes | none failed at a running gateway |
+
+## Gaps in the tests
+
+- The history checker accepts a 201 with an expired ID, and its rule for 410 has no test.
+- The test of S3's documents no longer checks for leaked reservations.
+- No test shows that a name survives a restore if only the backup has it. The logs also cover the hour before a backup.
+- The simulator's kinds `returning-disks` and `substitute-site` are not in CI. Its clocks, and those of `test/faults`, have no boot ID.
+
+## Leads
+
+*Seen* means on real processes, without a diagnosis. The others come from reading.
+
+| area | lead |
+|---|---|
+| names | Seen once, and not in 18 repeats: after an accepted loss and a further rollback, one site answered 503 for 60 s. `acceptLoss` takes no key lock. |
+| names | A refused PUT of equal content leaves a link to the live object. `listRepeatLinks` links parts by index, so `erase` could purge an equal part of a different, replaced object. |
+| erasure | Seen: during two rolling upgrades, 20 unnamed objects lost their trash, probably through old gateways. With new gateways and old directories, erasures stayed `pending`. |
+| erasure | Seen: a chunk of a finished tus upload, and objects of uploads that got 409 or 422, were live after a load. |
+| erasure | `erase` of all IDs of a chain of equal PUTs builds a quadratic number of links. A chain of about 15,000 should time out. |
+| restore | Seen: a restore forgets `confirm-unreachable`, and the runbook does not say so. After two substitutions it may remember only generation 0 as replaced. |
+| restore | The delete logs of gateways that were added and removed since a backup may be missed. A replaced member has no `bootstrapped` file. |
+| substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
+| substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. A new directory accepts generation 0 until its first exchange. |
+| gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. Conditions on native uploads are ignored. |
+| gateway | A restarted gateway that cannot sync its tenants waits up to 1.5 s in each read of `default`. Seen: direct reads were redirected five times in a row. |
+| fleet | Garbage that lies only in lost fragments is never measured. A node in a crash loop is down while it runs, and several searches skip down nodes. Nodes whose repair is due do not count for a mass failure. |
+| fleet | `listTableWarnings` gives none if the leader's own table is empty. `drain --rack --wait` after a rebuild sees only the nodes that have registered. |
+| clients | rclone copies up to 4.656 GiB in one request, which exceeds `max_object_size`. `--fallback-url` is ignored with `--cluster`. |
+| clients | Seen: without retries, `aws s3 mv` of version 2.36.47 exits with 0 and moves nothing if the connection of a long copy closes. |
+
+Never staged: the ledger's share for each tenant, the background comparison of names, pruning of the name logs, full disks under the delete and name logs, torn sectors, and power loss during a substitution.
