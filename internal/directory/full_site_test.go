@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -260,5 +261,20 @@ func TestDegradedStripeIsCompactedAlthoughOnlyItsHoldersHaveSpace(t *testing.T) 
 		time.Sleep(30 * time.Second) // virtual
 		isCompacted := slices.ContainsFunc(site.getVolume(id).Shards, func(stored protocol.ShardStatus) bool { return stored.Info.Generation > generation })
 		knownbug.ExpectFailure(t, "degraded-stripes-never-compacted", func(t require.TestingT) { require.True(t, isCompacted) })
+	})
+}
+
+func TestDeletesLetADegradedStripeBeRepairedInAFullSiteOfSixMachines(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 7)
+		id, holders, others := site.writeStripe()
+		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: fmt.Sprintf("a-%d", slices.Index(site.nodes, others[0])), Draining: true, Force: true})
+		site.setFreeBytes(volumeBytes/2, holders...)
+		holders[0].stop()
+		site.awaitStatus("the repair waits for space", func(status protocol.SiteStatus) bool { return status.Jobs.NoSpaceCounts["repair"] > 0 })
+		for start := cluster.Sequence(0); start < 100; start += 10 {
+			site.deleteRange(id, start, start+8)
+		}
+		site.awaitVolume(id, "replicated")
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // restartRepeatedly replaces the process of node 0 until isDone, and returns how long that took, or limit.
@@ -63,4 +64,11 @@ func TestLostTimeAddsUpUntilReadmission(t *testing.T) {
 	require.True(t, failDisk(6*time.Minute))
 	awaitHealth(cluster.Healthy)
 	require.False(t, failDisk(6*time.Minute))
+}
+
+func TestCrashLoopAboveMinProcessUptimeIsReported(t *testing.T) {
+	s := newSimulatedSite(1, 8, 1)
+	s.callsPerSecond = 0
+	s.restartRepeatedly(6500*time.Millisecond, 2*time.Second, time.Hour, func() bool { return len(s.changes) > 0 })
+	knownbug.ExpectFailure(t, "slower-crash-loop-is-not-reported", func(t require.TestingT) { require.NotEmpty(t, s.changes) })
 }

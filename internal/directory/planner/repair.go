@@ -41,6 +41,9 @@ func (l *layout) planRepair() *Job {
 		if l.CannotRebuild || l.isPurgeDue() { // the fragments may be corrupt, or hold bytes that must be erased
 			job.Placement.Priority = space.Critical
 		}
+		if l.isSettled() && l.isCompactionDue() { // which would otherwise wait for the repair
+			job.Fallback = l.planShrinkingReplicas(urgency)
+		}
 		return job
 	}
 	job := l.planFragmentRebuild(urgency)
