@@ -28,7 +28,7 @@ type loggingGateway struct {
 	nameLogStartUnix atomic.Int64
 }
 
-func (p directoryPair) startLoggingGateway(site cluster.Site) *loggingGateway {
+func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *loggingGateway {
 	g, log := &loggingGateway{}, trash.NewLog(vfs.OS{}, p.t.TempDir(), slog.New(slog.DiscardHandler))
 	errDown := errors.New("the gateway is down")
 	endpoint, _ := p.network.StartServer(site, cluster.NodeRole, func(server *rpc.Server) {
@@ -47,7 +47,7 @@ func (p directoryPair) startLoggingGateway(site cluster.Site) *loggingGateway {
 			return page, err
 		})
 	})
-	node := cluster.Node{Name: fmt.Sprint("gateway-", site), Process: 1, Machine: endpoint.Address, Endpoint: endpoint, URL: "http://gateway"}
+	node := cluster.Node{Name: name, Process: 1, Machine: endpoint.Address, Endpoint: endpoint, URL: "http://gateway"}
 	_, err := callDirectory(p.t.Context(), protocol.Heartbeat, p.NewDirectoryClients(site)[site], protocol.HeartbeatRequest{Node: node, Build: cluster.GetBuild()})
 	require.NoError(p.t, err)
 	return g
@@ -61,7 +61,7 @@ func startLoggingPair(t *testing.T) (p directoryPair, gateways [2]*loggingGatewa
 			status, err := callDirectory(t.Context(), protocol.GetSiteStatus, p.newClient(site, site), protocol.SiteStatusRequest{})
 			return err == nil && status.Versions.Committed >= cluster.Version5
 		})
-		gateways[site] = p.startLoggingGateway(site)
+		gateways[site] = p.startLoggingGateway(site, fmt.Sprint("gateway-", site))
 	}
 	client = tabletest.NewClients(p.Pair)[cluster.SiteA]
 	bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "photos"})

@@ -1,6 +1,6 @@
 # A restore loses every S3 write since the backup
 
-Status: fixed
+Status: narrowed
 
 **Found by** a model reviewing the journal.
 
@@ -10,7 +10,7 @@ object again, or answered 503 once that was collected. The bytes of the lost key
 **Cause.** Names existed only in the table. A needle proves no commit, because refused PUTs have needles too.
 
 **Fix.** The two groups of the table send each push's rows to a gateway's [name log](../../../docs/design/names.md#name-log), and a push is confirmed only once one has synced them.
-A restore merges the logs with the backup by version, and refuses a gap without `--accept-incomplete`. `admin list --s3-objects` and the admin token reach objects without a name.
+A restore merges the logs with the backup by version, and refuses a gap that it detects without `--accept-incomplete`. `admin list --s3-objects` and the admin token reach objects without a name.
 
 **Rejected.** The first design had the writing gateway log its own response. A gateway that is killed after the commit then leaves an unlogged overwrite,
 whose garbage row destroys the object that the restore brings back. A repeated write would also have needed its rows in the receipt.
@@ -22,6 +22,7 @@ A restore reads the logs twice, one gateway at a time. Deleted names stay in the
 
 **Limits.** The logs begin with cluster version 5. A gateway's `data_dir` that is an old copy shows no gap, so `accept-name-loss` stays a step of every restore, and buckets still become private.
 That command replays nothing: after a rollback of both sites, a restore does. A write that only one site could log has one copy.
+Two bugs remain: a restore [misses the logs of removed gateways](replay-misses-removed-gateways.md), and [replays writes that were given up](replay-revives-abandoned-history.md).
 
 **Tests.** `TestRestoreKeepsTheWritesOfNamesSinceTheBackup`, `TestWriteOfANameFailsUntilAGatewayLogsIt`, `TestRestoreRefusesIncompleteNameLogsWithoutTheFlag`,
 `TestNameLogIsPagedAndPrunedByAgeAndSize`, `TestAdminTokenListsReadsAndTakesDownAnS3ObjectByItsID`.
