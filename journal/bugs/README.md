@@ -15,9 +15,12 @@ Models found, fixed and checked all of these.
 - [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
 - [After the loss of all its nodes, repairs fill a smaller site and stop uploads](directory/repairs-of-empty-site-keep-no-reserve.md)
+- [A store that crashes 6.5 s after each start stays healthy, and fires no alert](directory/slower-crash-loop-is-not-reported.md)
 - [The download of an unreadable object of 6 to 16 MiB is reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
 - [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
 - [A listing shows an S3 key whose takedown is pending](names/listing-shows-taken-down-key.md)
+- [A restore silently loses the S3 writes that only removed gateways had logged](names/replay-misses-removed-gateways.md)
+- [A restore replays S3 writes that `accept-name-loss` had given up](names/replay-revives-abandoned-history.md)
 - [An S3 read can return an older value than an earlier read](names/s3-read-misses-earlier-read.md)
 - [A fatal error of the name table ends the directory's process](names/table-failure-ends-directory.md)
 - [A purge in place fails on a file system without a free block](store/purge-fails-on-full-file-system.md)
@@ -38,6 +41,7 @@ Models found, fixed and checked all of these.
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
 - [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
+- [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
 - [rclone cannot overwrite or delete a restored key whose object is gone](names/restored-key-cannot-be-repaired-by-rclone.md)
 - [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
 - [Each site can be substituted from the other during a cut](operations/each-site-substitutes-the-other.md)
@@ -142,6 +146,7 @@ Models found, fixed and checked all of these.
 - [The manual promised a restart without confirmation for a minute, but a witness covers only 40 s](directory/member-witness-expires-early.md)
 - [`HaystorePanic` fires without a panic](directory/panic-alert-fires-without-panic.md)
 - [A rack's restart moves the whole flash tier to hard disks](directory/rack-restart-empties-flash.md)
+- [A full site of six machines that loses one never recovers, whatever is deleted](directory/six-machine-site-never-compacts.md)
 - [Stopped gateways pause the repair of a dead store](directory/stopped-gateways-pause-repair.md)
 - [`status` says 0% full for disks that are 95% full](directory/used-share-ignores-open-volumes.md)
 - [A DELETE ignored `If-Unmodified-Since`, and deleted](gateway/delete-ignores-unmodified-since.md)
@@ -169,7 +174,6 @@ Models found, fixed and checked all of these.
 - [Reads of names waited 5 s for their 503 during a restore](names/name-reads-wait-during-restore.md)
 - [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
 - [An S3 write can run twice if its home group is rebuilt during the call](names/repeated-call-runs-name-write-twice.md)
-- [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
 - [A restore published a bucket that had been made private](names/restore-reopens-private-bucket.md)
 - [A multipart completion acknowledged a deleted part](names/restored-upload-completes-with-deleted-part.md)
 - [After a rollback to cluster version 4's release, deleted S3 objects stayed on the disks](names/rollback-blocks-s3-garbage.md)
