@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -43,7 +44,7 @@ func issueCertificate(c *harness.Cluster, authority *identity.Authority, site cl
 // newClientTLSConfig accepts any server and always presents certificate, so that a refusal is the server's.
 func newClientTLSConfig(certificate *tls.Certificate) *tls.Config {
 	return &tls.Config{
-		InsecureSkipVerify: true, NextProtos: []string{"haystore/2"},
+		InsecureSkipVerify: true, NextProtos: []string{"haystore/2", fmt.Sprint("haystore-cluster-version/", cluster.NewestVersion)},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },
 	}
 }
