@@ -106,6 +106,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	limitsVersion := slices.ContainsFunc(options.Settings, func(setting string) bool { return strings.HasPrefix(setting, "directory.max_cluster_version=") })
 	if !build.isEarlierRelease && !limitsVersion && options.Prepare == nil {
 		c.WaitForNewestVersion(c.ListNodes()...)
+		c.WaitForNameTables()
 	}
 	return c
 }

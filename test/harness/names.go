@@ -1,7 +1,9 @@
 package harness
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +26,21 @@ func (c *Cluster) NewNameClient(site cluster.Site) *names.Client {
 	return names.NewClient(names.Options{
 		Directory: rpc.NewDirectoryClient(client, site, settings.DirectoryMembers), PeerDirectory: rpc.NewDirectoryClient(client, site.GetPeer(), settings.PeerDirectoryMembers),
 	})
+}
+
+// WaitForNameTables waits until every directory member has started its name table, and merged the other site's.
+func (c *Cluster) WaitForNameTables() {
+	for _, member := range slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory) {
+		var hasStarted bool // from an earlier scrape, since all gauges are 0 before the start, and a scrape is not atomic
+		WaitUntil(c.T, member.Name+" serves names", func() error {
+			metrics := c.FetchAsAdmin(member.URL + "/metrics")
+			if hasStarted && bytes.Contains(metrics, []byte("\nhaystore_table_unavailable 0\n")) {
+				return nil
+			}
+			hasStarted = !bytes.Contains(metrics, []byte("\nhaystore_table_max_bytes 0\n"))
+			return errors.New("haystore_table_max_bytes is 0, or haystore_table_unavailable is 1")
+		})
+	}
 }
 
 // CreateBucket repeats the write until the name table has started.
