@@ -25,7 +25,7 @@ const maxBufferedSize = 8 << 20
 //
 // A body that implements io.ReaderAt and io.Seeker, such as a file, is read once for its checksum, is then streamed, and
 // can always be retried. Any other body can be retried until more than 8 MiB of it have been read. A retry after a lost
-// acknowledgement has the same idempotency key, and so stores no second object in either site.
+// acknowledgement has the same idempotency key, and so gets the first ID in either site.
 //
 // A failed call leaves the offset of a file unchanged, but may have consumed any other body.
 // Put returns when ctx ends, even if a Read of body is blocked. Close body to release that Read.

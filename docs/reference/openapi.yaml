@@ -39,7 +39,7 @@ paths:
                   etag: {type: string}
                   expires: {type: integer, format: int64, description: "Unix seconds; only with ttl"}
         "400": &error
-          description: The request is refused, and repeating it does not help.
+          description: The request is refused. Repeating it helps only after digest_mismatch, if the body was damaged in transit.
           headers:
             X-Request-Id: {required: true, schema: {type: string}}
           content: &errorContent
@@ -314,10 +314,12 @@ paths:
         "400": *error
         "401": *error
         "403": *error
+        "408": {description: The body arrived too slowly., content: *errorContent}
         "409": *error
         "410": *error
         "412": *error
         "413": *error
+        "415": *error
         "429": *retryable
         "503": *retryable
   /v1/uploads/{id}:
