@@ -42,6 +42,9 @@ func (c *checker) checkExpiry(event Event) {
 	if event.Content.TTLSeconds == 0 || origin.Before(start.Add(-c.clockSkew-ExpiryVisibilityLimit)) || origin.After(event.End.Add(c.clockSkew+time.Second)) {
 		c.report(Protocol, event, "expiry is %d for a TTL of %d s", event.ExpiresUnix, event.Content.TTLSeconds)
 	}
+	if event.isExpiredAt(event.Start.Add(-c.clockSkew - ExpiryVisibilityLimit)) {
+		c.report(Protocol, event, "acknowledged with an ID that expired at %d", event.ExpiresUnix)
+	}
 }
 
 // checkUnexpired includes the time for which a cache may serve the reply.

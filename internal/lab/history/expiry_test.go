@@ -51,3 +51,29 @@ func TestCheckerPermitsTheRefusalOfAnUploadOnlyAfterItsTTL(t *testing.T) {
 		require.Len(t, Check([]Event{upload}, 0), test.violationCount, "%+v", test)
 	}
 }
+
+func TestCheckerJudgesAKeyedAttemptAfterTheExpiryOfTheFirst(t *testing.T) {
+	const ttlSeconds = 100
+	gone, created := Reply{Status: http.StatusGone}, Reply{Status: http.StatusCreated}
+	for _, test := range []struct {
+		key            string
+		startSeconds   float64
+		reply          Reply
+		violationCount int
+	}{
+		{"key", 99, created, 0},
+		{"key", 106, created, 1},
+		{"key", 100, gone, 0},
+		{"key", 99, gone, 1},
+		{"", 100, gone, 1},
+	} {
+		first, second := newEvent(Upload, 0, 1, refusal), newEvent(Upload, test.startSeconds, test.startSeconds, test.reply)
+		for _, attempt := range []*Event{&first, &second} {
+			attempt.ID, attempt.IdempotencyKey, attempt.Content.TTLSeconds = "", test.key, ttlSeconds
+		}
+		if test.reply == created {
+			second.ID, second.ExpiresUnix, second.Reply = testID, origin.Unix()+ttlSeconds, Reply{}
+		}
+		require.Len(t, Check([]Event{first, second}, 0), test.violationCount, "%+v", test)
+	}
+}
