@@ -48,11 +48,11 @@ func settleConcurrently(ctx context.Context, volumes []state.UnsettledVolume, se
 	return settlements.Wait()
 }
 
-func (r *Recorder) settleVolume(ctx context.Context, id cluster.VolumeID) error {
-	var volume *state.Volume
+// newHeaderRequest returns a request without Holders, or a nil volume unless it is sealed.
+func (r *Recorder) newHeaderRequest(id cluster.VolumeID) (volume *state.Volume, request protocol.ReadHeadersRequest, err error) {
 	var deleted metadata.NeedleSet
-	request := protocol.ReadHeadersRequest{Limit: pageSize, IncludesAttributes: true}
-	err := r.State.View(func(view state.View) error {
+	request = protocol.ReadHeadersRequest{Limit: pageSize, IncludesAttributes: true}
+	err = r.State.View(func(view state.View) error {
 		tombstones, err := view.GetTombstones(id, 0)
 		if deleted = metadata.NewNeedleSet(tombstones); err == nil {
 			volume, err = view.GetVolume(id)
@@ -60,11 +60,19 @@ func (r *Recorder) settleVolume(ctx context.Context, id cluster.VolumeID) error 
 		return err
 	})
 	if err != nil || volume == nil || !volume.Sealed {
-		return err
+		return nil, request, err
 	}
 	request.Volume, request.Start = volume.VolumeSyncRecord, volume.SettledCount
 	request.Volume.AcceptedLoss = volume.AcceptedLoss.Union(deleted) // is read unless it is erased
 	request.Volume.Unanswered = 0                                    // a later pass reads the needles of a longer write replica
+	return volume, request, nil
+}
+
+func (r *Recorder) settleVolume(ctx context.Context, id cluster.VolumeID) error {
+	volume, request, err := r.newHeaderRequest(id)
+	if volume == nil {
+		return err
+	}
 	if id.GetIncarnation() != r.State.GetMeta().Incarnation && volume.Volume.WriterProcess == 0 {
 		request.Start = max(request.Start, volume.FinalLength-min(volume.FinalLength, maxRestoredTail))
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
@@ -21,21 +21,6 @@ func TestStoppedStoreDelaysNoUnrelatedErasure(t *testing.T) {
 	repeats, err := f.recorder.listPossibleRepeats([]cluster.VolumeID{f.volume}, []blockedVolume{blocked})
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "stopped-node-blocks-later-erasures", func(t require.TestingT) { require.Empty(t, repeats.Volumes) })
-}
-
-func TestLastNeedlesOfAVersion3WriterAreRecorded(t *testing.T) {
-	f := newFixture(t)
-	f.local = statetest.NewMachineAt(t, cluster.SiteA, 1, cluster.Version3)
-	statetest.NewMachineAt(t, cluster.SiteB, 2, cluster.Version3).SendScan(f.local, 1<<20)
-	f.volume = f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{WriterNode: "a-1", WriterProcess: writerProcess}}).Volume
-	f.gateway.Process++
-	f.sealVolume(2, 0)
-	for version := cluster.Version4; version <= cluster.Version5; version++ {
-		f.local.MustApply(state.RaiseClusterVersion{Version: version})
-	}
-	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
-	recorded := f.listRecordedSequences()
-	knownbug.ExpectFailure(t, "erased-despite-crash-before-upgrade", func(t require.TestingT) { require.Contains(t, recorded, cluster.Sequence(1)) })
 }
 
 // Needles 0 and 1 were stored for one register. RecordDuplicates is what findWinners commits once that is lost.
@@ -51,4 +36,15 @@ func TestDuplicateWhoseRegisterIsLostFollowsItsWinner(t *testing.T) {
 	tombstones, err := f.local.GetTombstones(f.volume, 0)
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "substitution-keeps-duplicate", func(t require.TestingT) { require.True(t, tombstones.Contains(0)) })
+}
+
+func TestLastPartsOfAVersion3WriterAreRecorded(t *testing.T) {
+	f := newVersion3Fixture(t)
+	f.kind = needle.KindPart
+	f.addSealedVolume(2)
+	f.commitVersion5()
+	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
+	links, _, err := f.local.ListContentLinks(nil, pageSize)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "erased-despite-crash-before-upgrade", func(t require.TestingT) { require.NotEmpty(t, links) })
 }

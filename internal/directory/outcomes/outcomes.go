@@ -60,6 +60,7 @@ type Recorder struct {
 	Options
 	reportLimiter *rate.Limiter
 	unsettled     unsettledUsage
+	untracked     untrackedVolumes
 	// These three are where the next pages of their loops start.
 	nextUndecided, nextDuplicate cluster.NeedleKey
 	nextRecord                   []byte
@@ -79,7 +80,7 @@ func (r *Recorder) Run(ctx context.Context) {
 		return err
 	}
 	var loops sync.WaitGroup
-	for _, runPass := range []func(context.Context) error{r.settleAbandonedVolumes, r.recordTails, examineVolumes, r.findWinners, r.discardDuplicates, r.forgetErasedObjects} {
+	for _, runPass := range []func(context.Context) error{r.settleAbandonedVolumes, r.recordUntrackedVolumes, r.recordTails, examineVolumes, r.findWinners, r.discardDuplicates, r.forgetErasedObjects} {
 		loops.Go(func() {
 			warnings := rate.Sometimes{Interval: time.Minute}
 			for ; ctx.Err() == nil; wakeup.Sleep(ctx, passInterval) {
@@ -160,6 +161,8 @@ func (r *Recorder) ListUnsettledWriters(ctx context.Context, request protocol.Vo
 		return response, err
 	}
 	writers, abandoned, err := r.groupUnsettledVolumes()
+	untracked, untrackedErr := r.listUntrackedVolumes()
+	abandoned, err = append(abandoned, untracked...), errors.Join(err, untrackedErr)
 	if response.Writers = writers; len(abandoned) > 0 {
 		response.Obstacle = fmt.Sprintf("gateway %s has stopped, and its last uploads in volume %s are still unread: wait, or see \"admin audit\"", abandoned[0].WriterNode, abandoned[0].ID)
 		if abandoned[0].WriterProcess == 0 {

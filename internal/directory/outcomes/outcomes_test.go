@@ -35,6 +35,7 @@ type fixture struct {
 	volume      cluster.VolumeID
 	// isErased makes the store omit every header.
 	isErased atomic.Bool
+	kind     needle.Kind
 }
 
 func (f *fixture) GetMeta() state.Meta { return f.local.MustGetMeta() }
@@ -84,7 +85,7 @@ func (f *fixture) getKey(sequence cluster.Sequence) cluster.NeedleKey {
 }
 
 func (f *fixture) getHeader(sequence cluster.Sequence) needle.Header {
-	return needle.Header{Key: f.getKey(sequence), MediaCode: 1, ObjectChecksum: checksum}
+	return needle.Header{Key: f.getKey(sequence), Kind: f.kind, MediaCode: 1, ObjectChecksum: checksum}
 }
 
 func (f *fixture) readOneHeader(_ context.Context, request protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error) {

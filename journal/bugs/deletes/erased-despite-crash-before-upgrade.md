@@ -1,10 +1,12 @@
-# `erased` ignores the first attempt of an upload whose gateway crashed before cluster version 4.
+# `erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4.
 
-Status: open
+Status: narrowed
 
 - **Found by:** a model following the testers' leads.
 - **Symptom:** after the upgrade, the repeat was `erased` while a listed ID served the same content.
-- **Cause:** volumes that were sealed under version 3 have no settled count, so no leader records their last needles.
-- **Fix:** not built. The commit of a version could make those volumes unsettled, but nothing tells which of their needles were unacknowledged, and recording all of them would copy every header into the directory.
-- **Test:** `TestLastNeedlesOfAVersion3WriterAreRecorded`, expected to fail.
-- **Cost:** none.
+- **Cause:** volumes that were sealed under version 3 have no settled count, so no leader recorded their last needles.
+- **Wrong guess:** that a fix must copy every header into the directory. A crash can leave unanswered needles only at the end of the volumes that were open when the writer created its last one.
+- **Fix:** the leader records the last needles of those volumes once, from 64 below the minimum length on and at most 1,024. Erasures are `pending` until then. The old records cannot tell a crash from a shutdown, so every ended writer counts.
+- **Open:** parts, because without a declared size each would delay the erasure of every large object; volumes whose writer a rebuild under version 3 has forgotten; and an upload that stayed unanswered while 64 later needles were committed.
+- **Test:** `TestLastNeedlesOfAVersion3WriterAreRecorded`, `TestOnlyTheFinalVolumesOfAVersion3WriterAreRecorded`. `TestLastPartsOfAVersion3WriterAreRecorded` is expected to fail.
+- **Cost:** each new leader reads the volume records once. Each recorded needle takes a link, and keeps the erasure of equal content `pending` until `confirm-in-use`.

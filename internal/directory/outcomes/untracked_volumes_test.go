@@ -1,0 +1,59 @@
+package outcomes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+)
+
+func newVersion3Fixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.local = statetest.NewMachineAt(t, cluster.SiteA, 1, cluster.Version3)
+	statetest.NewMachineAt(t, cluster.SiteB, 2, cluster.Version3).SendScan(f.local, 1<<20)
+	f.gateway.Process++
+	return f
+}
+
+func (f *fixture) addSealedVolume(length cluster.Sequence) {
+	f.volume = f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{WriterNode: "a-1", WriterProcess: writerProcess, CreatedUnix: f.local.Now.Unix()}}).Volume
+	f.sealVolume(length, 0)
+}
+
+func (f *fixture) commitVersion5() {
+	for version := cluster.Version4; version <= cluster.Version5; version++ {
+		f.local.MustApply(state.RaiseClusterVersion{Version: version})
+	}
+}
+
+func TestLastNeedlesOfAVersion3WriterAreRecorded(t *testing.T) {
+	f := newVersion3Fixture(t)
+	f.addSealedVolume(2)
+	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
+	require.Empty(t, f.listRecordedSequences(), "cluster version 3 cannot store the progress")
+
+	f.commitVersion5()
+	require.NotEmpty(t, f.listUnsettled().Obstacle)
+	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
+	require.Equal(t, []cluster.Sequence{0, 1}, f.listRecordedSequences())
+	require.Zero(t, f.listUnsettled())
+
+	f.recorder = NewRecorder(f.recorder.Options)
+	require.Zero(t, f.listUnsettled(), "the next leader reads no header again")
+}
+
+func TestOnlyTheFinalVolumesOfAVersion3WriterAreRecorded(t *testing.T) {
+	f := newVersion3Fixture(t)
+	f.addSealedVolume(2)
+	f.local.Now = f.local.Now.Add(time.Hour)
+	f.addSealedVolume(maxRestoredTail + 10)
+	f.commitVersion5()
+	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
+	recorded := f.listRecordedSequences()
+	require.Len(t, recorded, maxRestoredTail)
+	require.EqualValues(t, 10, recorded[0])
+}
