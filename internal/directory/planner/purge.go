@@ -125,7 +125,7 @@ func (l *layout) planPurge() (*Purge, time.Time) {
 	if !l.isFull() && l.Now.Before(l.RepairsHeldUntil) { // parity may be unreported
 		return nil, l.RepairsHeldUntil
 	}
-	if l.needsResync() { // parity would read its inputs over the link, outside the budget
+	if l.needsResync() && l.getPurgeUrgency() != UrgencyLatePurge { // parity would read its inputs over the link, outside the budget
 		return nil, time.Time{}
 	}
 	shards, dueAt, recheckAt := l.listPatchableShards(), l.getPurgeTime(), time.Time{}
