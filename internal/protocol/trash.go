@@ -116,7 +116,7 @@ type FindStoredNeedlesRequest struct {
 	Garbage metadata.NeedleSet `cbor:"Garbage,omitzero"`
 	// PartGroups, unless empty, limits the response's DeletedParts to the parts of these or of no metadata.UploadOrigin.PartGroup.
 	PartGroups []uint32 `cbor:"PartGroups,omitempty"`
-	// Mismatches has needles that are known to match no element of Contents. Parity cannot read their headers.
+	// Mismatches has needles that the caller has already compared with Contents. Parity cannot read their headers.
 	Mismatches metadata.NeedleSet `cbor:"Mismatches,omitzero"`
 }
 

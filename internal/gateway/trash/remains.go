@@ -75,7 +75,7 @@ func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequ
 			found.matches.Or(stored.Duplicates.Union(stored.Unidentified).ToBitmap())
 			parts.Or(stored.DeletedParts.ToBitmap())
 			wholeObjects.Or(stored.DeletedObjects.ToBitmap())
-			request.Mismatches = request.Mismatches.Union(stored.Mismatches)
+			request.Mismatches = request.Mismatches.Union(stored.Mismatches).Union(stored.Duplicates) // parity would report a match for every content of that length
 		}
 	}
 	if parts.AndNot(wholeObjects); len(search.partGroups) > 0 { // parity knows no needle's kind
