@@ -24,6 +24,10 @@ func (d *Directory) registerTimeHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.ExchangeTime, func(_ *leader, _ context.Context, count sitetime.Count) (sitetime.Reading, error) {
 		return d.time.ExchangeCount(count), nil
 	})
+	handleAsLeader(d, server, protocol.GetLeaderElapsedTime, func(l *leader, ctx context.Context, _ protocol.Empty) (sitetime.Count, error) {
+		err := l.state.Group.AwaitReadBarrier(ctx)
+		return d.time.GetCount(), err
+	})
 	handleAsLeader(d, server, protocol.DescribeTimeGap, func(_ *leader, ctx context.Context, _ protocol.Empty) (protocol.TimeGap, error) {
 		return d.time.DescribeGap(ctx)
 	})

@@ -48,7 +48,7 @@ func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol
 	s.collector.HandleHeartbeat(response)
 	s.awaitsDiskConfirmation.Store(response.AwaitsDiskConfirmation)
 	s.Objects.RecordClusterVersion(response.ClusterVersion)
-	s.Objects.ExpiryClock.FollowLeader(response.Time)
+	s.resumption.RecordHeartbeat(response.Time.Count, func() { s.Objects.ExpiryClock.FollowLeader(response.Time) })
 	s.clusterVersion.Set(float64(response.ClusterVersion))
 }
 

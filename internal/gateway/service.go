@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/readiness"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/resumption"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/tenants"
@@ -85,6 +86,7 @@ type Service struct {
 	writer       NeedleWriter
 	sender       *sitelink.Sender
 	deletion     *deletion.Batcher
+	resumption   *resumption.Guard
 	deleteLog    *trash.Log
 	collector    *names.Collector
 	nameResolver *named.Resolver
@@ -120,6 +122,8 @@ func New(options Options) (*Service, error) {
 	s.Direct = &direct.Router{NodeName: options.Node.Name, Routes: s.Routes, GetTime: options.Clock.Now}
 	s.Link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)
 	s.deletion = deletion.NewBatcher(options.Directory, s.Link, options.Logger)
+	s.resumption = s.newResumptionGuard()
+	s.deletion.Resumption = s.resumption
 	s.deletion.LoadOrphans(options.FS, options.DataDirectory)
 	s.deletion.Node, s.deletion.LogCopyLinks = options.Node, s.deleteLog.RecordCopyLinks
 	s.reader = reader.New(reader.Options{

@@ -4,10 +4,13 @@ import (
 	"context"
 	"sync"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/ledger"
+	"github.com/mipic/haystore/internal/gateway/resumption"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/transport/replication"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/sitelink"
@@ -26,7 +29,7 @@ func (s *Service) openWriter() *writer.LogHistory {
 		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},
 		Link: uploadLink{s.Link, s.sender}, Transport: s.sender, OpenReplicas: connector.OpenReplicas, Deletion: s.deletion, Peers: options.Peers,
 		LoserMemory: options.Memory.AddPool(memory.Options{Name: "hedge_memory", Limit: int64(options.Config.UploadMemory / 2)}),
-		Logger:      options.Logger, Registerer: options.Registerer,
+		Logger:      options.Logger, Registerer: options.Registerer, Resumption: s.resumption,
 	})
 	s.writer = created
 	return &created.History
@@ -52,10 +55,31 @@ func (s *Service) ReplaceWriter(replacement NeedleWriter) {
 
 func (s *Service) newLedger() *ledger.Ledger {
 	return ledger.New(s.Node.Process, func(ctx context.Context, report protocol.OutcomeReport) error {
+		if len(report.Needles) > 0 { // the ledger forgets them after the report
+			if err := s.resumption.CheckWithLeader(ctx); err != nil {
+				return err
+			}
+		}
 		_, err := rpc.CallDirectory(ctx, s.Directory, protocol.ReportOutcomes, report)
 		if err == nil { // a restore reads these links
 			s.deleteLog.RecordCopyLinks(report.ListLinks())
 		}
 		return err
+	})
+}
+
+// newResumptionGuard precedes s.Objects, which the guard uses only once the gateway runs.
+func (s *Service) newResumptionGuard() *resumption.Guard {
+	return resumption.NewGuard(resumption.Options{
+		GetOwnCount:          func() sitetime.Count { return s.Objects.ExpiryClock.PeekCount() },
+		GetClusterVersion:    func() cluster.Version { return s.Objects.GetClusterVersion() },
+		ListUnsettledNeedles: func() []cluster.NeedleKey { return s.Objects.Ledger.ListUnsettledNeedles() },
+		FetchLeaderCount: func(ctx context.Context) (sitetime.Count, error) {
+			return rpc.CallDirectory(ctx, s.Directory, protocol.GetLeaderElapsedTime, protocol.Empty{})
+		},
+		FetchStoreCount: func(ctx context.Context, store cluster.Endpoint) (sitetime.Count, error) {
+			return rpc.Call(ctx, s.Client, store, protocol.GetNodeElapsedTime, protocol.Empty{})
+		},
+		Logger: s.Logger,
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/latency/admission"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/services"
 	"github.com/mipic/haystore/internal/sys/buffer"
@@ -136,6 +137,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		expiryClock.FollowLeader(response.Time)
 	})
 	n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) { request.Count = expiryClock.GetCount() })
+	rpc.Handle(p.server, protocol.GetNodeElapsedTime, func(context.Context, protocol.Empty) (sitetime.Count, error) { return expiryClock.PeekCount(), nil })
 	admin.RegisterHandlers(operatorMux, adminOptions)
 	p.logger.Info("node started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
 	return runStages(ctx, append(n.listStages(publicHandler), serveAdmin)...)

@@ -10,6 +10,13 @@ import (
 // own site. A follower sends its count.
 var ExchangeTime = NewDirectoryMethod[sitetime.Count, sitetime.Reading]("ExchangeTime", AllowAll|LeaderOnly)
 
+// These let a gateway detect that its monotonic clock has omitted time. They need cluster version 5.
+var (
+	// GetLeaderElapsedTime answers after a read barrier, because a deposed leader may share the gateway's machine.
+	GetLeaderElapsedTime = NewDirectoryMethod[Empty, sitetime.Count]("GetLeaderElapsedTime", AllowLocalNode|LeaderOnly)
+	GetNodeElapsedTime   = NewNodeMethod[Empty, sitetime.Count]("GetNodeElapsedTime", AllowLocalNode)
+)
+
 // DescribeTimeGap shows what ConfirmTime would do.
 var DescribeTimeGap = NewDirectoryMethod[Empty, TimeGap]("DescribeTimeGap", AllowNodes|LeaderOnly)
 

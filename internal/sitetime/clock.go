@@ -70,6 +70,13 @@ func (c *Clock) GetCount() Count {
 	return c.witness.getCount()
 }
 
+// PeekCount returns the count for any other purpose than a heartbeat.
+func (c *Clock) PeekCount() Count {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.witness.getCount()
+}
+
 // HasSiteTime reports whether a leader has given a time.
 func (c *Clock) HasSiteTime() bool { return c.latest.Load() != nil }
 

@@ -24,6 +24,12 @@ func (b *Batcher) callDirectory(ctx context.Context, request protocol.DeleteNeed
 	if !isDiscard || b.WriterHistory == nil {
 		return rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, request)
 	}
+	if err := b.Resumption.CheckWithLeader(ctx); err != nil {
+		return protocol.DeleteNeedlesResponse{}, err
+	}
+	if request = b.omitKeptNeedles(request); len(request.Needles) == 0 {
+		return protocol.DeleteNeedlesResponse{}, nil
+	}
 	for !b.isRolledBack.Load() {
 		counts, markVerified := b.WriterHistory.ListCounts()
 		request.WriterCounts = counts
@@ -38,6 +44,20 @@ func (b *Batcher) callDirectory(ctx context.Context, request protocol.DeleteNeed
 		b.detectRollback(response.GreaterCounts)
 	}
 	return protocol.DeleteNeedlesResponse{}, errMemoryRollback
+}
+
+// omitKeptNeedles leaves a kept needle in request.Needles only if a client has also asked for its delete.
+func (b *Batcher) omitKeptNeedles(request protocol.DeleteNeedlesRequest) protocol.DeleteNeedlesRequest {
+	discards := request.Discards
+	request.Needles, request.Discards = slices.Clone(request.Needles), nil
+	for _, key := range discards {
+		if !b.Resumption.IsKept(key) {
+			request.Discards = append(request.Discards, key)
+		} else if index := slices.Index(request.Needles, key); index >= 0 {
+			request.Needles = slices.Delete(request.Needles, index, index+1)
+		}
+	}
+	return request
 }
 
 // detectRollback compares recorded with the current counts, because a later report may have overtaken the request.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/gateway/resumption/resumptiontest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -73,4 +74,23 @@ func TestDiscardIsRepeatedAfterAReportHasOvertakenIt(t *testing.T) {
 	f.startLoop(f.sendBatches)
 	require.NoError(t, f.CommitDiscards(t.Context(), makeKeys(5)...))
 	require.EqualValues(t, 1, f.tombstoneCount.Load())
+}
+
+func TestResumedProcessDiscardsNoNeedleOfAnUploadInProgress(t *testing.T) {
+	f, machine := newRollbackFixture(t), resumptiontest.NewMachine()
+	f.Resumption = machine.Guard
+	f.rememberedCount.Store(9) // no count reveals the rollback
+	f.startLoop(f.sendBatches)
+	kept := makeKeys(5)
+	machine.ResumeFromSnapshot(kept...)
+	f.DiscardNeedles(kept...)
+	f.sendOrphans(t.Context())
+	require.Empty(t, f.orphans)
+	require.NoError(t, f.CommitDiscards(t.Context(), kept...))
+	require.Zero(t, f.tombstoneCount.Load())
+
+	require.NoError(t, f.CommitDiscards(t.Context(), append(makeKeys(6), kept...)...))
+	require.EqualValues(t, 1, f.tombstoneCount.Load())
+	require.NoError(t, f.DeleteRequestedNeedles(t.Context(), metadata.DeleteRequest{}, kept...))
+	require.EqualValues(t, 2, f.tombstoneCount.Load())
 }

@@ -148,6 +148,18 @@ func (l *Ledger) ListUnreportedNeedles(context.Context, protocol.Empty) (protoco
 	return response, nil
 }
 
+// ListUnsettledNeedles returns the attempts of all entries.
+func (l *Ledger) ListUnsettledNeedles() (needles []cluster.NeedleKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for entry := range l.entries {
+		for _, id := range entry.attempts {
+			needles = append(needles, id.Needle)
+		}
+	}
+	return needles
+}
+
 // Run reports until ctx ends, and then once more without a delay.
 func (l *Ledger) Run(ctx context.Context) {
 	for isLast := false; !isLast; {

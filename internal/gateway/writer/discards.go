@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/gateway/resumption"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/replication"
@@ -25,8 +26,9 @@ const discardRetention = protocol.LeaseDuration
 // needle below that length without a tombstone has therefore not lost, whatever a rolled-back writer claims later.
 type discardingDirectory struct {
 	Directory
-	mutex   sync.Mutex
-	entries map[cluster.NeedleKey]*replication.Entry
+	resumption *resumption.Guard
+	mutex      sync.Mutex
+	entries    map[cluster.NeedleKey]*replication.Entry
 	// discardedAt has the time of the first discard of some entries.
 	discardedAt map[cluster.NeedleKey]time.Time
 }
@@ -63,8 +65,12 @@ func (d *discardingDirectory) listEntries(isSelected func(replication.EntryStatu
 
 // discardEntries has the directory resolve entries, and at least all committed ones unless it fails.
 func (d *discardingDirectory) discardEntries(ctx context.Context, entries []*replication.Entry) (areAllDiscarded bool, _ error) {
+	discardable, err := d.dropKeptEntries(ctx, entries)
+	if err != nil {
+		return false, err
+	}
 	discardedCount := 0
-	for batch := range slices.Chunk(entries, protocol.MaxAttemptBatch) {
+	for batch := range slices.Chunk(discardable, protocol.MaxAttemptBatch) {
 		request := make([]protocol.LosingAttempt, len(batch))
 		for index, entry := range batch {
 			request[index] = protocol.LosingAttempt{Attempt: entry.GetAttempt(), IsCommitted: isCommitted(entry.GetStatus())}
@@ -83,6 +89,26 @@ func (d *discardingDirectory) discardEntries(ctx context.Context, entries []*rep
 		d.mutex.Unlock()
 	}
 	return discardedCount == len(entries), nil
+}
+
+// dropKeptEntries returns those of entries that this process cannot have acknowledged before a rollback of its memory.
+func (d *discardingDirectory) dropKeptEntries(ctx context.Context, entries []*replication.Entry) (discardable []*replication.Entry, _ error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	if err := d.resumption.CheckWithLeader(ctx); err != nil {
+		return nil, err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, entry := range entries {
+		if d.resumption.IsKept(entry.Key) {
+			d.recordOutcomeLocked(entry, protocol.AttemptKept)
+		} else {
+			discardable = append(discardable, entry)
+		}
+	}
+	return discardable, nil
 }
 
 // recordOutcomeLocked drops a resolved entry, unless a count may cover it and its discard is recent.

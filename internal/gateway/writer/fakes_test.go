@@ -20,6 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/gateway/resumption/resumptiontest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/peerstats"
@@ -50,6 +51,7 @@ type fixture struct {
 	*Writer
 	t          *testing.T
 	stopWriter func()
+	machine    *resumptiontest.Machine
 
 	mutex           sync.Mutex
 	storesPerSite   int
@@ -89,9 +91,10 @@ func runWithWriter(t *testing.T, test func(t *testing.T, f *fixture)) {
 			seals: map[cluster.VolumeID]cluster.Sequence{}, isDeleted: map[cluster.NeedleKey]bool{}, holderMasks: map[cluster.NeedleKey]int{},
 			storedAttempts: map[cluster.NeedleKey]needle.Attempt{}, earlierAttempts: map[cluster.NeedleKey][]needle.Attempt{},
 		}
+		f.machine = resumptiontest.NewMachine()
 		f.Writer = New(Options{
 			Config: DefaultConfig(), Node: cluster.Node{Name: "a0", Process: 1}, Directory: f, Link: f, Transport: f, OpenReplicas: f.openReplicas,
-			Deletion: f, Peers: &peerstats.Recorder{DisableHistory: true}, Logger: slog.New(slog.DiscardHandler),
+			Deletion: f, Resumption: f.machine.Guard, Peers: &peerstats.Recorder{DisableHistory: true}, Logger: slog.New(slog.DiscardHandler),
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup

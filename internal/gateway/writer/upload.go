@@ -23,6 +23,8 @@ const (
 	progressTimeout = 30 * time.Second
 	// maxHedgeBackoff leaves a further hedge the time to commit.
 	maxHedgeBackoff = progressTimeout / 2
+	// resumptionCheckTimeout bounds the time for which an upload notices neither a commit nor a link cut.
+	resumptionCheckTimeout = 500 * time.Millisecond
 	// maxAttempts bounds the hedges and retries of one needle.
 	maxAttempts = needle.MaxEarlierAttempts + 1
 )
@@ -182,6 +184,9 @@ func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.
 		l.needsMaintenance.Notify()
 		return min(l.hedging.GetDelay(), stallTimeout)
 	}
+	if !u.canSupersedeAttempts(ctx) {
+		return stallTimeout
+	}
 	if !u.supersedeAttempts() {
 		return 0
 	}
@@ -192,6 +197,26 @@ func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.
 		}
 	}
 	return 0
+}
+
+// canSupersedeAttempts reports whether no attempt so far can have been acknowledged before a rollback of the process's memory.
+// It asks the stores of the open volumes, since a hedge needs no directory.
+func (u *upload) canSupersedeAttempts(ctx context.Context) bool {
+	if len(u.attempts) == 0 {
+		return true
+	}
+	options := &u.volumePool.options
+	var stores []cluster.Endpoint
+	for _, volume := range u.volumePool.listVolumes() {
+		for _, store := range volume.endpoints[options.Node.Endpoint.Site] {
+			if store != options.Node.Endpoint && !slices.Contains(stores, store) {
+				stores = append(stores, store)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, resumptionCheckTimeout)
+	defer cancel()
+	return len(stores) > 0 && options.Resumption.CheckWithStores(ctx, stores) == nil && !options.Resumption.IsKept(u.attempts[len(u.attempts)-1].entry.Key)
 }
 
 // supersedeAttempts makes the next record name all attempts so far. It returns false if the last one has won meanwhile.

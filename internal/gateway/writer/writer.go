@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/resumption"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
@@ -61,6 +62,7 @@ type Options struct {
 	// OpenReplicas is replication.Connector.OpenReplicas.
 	OpenReplicas func(*replication.Log, replication.Route) replication.Replicas
 	Deletion     Deleter
+	Resumption   *resumption.Guard
 	Peers        *peerstats.Recorder
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
@@ -100,7 +102,7 @@ type Receipt struct {
 func New(options Options) *Writer {
 	w := &Writer{options: options, metrics: newMetrics(options.Registerer)}
 	w.discards = &discardingDirectory{Directory: options.Directory, entries: map[cluster.NeedleKey]*replication.Entry{}, discardedAt: map[cluster.NeedleKey]time.Time{}}
-	w.options.Directory = w.discards
+	w.discards.resumption, w.options.Directory = options.Resumption, w.discards
 	w.losers.memory = options.LoserMemory
 	w.images, w.clips = newVolumePool(w, sitelink.Interactive), newVolumePool(w, sitelink.Bulk)
 	w.sealCtx, w.cancelSeals = context.WithCancel(context.Background())
