@@ -19,7 +19,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -146,7 +145,33 @@ func TestRestartedStuckMajorityGrantsALeaseAfterAConfirmation(t *testing.T) {
 			_, err := rpc.Call(t.Context(), site.client.Client, member.options.Endpoint, protocol.ConfirmDisks, protocol.Empty{})
 			require.NoError(t, err)
 		}
-		err := site.awaitLeaseDecision(site.members[0], cursor)
-		knownbug.ExpectFailure(t, "stuck-majority-reports-rollback", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, site.awaitLeaseDecision(site.members[0], cursor))
 	})
+}
+
+func TestConfirmationWithdrawsTheFindingOfAStuckMajority(t *testing.T) {
+	for name, isLeaderDown := range map[string]bool{"leader runs": false, "leader is down": true} {
+		t.Run(name, func(t *testing.T) {
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				site := startFailingSite(t)
+				cursor := site.failCommand()
+				site.isCut.Store(true)
+				site.members[1].stop()
+				site.startMember(site.members[1])
+				require.NoError(t, site.awaitLeaseDecision(site.members[1], metadata.Cursor{}), "the member is stuck again")
+				if isLeaderDown {
+					site.members[2].stop()
+				}
+				for _, member := range site.members[:2] {
+					require.Error(t, site.awaitLeaseDecision(member, cursor))
+				}
+				time.Sleep(settlingTime)
+				for _, member := range site.members[:2] {
+					_, err := rpc.Call(t.Context(), site.client.Client, member.options.Endpoint, protocol.ConfirmDisks, protocol.Empty{})
+					require.NoError(t, err)
+					require.NoError(t, site.awaitLeaseDecision(member, cursor))
+				}
+			})
+		})
+	}
 }

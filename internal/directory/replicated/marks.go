@@ -69,7 +69,11 @@ func (s *State) checkMarks(ctx context.Context, find func(meta state.Meta, isAft
 	if found == nil {
 		return s.CheckHistory()
 	}
-	s.rollback.Store(found)
+	if s.Group.GetStatus().StuckIndex != 0 && !found.IsReplaced {
+		s.stuckRollback.Store(found)
+	} else {
+		s.rollback.Store(found)
+	}
 	s.HistorySignal.Notify()
 	return newRollbackError(found)
 }
@@ -93,8 +97,10 @@ func (s *State) findLostVersion(meta state.Meta, mark metadata.Cursor, holder st
 
 // GetRollback returns this member's finding about the current incarnation, or nil.
 func (s *State) GetRollback() *protocol.Rollback {
-	if found := s.rollback.Load(); found != nil && found.Incarnation == s.GetMeta().Incarnation {
-		return found
+	for _, found := range [...]*protocol.Rollback{s.rollback.Load(), s.stuckRollback.Load()} {
+		if found != nil && found.Incarnation == s.GetMeta().Incarnation {
+			return found
+		}
 	}
 	return nil
 }

@@ -125,7 +125,10 @@ type State struct {
 	verification  atomic.Pointer[verification]
 	// unappliedMarks has each metadata.Cursor that isUnappliedVersion has confirmed.
 	unappliedMarks sync.Map
-	client         *rpc.Client
+	// stuckRollback replaces rollback for a finding of a stuck member. ConfirmStuckDisk withdraws it, and sets isStuckDiskConfirmed.
+	stuckRollback        atomic.Pointer[protocol.Rollback]
+	isStuckDiskConfirmed atomic.Bool
+	client               *rpc.Client
 
 	mutex     sync.RWMutex
 	topology  Topology

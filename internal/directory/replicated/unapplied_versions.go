@@ -22,16 +22,25 @@ func (s *State) CheckMark(_ context.Context, mark metadata.Cursor) (protocol.Che
 	return protocol.CheckMarkResponse{HasVersion: found == nil && mark.Version <= meta.Version, IsStuckWithoutLoss: s.isStuckWithoutLoss()}, err
 }
 
+// ConfirmStuckDisk takes an operator's statement that the site's disks are current. For a stuck member, a later version is then
+// one that it has not applied. Its read barrier shows that a majority has not either, so no such command was acknowledged.
+func (s *State) ConfirmStuckDisk() {
+	if s.Group.GetStatus().StuckIndex != 0 {
+		s.isStuckDiskConfirmed.Store(true)
+		s.stuckRollback.Store(nil)
+	}
+}
+
 // isStuckWithoutLoss is false for a member that is stuck since its start, whose disk may be an old copy.
 func (s *State) isStuckWithoutLoss() bool {
 	return s.Group.GetStatus().StuckIndex != 0 && s.IsVerified() && s.verification.Load().hasRaftBarrier
 }
 
 // isUnappliedVersion reports whether mark is beyond this member's failed command, and so is no evidence of a rollback: a
-// live member has that version, and a majority of the voters has never applied more than this member.
+// live member has that version, and a majority of the voters has never applied more than this member. ConfirmStuckDisk replaces that check.
 func (s *State) isUnappliedVersion(mark metadata.Cursor, mayCallMembers bool) bool {
-	if !s.isStuckWithoutLoss() {
-		return false
+	if isConfirmed := s.isStuckDiskConfirmed.Load(); isConfirmed || !s.isStuckWithoutLoss() {
+		return isConfirmed
 	}
 	if _, isKnown := s.unappliedMarks.Load(mark); isKnown || !mayCallMembers {
 		return isKnown
@@ -68,5 +77,5 @@ func (s *State) isUnappliedVersion(mark metadata.Cursor, mayCallMembers bool) bo
 			return true
 		}
 	}
-	return false
+	return s.isStuckDiskConfirmed.Load() // a confirmation may have arrived during the calls
 }

@@ -65,6 +65,7 @@ func (g *Guard) ConfirmDisks(ctx context.Context, _ protocol.Empty) (protocol.Em
 	if err := g.awaitReadBarrier(ctx); err != nil {
 		return protocol.Empty{}, err
 	}
+	g.State.ConfirmStuckDisk()
 	if _, err := g.State.GetUsableMeta(); err != nil && !g.State.Group.IsReceivingSnapshot() {
 		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "the directory is new or known to be rolled back, and needs the other site: %v", err)
 	}
