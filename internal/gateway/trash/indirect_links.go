@@ -45,7 +45,7 @@ func (s *Service) resolveRecoveryLinks(ctx context.Context, links []metadata.Cop
 // addIndirectLinks returns those of links whose owners are erased so far, and the links that follow from their deleted copies.
 // It skips and extends visited. It asks only this site's directory, so that a chain, as from repeated S3 writes, costs no
 // round trip between the sites for each link.
-func (s *Service) addIndirectLinks(ctx context.Context, verified []verifiedID, links []metadata.CopyLink, visited map[metadata.CopyLink]bool) (all []metadata.CopyLink, err error) {
+func (s *Service) addIndirectLinks(ctx context.Context, verified []verifiedID, links []metadata.CopyLink, visited map[metadata.CopyLink]bool, owners linkedOwners) (all []metadata.CopyLink, err error) {
 	isErased := map[cluster.NeedleKey]bool{}
 	for _, owner := range verified {
 		isErased[owner.Needle] = owner.outcome.State == protocol.ObjectErased
@@ -54,7 +54,9 @@ func (s *Service) addIndirectLinks(ctx context.Context, verified []verifiedID, l
 		start := len(all)
 		for _, link := range links {
 			if isErased[link.Object] && !visited[link] {
-				all, visited[link] = append(all, link), true
+				if visited[link] = true; !owners.tryAddLink(link) {
+					all = append(all, link)
+				}
 			}
 		}
 		links, err = s.listNextLinks(ctx, all[start:])

@@ -74,12 +74,13 @@ func (s *Service) checkObjects(ctx context.Context, verified []verifiedID, areCo
 // checkCopies covers the chunks of resumable uploads, and the duplicates of repeated ones, of the objects that are erased so far.
 // It follows links transitively.
 func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (err error) {
-	visited := map[metadata.CopyLink]bool{}
+	visited, owners := map[metadata.CopyLink]bool{}, newLinkedOwners(verified)
+	defer owners.propagatePending(verified)
 	for len(links) > 0 && err == nil {
 		if err = s.commitMarks(ctx); err != nil { // a timeout of a later pass must not prevent their purge
 			return err
 		}
-		if links, err = s.addIndirectLinks(ctx, verified, links, visited); err != nil {
+		if links, err = s.addIndirectLinks(ctx, verified, links, visited, owners); err != nil {
 			return err
 		}
 		links, err = s.checkLinks(ctx, verified, links)
