@@ -180,6 +180,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	d.registerOutcomeHandlers(server)
 	handleAsLeader(d, server, protocol.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, protocol.DeleteNeedles, (*leader).deleteNeedles)
+	handleAsLeader(d, server, protocol.CommitRepeatLinks, (*leader).commitRepeatLinks)
 	handleAsLeader(d, server, protocol.SearchDeleteHistory, func(l *leader, ctx context.Context, search protocol.HistorySearch) (protocol.HistoryPage, error) {
 		return l.deleteHistory.SearchHistory(ctx, search)
 	})

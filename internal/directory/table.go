@@ -3,8 +3,11 @@ package directory
 import (
 	"context"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -59,6 +62,40 @@ func (d *Directory) RecordTableGroup(group protocol.TableGroup) error {
 	}
 	_, err := d.state.Propose(l.term, state.RecordTableGroup(group))
 	return err
+}
+
+// NewTakedownFilter implements table.Directory. A takedown also marks the object's copies, which it does not delete.
+func (d *Directory) NewTakedownFilter() func(cluster.NeedleKey) (bool, error) {
+	firstMark := uint64(cluster.NeedleKey{}.GetTakedownMark().Sequence)
+	tombstonesByVolume := map[cluster.VolumeID]*roaring.Bitmap{}
+	return func(key cluster.NeedleKey) (bool, error) {
+		tombstones := tombstonesByVolume[key.Volume]
+		if tombstones == nil {
+			_, err := d.state.GetUsableMeta()
+			if err == nil {
+				err = d.state.View(func(view state.View) (err error) {
+					tombstones, err = view.GetTombstones(key.Volume, 0)
+					return err
+				})
+			}
+			if err != nil {
+				return false, errcode.Errorf(errcode.Unavailable, "read the takedowns of volume %s: %v", key.Volume, err)
+			}
+			if !tombstones.IntersectsWithInterval(firstMark, firstMark+uint64(cluster.MaxNeedleCount)) {
+				tombstones.Clear() // a page may have 1,000 volumes
+			}
+			tombstonesByVolume[key.Volume] = tombstones
+		}
+		return tombstones.Contains(uint32(key.Sequence)) && tombstones.Contains(uint32(key.GetTakedownMark().Sequence)), nil
+	}
+}
+
+// commitRepeatLinks serves protocol.CommitRepeatLinks.
+func (l *leader) commitRepeatLinks(ctx context.Context, links []metadata.CopyLink) (none protocol.Empty, err error) {
+	if _, err = l.state.GetUsableMeta(); err == nil {
+		_, err = l.state.Propose(ctx, state.DeleteNeedles{CopyLinks: links})
+	}
+	return none, err
 }
 
 // confirmDisks serves protocol.ConfirmDisks.

@@ -11,7 +11,9 @@ func (s *Service) NewNamedService() *named.Service {
 }
 
 func (s *Service) newNameClient() *names.Client {
-	return names.NewClient(names.Options{Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness, RetriesLinkDown: true})
+	return names.NewClient(names.Options{
+		Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness, RetriesLinkDown: true, CommitLinks: s.deletion.CommitLinks,
+	})
 }
 
 // NewNamedTrash returns Trash with takedowns of names.

@@ -7,11 +7,12 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Calls of the name table's clients. docs/design/names.md explains them.
 var (
-	// ReadTable is linearizable within the member's group.
+	// ReadTable is linearizable within the member's group, and across both groups while the link is up.
 	ReadTable = NewDirectoryMethod[TableRead, TableReadResponse]("ReadTable", AllowNodes)
 	// WriteTable is served in the hash range's home site, and returns once both sites have its outcome. It is idempotent.
 	WriteTable = NewDirectoryMethod[TableWrite, TableWriteResponse]("WriteTable", AllowNodes|LeaderOnly|AtMostOnce)
@@ -20,6 +21,10 @@ var (
 	// FinishGarbage removes the rows with these keys, once their objects are deleted.
 	FinishGarbage = NewDirectoryMethod[[][]byte, Empty]("FinishGarbage", AllowLocalNode|LeaderOnly)
 )
+
+// CommitRepeatLinks is a call of the table's leader to its own directory, which does not wait for the other site.
+// It needs cluster version 5.
+var CommitRepeatLinks = NewDirectoryMethod[[]metadata.CopyLink, Empty]("CommitRepeatLinks", AllowLocalDirectory|LeaderOnly)
 
 // HashRangeCount is the number of hash ranges.
 const HashRangeCount = 4096
@@ -95,6 +100,8 @@ type TableScan struct {
 	Delimiter     []byte `cbor:"Delimiter,omitempty"`
 	SuffixLength  uint8  `cbor:"SuffixLength,omitempty"`
 	OmitObjectIDs bool   `cbor:"OmitObjectIDs,omitempty"`
+	// OmitTakenDown omits the rows whose first object is taken down in the member's site.
+	OmitTakenDown bool `cbor:"OmitTakenDown,omitempty"`
 }
 
 // FindCommonPrefix returns key up to the end of the first Delimiter after Prefix, or nil.
@@ -183,12 +190,17 @@ type TableWrite struct {
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 }
 
-// WriteOutcome is zero if the write has taken effect.
+// WriteOutcome is the receipt of a write.
 type WriteOutcome struct {
 	// FailedCondition is the one-based index of the first false condition.
 	FailedCondition int  `cbor:"1,keyasint,omitempty"`
 	IsTableFull     bool `cbor:"2,keyasint,omitempty"`
+	// RepeatLinks link the write's objects to those of equal content that it has replaced.
+	RepeatLinks []metadata.CopyLink `cbor:"3,keyasint,omitempty" since:"5"`
 }
+
+// HasEffect reports whether the write was not refused.
+func (o WriteOutcome) HasEffect() bool { return o.FailedCondition == 0 && !o.IsTableFull }
 
 // TableWriteResponse answers a TableWrite.
 type TableWriteResponse struct {

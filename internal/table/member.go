@@ -31,6 +31,8 @@ type member struct {
 	// storedBytes and maxBytes are as in protocol.TableStatus.
 	storedBytes, maxBytes atomic.Int64
 	readFailures          readFailures
+	// confirmedVersion is below the version of every row that the peer has yet to confirm.
+	confirmedVersion atomic.Uint64
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -63,6 +65,7 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 	loops.Go(func() { m.witness.Run(ctx) })
 	loops.Go(func() { m.runCapacityChecks(ctx) })
 	loops.Go(func() { m.runGuard(ctx) })
+	loops.Go(func() { m.trackConfirmedVersion(ctx) })
 	loops.Go(func() { m.runLeaderTerms(ctx) })
 	err = cmp.Or(m.group.Run(ctx), context.Cause(ctx))
 	stop(nil)

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
 )
@@ -28,7 +29,12 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	if len(request.Keys) > maxReadKeys || request.Scan != nil && request.Scan.Limit < 1 {
 		return response, errcode.Errorf(errcode.Invalid, "read has %d keys, expected at most %d, and a positive Limit in a scan", len(request.Keys), maxReadKeys)
 	}
-	err := t.viewCurrentState(ctx, request, func(view state.View) error {
+	m := t.member.Load()
+	if m == nil {
+		return response, cmp.Or(t.checkClusterVersion(), errNotRunning)
+	}
+	var recent protocol.RecentRead
+	err := m.viewCurrentState(ctx, request, func(view state.View) (err error) {
 		for _, key := range request.Keys {
 			row, err := view.GetRow(key)
 			if err != nil {
@@ -36,24 +42,42 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 			}
 			response.Rows = append(response.Rows, row)
 		}
-		if request.Scan == nil {
-			return nil
+		if recent, err = m.listRecentPrefixes(view, request, response.Rows); err != nil || request.Scan == nil {
+			return err
 		}
-		rows, hasMore, err := view.ScanRows(*request.Scan, maxScanBytes)
+		rows, hasMore, err := view.ScanFilteredRows(*request.Scan, maxScanBytes, t.newRowFilter(*request.Scan))
 		response.Rows, response.HasMore = append(response.Rows, rows...), hasMore
 		return err
 	})
+	if err == nil && len(recent.Prefixes) > 0 {
+		err = m.confirmRead(ctx, recent)
+	}
 	return response, err
 }
 
-// viewCurrentState calls read with a state that has every write of request.Ranges that was acknowledged before the call.
-func (t *Table) viewCurrentState(ctx context.Context, request protocol.TableRead, read func(state.View) error) error {
-	m, pending, active := t.member.Load(), t.limits.pendingReads, t.limits.activeLookups
-	if request.Scan != nil {
-		pending, active = t.limits.pendingScans, t.limits.activeScans
+// newRowFilter implements protocol.TableScan.OmitTakenDown. A takedown deletes no row while the link is down.
+func (t *Table) newRowFilter(scan protocol.TableScan) state.RowFilter {
+	if !scan.OmitTakenDown {
+		return nil
 	}
-	if m == nil {
-		return cmp.Or(t.checkClusterVersion(), errNotRunning)
+	isTakenDown := t.options.Directory.NewTakedownFilter()
+	return func(row protocol.TableRow) (bool, error) {
+		if len(row.ObjectIDs) == 0 {
+			return false, nil
+		}
+		id, err := objectid.Parse(row.ObjectIDs[0])
+		if err != nil {
+			return false, nil // the row stays listed, so that a client can delete it
+		}
+		return isTakenDown(id.Needle)
+	}
+}
+
+// viewCurrentState calls read with a state that has every write of request.Ranges that was acknowledged before the call.
+func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRead, read func(state.View) error) error {
+	pending, active := m.limits.pendingReads, m.limits.activeLookups
+	if request.Scan != nil {
+		pending, active = m.limits.pendingScans, m.limits.activeScans
 	}
 	if m.group.GetStatus().Leader == "" {
 		return errNoLeader

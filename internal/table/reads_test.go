@@ -1,12 +1,15 @@
 package table_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/consensus/sitestream"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -24,6 +27,40 @@ func TestReadEndsEarlyIfOnlyTheUnreachableSiteCouldServeIt(t *testing.T) {
 		_, err := f.clients[cluster.SiteA].GetBucket(t.Context(), f.bucket.Name)
 		require.ErrorContains(t, err, "has not merged")
 		require.LessOrEqual(t, time.Since(startedAt), 2*time.Second)
+	})
+}
+
+func TestEveryMemberWithholdsOnlyUnconfirmedWritesUntilTheLinkIsDown(t *testing.T) {
+	runWithPair(t, 3, func(t *testing.T, f *fixture) {
+		base := f.writeInSiteA(protocol.WriteBase{}, protocol.TableWrite{})
+		for _, key := range []string{"confirmed", "deleted", "replaced"} {
+			f.writeInSiteA(base, newBinding(key, newPartID(1)))
+		}
+		var stops, requests sync.WaitGroup
+		for _, member := range f.Members[cluster.SiteB] {
+			stops.Go(member.Stop)
+		}
+		stops.Wait()
+		write := newBinding("replaced", newContentID(2, 2))
+		write.Rows = append(write.Rows, protocol.TableRow{Key: []byte("deleted"), IsDeleted: true})
+		requests.Go(func() { f.writeInSiteA(base, write) })
+		time.Sleep(100 * time.Millisecond)
+		members := f.directories[cluster.SiteA]
+		for _, member := range members.ListMembers() {
+			for key, expectsWait := range map[string]bool{"confirmed": false, "absent": false, "deleted": true, "replaced": true} {
+				for _, read := range []protocol.TableRead{{Keys: [][]byte{[]byte(key)}}, {Scan: &protocol.TableScan{Prefix: []byte(key[:3]), Limit: 1}}} {
+					requests.Go(func() {
+						read.Ranges = protocol.AllHashRanges
+						startedAt := time.Now()
+						_, err := rpc.Call(t.Context(), members.Client, member, protocol.ReadTable, read)
+						assert.NoError(t, err)
+						assert.Equal(t, expectsWait, time.Since(startedAt) > 200*time.Millisecond, "key %q at %s", key, member.Address)
+						assert.LessOrEqual(t, time.Since(startedAt), sitestream.LinkTimeout)
+					})
+				}
+			}
+		}
+		requests.Wait()
 	})
 }
 

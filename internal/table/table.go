@@ -51,6 +51,8 @@ type Directory interface {
 	// CheckFence refuses writes while a replaced site may serve names.
 	CheckFence() error
 	GetClusterVersion() cluster.Version
+	// NewTakedownFilter returns a test, for one request, of whether a takedown has deleted an object in this site.
+	NewTakedownFilter() func(cluster.NeedleKey) (bool, error)
 	// LogNameRows calls protocol.LogNameRows on one gateway of this site.
 	LogNameRows(context.Context, []protocol.TableRow) protocol.NameLogResult
 	GetTableGroup() protocol.TableGroup
@@ -122,6 +124,7 @@ func (t *Table) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(t, server, protocol.FenceTable, (*leader).commitFence)
 	handleAsLeader(t, server, protocol.ScanTable, (*leader).scanRows)
 	handleAsLeader(t, server, protocol.AcceptNameLoss, (*leader).acceptLoss)
+	handleAsLeader(t, server, protocol.AwaitTableConfirmation, (*leader).awaitConfirmation)
 	handleAsLeader(t, server, protocol.AttestTable, (*leader).checkAttestation)
 }
 

@@ -91,7 +91,7 @@ func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (
 		return err
 	})
 	if err == nil && !hasReceipt {
-		meta, err = l.commitCommand(state.Command{Write: &write})
+		meta, err = l.commitLinkedWrite(ctx, write)
 	}
 	return write, meta, err
 }
@@ -136,6 +136,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			return write, err
 		}
 		replaceRow(previous, row)
+		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, listRepeatLinks(row.ObjectIDs, previous.ObjectIDs)...)
 		for _, id := range row.ObjectIDs {
 			isBound[id] = true
 		}

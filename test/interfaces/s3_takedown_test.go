@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -39,14 +38,38 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 		}
 		f.sendSigned("GET", "/videos/1.mp4?partNumber=2", "").requireResult(404, "NoSuchKey")
 	}
-	listing := f.sendSigned("GET", "?list-type=2", "")
-	require.Equal(t, 200, listing.status)
-	knownbug.ExpectFailure(t, "listing-shows-taken-down-key", func(t require.TestingT) { require.NotContains(t, listing.body, "videos/1.mp4") })
+	harness.WaitUntil(t, "the listing omits the key", func() error {
+		if listing := f.sendSigned("GET", "?list-type=2", ""); !strings.Contains(listing.body, "<KeyCount>0</KeyCount>") {
+			return fmt.Errorf("status is %d, and the body %q", listing.status, listing.body)
+		}
+		return nil
+	})
 	f.cluster.SetLinkCut([2]bool{})
 	f.sendSigned("PUT", "/copy", "", "X-Amz-Copy-Source", "takedown/videos/1.mp4").requireResult(404, "NoSuchKey")
 	takeDownUntil(",never_issued,") // follows the run that deletes the key
 	require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
 	require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<KeyCount>0</KeyCount>")
+}
+
+func checkS3TakenDownBucket(t *testing.T, f *s3Fixture) {
+	f.putText("key", "text")
+	f.putText("visible", "text")
+	_, object, err := f.cluster.NewNameClient(cluster.SiteB).GetObject(t.Context(), *f.bucket, "key")
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the content is taken down through the gateway of the deletion", func() error {
+		_, err := f.cluster.GetShell().TryCommand("admin", "takedown", object.IDs[0].String(), "--url", f.urls[1], "--token", f.cluster.GetDescription().AdminToken)
+		return err
+	})
+	f.sendSigned("DELETE", "", "").requireResult(409, "BucketNotEmpty")
+	f.sendSigned("DELETE", "/visible", "").requireResult(204, "")
+	harness.WaitUntil(t, "the bucket is deleted", func() error { // a follower of the directory may lag
+		if response := f.sendSigned("DELETE", "", ""); response.status != 204 {
+			return fmt.Errorf("status is %d", response.status)
+		}
+		return nil
+	})
+	f.sendSigned("PUT", "", "").requireResult(200, "")
+	f.sendSigned("GET", "/key", "").requireResult(404, "NoSuchKey")
 }
 
 func checkS3DeletedPart(t *testing.T, f *s3Fixture) {

@@ -79,6 +79,6 @@ func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, body
 
 // isRefusal reports whether err proves that a write has bound nothing, and never will.
 func isRefusal(err error) bool {
-	refusals := []error{names.ErrBucketNotFound, names.ErrObjectNotFound, names.ErrUploadNotFound, names.ErrPreconditionFailed, names.ErrInvalidArgument, names.ErrTableFull, errLinkUncommitted}
+	refusals := []error{names.ErrBucketNotFound, names.ErrObjectNotFound, names.ErrUploadNotFound, names.ErrPreconditionFailed, names.ErrInvalidArgument, names.ErrTableFull}
 	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
 }

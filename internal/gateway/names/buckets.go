@@ -191,7 +191,7 @@ func (c *Client) abortOrphanedUploads(ctx context.Context, garbageTag string) er
 }
 
 func (c *Client) checkBucketEmpty(ctx context.Context, bucket Bucket) error {
-	page, err := c.ListObjects(ctx, bucket, ListQuery{Limit: 1})
+	page, err := c.ListObjects(ctx, bucket, ListQuery{Limit: 1, IncludesTakenDown: true})
 	if len(page.Items) > 0 {
 		return ErrBucketNotEmpty
 	}

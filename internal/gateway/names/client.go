@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -47,6 +48,8 @@ type Options struct {
 	// RetriesLinkDown repeats a write that the other site has not confirmed, as during its election. It is for callers
 	// that cancel their writes when the link is cut.
 	RetriesLinkDown bool
+	// CommitLinks, unless nil, gets protocol.WriteOutcome.RepeatLinks, which only the home site is known to have.
+	CommitLinks func(context.Context, []metadata.CopyLink) error
 }
 
 // Client implements Table. It caches no row.
@@ -55,6 +58,7 @@ type Client struct {
 	pairs                  []*pairClient
 	lookups, scans, writes *semaphore.Weighted
 	retriesLinkDown        bool
+	commitLinks            func(context.Context, []metadata.CopyLink) error
 }
 
 var _ Table = (*Client)(nil)
@@ -74,7 +78,7 @@ func NewClient(options Options) *Client {
 	site := options.Directory.Site
 	pair.Members[site], pair.Members[site.GetPeer()] = options.Directory, options.PeerDirectory
 	client := NewClientForPairs(site, []Pair{pair})
-	client.retriesLinkDown = options.RetriesLinkDown
+	client.retriesLinkDown, client.commitLinks = options.RetriesLinkDown, options.CommitLinks
 	client.pairs[0].witness = cmp.Or(options.Witness, client.pairs[0].witness)
 	return client
 }
@@ -124,10 +128,18 @@ func (c *Client) readPair(ctx context.Context, pair *pairClient, request protoco
 
 // writeRows returns the one-based index of the first false condition, or zero if the write has taken effect.
 func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (failedCondition int, _ error) {
+	outcome, err := c.sendWrite(ctx, request)
+	if err == nil && len(outcome.RepeatLinks) > 0 && c.commitLinks != nil {
+		err = c.commitLinks(ctx, outcome.RepeatLinks)
+	}
+	return outcome.FailedCondition, err
+}
+
+func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite) (none protocol.WriteOutcome, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := c.writes.Acquire(ctx, 1); err != nil {
-		return 0, &PendingWriteError{cause: fmt.Errorf("wait to write the name table: %w", err)}
+		return none, &PendingWriteError{cause: fmt.Errorf("wait to write the name table: %w", err)}
 	}
 	defer c.writes.Release(1)
 	pair, home := c.findPair(request.Hash), request.Hash.GetHomeSite()
@@ -136,17 +148,17 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 	for request.ID.Base = *pair.bases[home].Load(); ; {
 		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home], retriesLinkDown: c.retriesLinkDown}, protocol.WriteTable, request)
 		if err != nil {
-			return 0, &PendingWriteError{cause: err, id: request.ID, hash: request.Hash}
+			return none, &PendingWriteError{cause: err, id: request.ID, hash: request.Hash}
 		}
 		pair.bases[home].Store(&response.Base)
 		pair.witness.recordWrite(ctx, response)
 		switch {
 		case response.Outcome.IsTableFull:
-			return 0, ErrTableFull
+			return none, ErrTableFull
 		case !response.IsBaseStale:
-			return response.Outcome.FailedCondition, nil
+			return response.Outcome, nil
 		case !isOnlyAttempt && request.ID.Base.Incarnation != 0:
-			return 0, ErrReceiptLost
+			return none, ErrReceiptLost
 		}
 		request.ID.Base = response.Base
 	}

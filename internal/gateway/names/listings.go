@@ -93,6 +93,7 @@ func listPage[Item any](ctx context.Context, c *Client, keyPrefix []byte, hasUpl
 		return page, err
 	}
 	scan := protocol.TableScan{Prefix: slices.Concat(keyPrefix, []byte(query.Prefix)), Delimiter: []byte(query.Delimiter), Limit: query.Limit, OmitObjectIDs: true}
+	scan.OmitTakenDown = !query.IncludesTakenDown
 	after := slices.Concat(keyPrefix, []byte(query.After))
 	switch commonPrefix := scan.FindCommonPrefix(after); {
 	case commonPrefix != nil:

@@ -106,6 +106,8 @@ type ListQuery struct {
 	AfterUploadID string
 	// Limit bounds the sum of items and common prefixes. It is from 1 to MaxPageSize.
 	Limit int
+	// IncludesTakenDown also lists the names whose content a pending takedown has deleted.
+	IncludesTakenDown bool
 }
 
 // Page is the result of a ListQuery. It is shorter than the limit only at the end of the listing.

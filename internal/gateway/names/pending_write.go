@@ -33,5 +33,5 @@ func (c *Client) CancelWrite(ctx context.Context, pending *PendingWriteError) (h
 	if err == nil && response.IsBaseStale {
 		err = ErrReceiptLost
 	}
-	return response.Outcome == protocol.WriteOutcome{}, err
+	return response.Outcome.HasEffect(), err
 }

@@ -258,6 +258,14 @@ func (v View) FindDeletedRows(start []byte, maxBytes int) (deletions []protocol.
 
 // ScanRows ends early once it has read maxBytes.
 func (v View) ScanRows(scan protocol.TableScan, maxBytes int) (rows []protocol.TableRow, hasMore bool, err error) {
+	return v.ScanFilteredRows(scan, maxBytes, nil)
+}
+
+// RowFilter reports whether a scan omits a row.
+type RowFilter func(protocol.TableRow) (bool, error)
+
+// ScanFilteredRows is ScanRows without the rows that isOmitted, unless nil, selects. They form no common prefix either.
+func (v View) ScanFilteredRows(scan protocol.TableScan, maxBytes int, isOmitted RowFilter) (rows []protocol.TableRow, hasMore bool, err error) {
 	prefix := makeKey(prefixRow, scan.Prefix)
 	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: protocol.GetPrefixEnd(prefix)})
 	if err != nil {
@@ -266,14 +274,22 @@ func (v View) ScanRows(scan protocol.TableScan, maxBytes int) (rows []protocol.T
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for iterator.SeekGE(makeKey(prefixRow, scan.Start)); iterator.Valid() && len(rows) < scan.Limit && maxBytes > 0; {
 		row := protocol.TableRow{Key: bytes.Clone(iterator.Key()[1:])}
+		if err := codec.DecodeRecord(iterator.Value(), &row); err != nil {
+			return nil, false, err
+		}
+		if isOmitted != nil {
+			if omitsRow, err := isOmitted(row); err != nil {
+				return nil, false, err
+			} else if omitsRow {
+				iterator.Next()
+				continue
+			}
+		}
 		maxBytes -= len(row.Key)
 		if commonPrefix := scan.FindCommonPrefix(row.Key[:max(len(row.Key)-int(scan.SuffixLength), 0)]); commonPrefix != nil {
-			row.Key, row.IsCommonPrefix = commonPrefix, true
+			row = protocol.TableRow{Key: commonPrefix, IsCommonPrefix: true}
 			iterator.SeekGE(protocol.GetPrefixEnd(makeKey(prefixRow, commonPrefix)))
 		} else {
-			if err := codec.DecodeRecord(iterator.Value(), &row); err != nil {
-				return nil, false, err
-			}
 			if maxBytes -= len(iterator.Value()); scan.OmitObjectIDs {
 				row.ObjectIDs = nil
 			}

@@ -1,11 +1,17 @@
-# `erased` ignores the object that a repeated S3 write replaced.
+# `erased` ignored the object that a repeated S3 write replaced
 
-Status: narrowed
+Status: fixed
 
-- **Found by:** a model testing the public interfaces.
-- **Symptom:** after a repeated PutObject, a takedown and `erase --wait` exited with 0 while four nodes had the first object.
-- **Cause:** the garbage queue has the replaced IDs, but nothing linked them to their successor.
-- **Fix:** PutObject and CopyObject read the key first, and commit a link to a current object of the same size and checksum.
-- **Open:** an attempt that binds between that read and the write, a failed read, and repeated parts or multipart uploads get no link. The table's leader knows the replaced IDs exactly, and could return them with the write's outcome.
-- **Test:** `TestRepeatedPutIsLinkedToTheObjectThatItReplaces`, whose last assertion is expected to fail.
-- **Cost:** one read of the name table for each such write.
+**Found by** a model testing the public interfaces.
+
+**How it showed.** After a repeated PutObject, a takedown and `erase --wait` exited with 0 while four nodes had the first object.
+
+**Cause.** The garbage queue has the replaced IDs, but nothing linked them to their successor.
+
+**Fix.** The table's leader compares the replaced row with the new one under the name's lock. If all their objects are equal in size and checksum, it commits links in its directory before the write. That covers PUTs, copies, parts and completions. Under cluster version 4 only the gateway commits them, after the write.
+
+**What failed.** At first the gateway read the key and linked before its write. That missed an attempt that bound in between, and [linked too much](s3-link-names-other-object.md). A condition on the row that was read would have made concurrent equal PUTs starve each other.
+
+**Cost.** Such a write waits for one more local commit, and for a round trip between the sites. Other PUTs save the read. A restore lacks a link newer than its backup if the gateway stopped before it logged it.
+
+**Tests.** `TestRepeatedPutIsLinkedToTheObjectThatItReplaces`, `TestConcurrentEqualPutsFormOneChainOfLinks`.

@@ -1,13 +1,17 @@
-# A listing shows an S3 key whose takedown is pending
+# A listing showed an S3 key whose takedown was pending
 
-Status: open
+Status: fixed
 
 **Found by** a model reviewing the journal.
 
-**How it showed.** During a cut a takedown deletes a key's content but not its row. Reads answer `NoSuchKey`, while listings show the key until the operator repeats the takedown.
+**How it showed.** During a cut a takedown deletes a key's content but not its row. Reads answered `NoSuchKey`, while listings showed the key until the operator repeated the takedown.
 
-**Cause.** A listing reads only the table, which takes no write during a cut.
+**Cause.** A listing read only the table, which takes no write during a cut.
 
-**Possible fix.** Have the table's member omit the rows whose first ID has a takedown mark in its directory, and have the leader delete those rows once the link is up, so that the bucket can be deleted.
+**Fix.** The member omits a row whose first object has both a tombstone and a takedown mark in its directory. DeleteBucket deletes such rows if no other is left.
 
-**Test.** `takedown` of `TestS3API` has an assertion that is expected to fail.
+**What failed.** The mark alone is no proof, because a takedown also marks linked copies. Deleting the row in the background would keep the repeated takedown from printing the IDs for `erase`.
+
+**Cost.** A page reads the tombstones of each of its volumes, and needs a member whose directory is usable.
+
+**Tests.** `TestListingOmitsTakenDownNamesAndTheirCommonPrefixes`; `takedown` and `taken-down-bucket` of `TestS3API`.

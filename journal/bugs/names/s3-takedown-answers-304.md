@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** 304, 412, 416 and HEAD were answered from the row. Only a download saw the tombstone.
 
-**Fix.** Each of those answers probes the object first. [Listings](listing-shows-taken-down-key.md) still do not.
+**Fix.** Each of those answers probes the object first. [Listings](listing-shows-taken-down-key.md) ask the directory instead.
 
 **Cost.** A HEAD or a revalidation needs one call to a holder, and gets 503 if no holder in either site answers.
 

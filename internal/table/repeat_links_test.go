@@ -1,0 +1,114 @@
+package table_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+func newContentID(sequence int, checksum uint32) objectid.ID {
+	id := newPartID(sequence)
+	id.Checksum = checksum
+	return id
+}
+
+func newLink(id, replaced objectid.ID) metadata.CopyLink {
+	return metadata.CopyLink{Object: id.Needle, CopyID: replaced.FormatUnsigned()}
+}
+
+// listLinks returns the links of the first 100 needles, which both directories must have.
+func (f *fixture) listLinks() []metadata.CopyLink {
+	time.Sleep(time.Second) // the directories synchronize
+	var keys []cluster.NeedleKey
+	for sequence := range 100 {
+		keys = append(keys, newPartID(sequence).Needle)
+	}
+	var links [2][]metadata.CopyLink
+	for site, directory := range f.directories {
+		var err error
+		links[site], err = rpc.CallDirectory(f.t.Context(), directory, protocol.ListGroupLinks, keys)
+		require.NoError(f.t, err)
+	}
+	require.Equal(f.t, links[0], links[1])
+	return links[0]
+}
+
+func (f *fixture) putID(client *names.Client, id objectid.ID, condition names.Condition) error {
+	return client.PutObject(f.t.Context(), f.bucket, names.Object{Name: "key", ETag: "etag", IDs: []objectid.ID{id}}, condition)
+}
+
+// uploadParts sends each of attempts in order as the part with its Checksum, and completes the upload.
+func (f *fixture) uploadParts(attempts ...objectid.ID) {
+	ctx, client := f.t.Context(), f.clients[0]
+	upload, err := client.CreateUpload(ctx, f.bucket, "key", nil)
+	require.NoError(f.t, err)
+	for _, id := range attempts {
+		require.NoError(f.t, client.PutPart(ctx, f.bucket, "key", upload.ID, names.Part{Number: int(id.Checksum), ID: id}))
+	}
+	parts, _, err := client.ListParts(ctx, f.bucket, "key", upload.ID, 0, len(attempts))
+	require.NoError(f.t, err)
+	require.NoError(f.t, client.CompleteUpload(ctx, f.bucket, upload.ID, names.Object{Name: "key"}, parts, names.Condition{}))
+}
+
+func TestRepeatedPutIsLinkedToTheObjectThatItReplaces(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		var loggedLinks []metadata.CopyLink
+		client := names.NewClient(names.Options{Directory: f.directories[0], PeerDirectory: f.directories[1], CommitLinks: func(_ context.Context, links []metadata.CopyLink) error {
+			loggedLinks = append(loggedLinks, links...)
+			return nil
+		}})
+		first, repeat := newContentID(1, 2), newContentID(2, 2)
+		for _, id := range []objectid.ID{newContentID(0, 1), first, repeat} {
+			require.NoError(t, f.putID(client, id, names.Condition{}))
+		}
+		require.ErrorIs(t, f.putID(client, newContentID(3, 2), names.Condition{IfETag: "other"}), names.ErrPreconditionFailed)
+		require.Equal(t, []metadata.CopyLink{newLink(repeat, first)}, f.listLinks())
+		require.Equal(t, f.listLinks(), loggedLinks)
+	})
+}
+
+func TestConcurrentEqualPutsFormOneChainOfLinks(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		const putCount = 20
+		var puts sync.WaitGroup
+		for sequence := range putCount {
+			puts.Go(func() { assert.NoError(t, f.putID(f.clients[sequence%2], newPartID(sequence), names.Condition{})) })
+		}
+		puts.Wait()
+		replacedIDs := map[cluster.NeedleKey]string{}
+		for _, link := range f.listLinks() {
+			replacedIDs[link.Object] = link.CopyID
+		}
+		_, object, err := f.clients[0].GetObject(t.Context(), f.bucket.Name, "key")
+		require.NoError(t, err)
+		id := object.IDs[0]
+		for range putCount - 1 {
+			id, err = objectid.Parse(replacedIDs[id.Needle])
+			require.NoError(t, err)
+		}
+		require.NotContains(t, replacedIDs, id.Needle)
+	})
+}
+
+func TestPartsAreLinkedOnlyToARepeatedPartOrAWhollyEqualObject(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		f.uploadParts(newContentID(0, 1), newContentID(1, 1), newContentID(2, 2))
+		f.uploadParts(newContentID(3, 1), newContentID(4, 2))
+		f.uploadParts(newContentID(5, 1), newContentID(6, 3))
+		require.NoError(t, f.putID(f.clients[0], newContentID(7, 1), names.Condition{}))
+		require.Equal(t, []metadata.CopyLink{
+			newLink(newContentID(1, 1), newContentID(0, 1)), newLink(newContentID(3, 1), newContentID(1, 1)), newLink(newContentID(4, 2), newContentID(2, 2)),
+		}, f.listLinks())
+	})
+}
