@@ -23,7 +23,7 @@ func (l *leader) drainDisk(ctx context.Context, request protocol.DrainDiskReques
 		err = l.CheckDrain(ctx, []cluster.DiskID{id})
 	}
 	if err == nil {
-		_, err = l.state.Propose(ctx, state.SetDiskDraining{Disk: id, Draining: request.Draining, IsForced: request.Force})
+		_, err = l.state.Propose(ctx, state.SetDiskDraining{Disk: id, Draining: request.Draining, IsForced: request.Force, BaseRevision: request.BaseRevision})
 	}
 	return protocol.Empty{}, err
 }

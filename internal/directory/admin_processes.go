@@ -24,9 +24,13 @@ func (l *leader) drainNode(ctx context.Context, request protocol.DrainNodeReques
 		err = l.CheckDrain(ctx, l.ListNodeDisks(nodes...))
 	}
 	for ; err == nil && len(nodes) > 0; nodes = nodes[1:] {
-		_, err = l.state.Propose(ctx, state.SetDraining{Node: nodes[0], Draining: request.Draining, IsForced: request.Force})
+		_, err = l.state.Propose(ctx, state.SetDraining{Node: nodes[0], Draining: request.Draining, IsForced: request.Force, BaseRevision: request.BaseRevision})
 	}
 	return protocol.Empty{}, err
+}
+
+func (l *leader) getMaintenanceRevision(context.Context, protocol.Empty) (uint64, error) {
+	return l.state.GetMeta().MaintenanceRevision, nil
 }
 
 func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) (protocol.Empty, error) {

@@ -218,6 +218,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.GetSiteVersions, (*leader).getSiteVersions)
 	handleAsLeader(d, server, protocol.StartOperation, (*leader).StartOperation)
 	handleAsLeader(d, server, protocol.GetOperation, (*leader).GetOperation)
+	handleAsLeader(d, server, protocol.GetMaintenanceRevision, (*leader).getMaintenanceRevision)
 	handleAsLeader(d, server, protocol.DrainNode, (*leader).drainNode)
 	handleAsLeader(d, server, protocol.RemoveNode, (*leader).removeNode)
 	handleAsLeader(d, server, protocol.CheckRestart, (*leader).checkRestart)

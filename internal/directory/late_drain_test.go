@@ -5,20 +5,56 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
+
+func (s *testSite) readMaintenanceRevision() *uint64 {
+	return new(mustCall(s, protocol.GetMaintenanceRevision, protocol.Empty{}))
+}
 
 func TestDelayedDrainRequestIsRefusedAfterALaterOne(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site, _ := startUpgradedCluster(t, 1)
-		name := site.getStatus().Nodes[0].Node.Name
-		delayed := protocol.DrainNodeRequest{Name: name}
-		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: name, Draining: true, Force: true})
+		nodes, base := site.getStatus().Nodes, site.readMaintenanceRevision()
+		delayed := protocol.DrainNodeRequest{Name: nodes[0].Node.Name, BaseRevision: base}
+		later := protocol.DrainNodeRequest{Name: delayed.Name, Draining: true, Force: true, BaseRevision: base}
+		mustCall(site, protocol.DrainNode, later)
+		mustCall(site, protocol.DrainNode, later) // a repeat after a lost response
+		_, err := callSite(site, protocol.DrainNode, delayed)
+		require.Equal(t, errcode.Conflict, errcode.GetCode(err), err)
 		require.True(t, site.getStatus().Nodes[0].Draining)
-		_, _ = callSite(site, protocol.DrainNode, delayed) // a refusal is right
-		isDraining := site.getStatus().Nodes[0].Draining
-		knownbug.ExpectFailure(t, "late-drain-undoes-later-change", func(t require.TestingT) { require.True(t, isDraining) })
+
+		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: nodes[1].Node.Name, Draining: true, Force: true, BaseRevision: base})
+		delayed.BaseRevision = site.readMaintenanceRevision()
+		mustCall(site, protocol.DrainNode, delayed)
+		require.False(t, site.getStatus().Nodes[0].Draining)
+	})
+}
+
+func TestDelayedDiskDrainIsRefusedAfterAnUndrainThatChangedNothing(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		node := site.getStatus().Nodes[0].Node
+		request := protocol.DrainDiskRequest{
+			DiskRequest: protocol.DiskRequest{Node: node.Name, Disk: node.Disks[0].String(), Force: true}, BaseRevision: site.readMaintenanceRevision(),
+		}
+		mustCall(site, protocol.DrainDisk, request)
+		request.Draining = true
+		_, err := callSite(site, protocol.DrainDisk, request)
+		require.ErrorContains(t, err, "another request has changed the drain of disk")
+	})
+}
+
+func TestDelayedResyncLimitIsRefusedAfterALaterOne(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		request := protocol.SetResyncLimitsRequest{ResyncLimits: protocol.ResyncLimits{ReserveDays: new(3)}, BaseRevision: site.readMaintenanceRevision()}
+		mustCall(site, protocol.SetResyncLimits, request)
+		mustCall(site, protocol.SetResyncLimits, request)
+		request.ReserveDays = new(4)
+		_, err := callSite(site, protocol.SetResyncLimits, request)
+		require.ErrorContains(t, err, "another request has changed the resync limits")
 	})
 }

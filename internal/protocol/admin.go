@@ -277,6 +277,8 @@ type DrainNodeRequest struct {
 	Force bool `cbor:"Force"`
 	// Rack, if set, selects its nodes instead of Name.
 	Rack string `cbor:"Rack"`
+	// BaseRevision, unless nil, is a result of GetMaintenanceRevision. The request replaces no later setting.
+	BaseRevision *uint64 `cbor:"BaseRevision,omitempty"`
 }
 
 // CheckRestartResponse says whether the site keeps all reads, uploads and its directory's quorum without the

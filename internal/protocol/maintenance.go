@@ -8,6 +8,8 @@ import (
 
 // Calls that change a running node's disks. A node sends the first three to a leader, which sends the last two to the store.
 var (
+	// GetMaintenanceRevision returns a number that grows with each drain, undrain and change of the resync limits. It needs cluster version 5.
+	GetMaintenanceRevision = NewDirectoryMethod[Empty, uint64]("GetMaintenanceRevision", AllowNodes|LeaderOnly)
 	// DrainDisk's progress is DiskStatus.ShardCount, which falls to zero.
 	DrainDisk = NewDirectoryMethod[DrainDiskRequest, Empty]("DrainDisk", AllowNodes|LeaderOnly)
 	// RemoveDisk answers errcode.Conflict for a disk that works and holds shards, or that may hold a last shard.
@@ -31,6 +33,8 @@ type DiskRequest struct {
 type DrainDiskRequest struct {
 	DiskRequest
 	Draining bool `cbor:"Draining"`
+	// BaseRevision, unless nil, is a result of GetMaintenanceRevision. The request replaces no later setting.
+	BaseRevision *uint64 `cbor:"BaseRevision,omitempty"`
 }
 
 // AddDiskRequest names an existing directory on a node.

@@ -15,7 +15,7 @@ var (
 	// AcquireLinkBytes takes the next bytes of the site's link budget.
 	AcquireLinkBytes = NewDirectoryMethod[Empty, LinkGrant]("AcquireLinkBytes", AllowLocalNode|LeaderOnly)
 	// SetResyncLimits changes the limits that are not nil.
-	SetResyncLimits = NewDirectoryMethod[ResyncLimits, Empty]("SetResyncLimits", AllowNodes|LeaderOnly)
+	SetResyncLimits = NewDirectoryMethod[SetResyncLimitsRequest, Empty]("SetResyncLimits", AllowNodes|LeaderOnly)
 )
 
 // MaxSurveyedVolumes bounds each list in a survey.
@@ -59,6 +59,13 @@ type ResyncLimits struct {
 	LinkBitsPerSecond *int64 `cbor:"LinkBitsPerSecond,omitempty" json:"link_bits_per_second,omitempty"`
 	// ReserveDays is the number of days of uploads whose space a resync leaves free.
 	ReserveDays *int `cbor:"ReserveDays,omitempty" json:"reserve_days,omitempty"`
+}
+
+// SetResyncLimitsRequest has the limits to change.
+type SetResyncLimitsRequest struct {
+	ResyncLimits
+	// BaseRevision, unless nil, is a result of GetMaintenanceRevision. The request replaces no later setting.
+	BaseRevision *uint64 `cbor:"BaseRevision,omitempty"`
 }
 
 // ResyncState says whether a resync starts jobs, or why not.

@@ -78,6 +78,7 @@ var endpoints = []endpoint{
 	{"PUT " + sitePath + substitutePath, auditTimeout, bindSite(substituteSite)},
 	{"PUT " + sitePath + unreachablePeerPath, callTimeout, bindSite(confirmUnreachable)},
 	{"PUT " + sitePath + nameLossAcceptancePath, callTimeout, bindSite(acceptNameLoss)},
+	{"GET " + sitePath + maintenanceRevisionPath, callTimeout, bindSite(getMaintenanceRevision)},
 	{"PUT " + sitePath + resyncLimitsPath, callTimeout, bindSite(setResyncLimits)},
 	{"GET " + sitePath + tenantsPath, callTimeout, bindSite(listTenants)},
 	{"PUT " + sitePath + tenantsPath + "/{name}", callTimeout, bindSite(changeTenant)},

@@ -74,7 +74,11 @@ func releaseRestart(r *http.Request, directory *rpc.DirectoryClient) (any, error
 }
 
 func setDraining(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	request := protocol.DrainNodeRequest{Name: r.PathValue("name"), Rack: r.PathValue("rack"), Draining: r.Method == http.MethodPut, Force: isForced(r)}
+	baseRevision, err := getMaintenanceBase(r, directory)
+	if err != nil {
+		return nil, err
+	}
+	request := protocol.DrainNodeRequest{Name: r.PathValue("name"), Rack: r.PathValue("rack"), Draining: r.Method == http.MethodPut, Force: isForced(r), BaseRevision: baseRevision}
 	return rpc.CallDirectory(r.Context(), directory, protocol.DrainNode, request)
 }
 
@@ -83,7 +87,12 @@ func removeNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 }
 
 func setDiskDraining(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.CallDirectory(r.Context(), directory, protocol.DrainDisk, protocol.DrainDiskRequest{DiskRequest: parseDiskRequest(r), Draining: r.Method == http.MethodPut})
+	baseRevision, err := getMaintenanceBase(r, directory)
+	if err != nil {
+		return nil, err
+	}
+	request := protocol.DrainDiskRequest{DiskRequest: parseDiskRequest(r), Draining: r.Method == http.MethodPut, BaseRevision: baseRevision}
+	return rpc.CallDirectory(r.Context(), directory, protocol.DrainDisk, request)
 }
 
 func removeDisk(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
@@ -118,7 +127,11 @@ func (c *Client) SetDraining(ctx context.Context, site cluster.Site, selection S
 	if isDraining {
 		method = http.MethodPut
 	}
-	return c.sendChange(ctx, site, method, selection.formatPath("/drain", newForceQuery(isForced)), nil)
+	query := newForceQuery(isForced)
+	if err := c.addMaintenanceRevision(ctx, site, query); err != nil {
+		return err
+	}
+	return c.sendChange(ctx, site, method, selection.formatPath("/drain", query), nil)
 }
 
 // Remove unregisters a node or disk that is drained or down. isForced gives up any last shards on it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -24,12 +25,20 @@ func setResyncLimits(r *http.Request, directory *rpc.DirectoryClient) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	return rpc.CallDirectory(r.Context(), directory, protocol.SetResyncLimits, limits)
+	baseRevision, err := getMaintenanceBase(r, directory)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.CallDirectory(r.Context(), directory, protocol.SetResyncLimits, protocol.SetResyncLimitsRequest{ResyncLimits: limits, BaseRevision: baseRevision})
 }
 
 // SetResyncLimits changes those limits of the copies into site that are not nil.
 func (c *Client) SetResyncLimits(ctx context.Context, site cluster.Site, limits protocol.ResyncLimits) error {
-	return c.sendChange(ctx, site, http.MethodPut, resyncLimitsPath, limits)
+	query := url.Values{}
+	if err := c.addMaintenanceRevision(ctx, site, query); err != nil {
+		return err
+	}
+	return c.sendChange(ctx, site, http.MethodPut, resyncLimitsPath+"?"+query.Encode(), limits)
 }
 
 func addResyncs(table Table, sites [2]Site) {

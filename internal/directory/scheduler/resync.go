@@ -159,10 +159,10 @@ func (s *Scheduler) AcquireLinkBytes(context.Context, protocol.Empty) (protocol.
 }
 
 // SetResyncLimits serves protocol.SetResyncLimits. Running jobs follow within a second.
-func (s *Scheduler) SetResyncLimits(ctx context.Context, limits protocol.ResyncLimits) (protocol.Empty, error) {
-	err := resync.ValidateLimits(limits)
+func (s *Scheduler) SetResyncLimits(ctx context.Context, request protocol.SetResyncLimitsRequest) (protocol.Empty, error) {
+	err := resync.ValidateLimits(request.ResyncLimits)
 	if err == nil {
-		_, err = s.options.State.Propose(ctx, state.SetResyncLimits(limits))
+		_, err = s.options.State.Propose(ctx, state.SetResyncLimits(request))
 	}
 	return protocol.Empty{}, err
 }

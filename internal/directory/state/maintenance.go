@@ -27,9 +27,10 @@ func (n Node) IsReserved(now time.Time) bool { return now.Unix() < n.ReservedUnt
 
 // SetDiskDraining starts or stops moving a disk's shards away.
 type SetDiskDraining struct {
-	Disk     cluster.DiskID `cbor:"Disk"`
-	Draining bool           `cbor:"Draining"`
-	IsForced bool           `cbor:"IsForced,omitempty" since:"4"`
+	Disk         cluster.DiskID `cbor:"Disk"`
+	Draining     bool           `cbor:"Draining"`
+	IsForced     bool           `cbor:"IsForced,omitempty" since:"4"`
+	BaseRevision *uint64        `cbor:"BaseRevision,omitempty" since:"5"`
 }
 
 func (c SetDiskDraining) applyTo(t *transaction) error {
@@ -37,6 +38,10 @@ func (c SetDiskDraining) applyTo(t *transaction) error {
 		return newConflict("disk %s is not registered", c.Disk)
 	}
 	disk := t.editDisk(c.Disk)
+	isEqual := disk.Draining == c.Draining && disk.IsDrainForced == (c.Draining && c.IsForced)
+	if err := t.reviseSetting(&disk.DrainRevision, c.BaseRevision, isEqual, "the drain of disk "+c.Disk.String()); err != nil {
+		return err
+	}
 	disk.Draining, disk.IsDrainForced = c.Draining, c.Draining && c.IsForced
 	return nil
 }

@@ -158,14 +158,19 @@ func (t *transaction) listImpairedDisks(node *Node) (impaired []cluster.DiskID) 
 
 // SetDraining starts or stops moving a node's shards away.
 type SetDraining struct {
-	Node     string `cbor:"Node"`
-	Draining bool   `cbor:"Draining"`
-	IsForced bool   `cbor:"IsForced,omitempty" since:"4"`
+	Node         string  `cbor:"Node"`
+	Draining     bool    `cbor:"Draining"`
+	IsForced     bool    `cbor:"IsForced,omitempty" since:"4"`
+	BaseRevision *uint64 `cbor:"BaseRevision,omitempty" since:"5"`
 }
 
 func (c SetDraining) applyTo(t *transaction) error {
 	node, err := t.requireNode(c.Node)
 	if err != nil {
+		return err
+	}
+	isEqual := node.Draining == c.Draining && node.IsDrainForced == (c.Draining && c.IsForced)
+	if err = t.reviseSetting(&node.DrainRevision, c.BaseRevision, isEqual, "the drain of node "+c.Node); err != nil {
 		return err
 	}
 	node.Draining, node.IsDrainForced = c.Draining, c.Draining && c.IsForced

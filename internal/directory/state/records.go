@@ -62,6 +62,9 @@ type Meta struct {
 	TableGroup protocol.TableGroup `cbor:"TableGroup,omitzero" since:"4"`
 	// ResyncLimits are those that an operator has set.
 	ResyncLimits protocol.ResyncLimits `cbor:"ResyncLimits,omitzero" since:"4"`
+	// MaintenanceRevision rises with each change of a drain or of ResyncLimits. ResyncRevision is its value at the last of the latter.
+	MaintenanceRevision uint64 `cbor:"MaintenanceRevision,omitempty" since:"5"`
+	ResyncRevision      uint64 `cbor:"ResyncRevision,omitempty" since:"5"`
 	// BackupUnix is when the last complete backup was saved, or zero.
 	BackupUnix int64 `cbor:"BackupUnix,omitempty" since:"4"`
 	// Deployments has the generations of each site that was substituted.
@@ -107,6 +110,8 @@ type Node struct {
 	// IsDrainForced lets the drain take the space that uploads need.
 	IsDrainForced bool   `cbor:"IsDrainForced,omitempty" since:"4"`
 	FeedVersion   uint64 `cbor:"FeedVersion"`
+	// DrainRevision is Meta.MaintenanceRevision at the last drain or undrain.
+	DrainRevision uint64 `cbor:"DrainRevision,omitempty" since:"5"`
 	// ReservedUntilUnix is when the permission to stop the node expires. A restart of the node clears it.
 	ReservedUntilUnix int64 `cbor:"ReservedUntilUnix,omitempty" since:"2"`
 }
@@ -139,6 +144,8 @@ type Disk struct {
 	Draining  bool             `cbor:"Draining,omitempty" since:"2"`
 	// IsDrainForced lets the drain take the space that uploads need.
 	IsDrainForced bool `cbor:"IsDrainForced,omitempty" since:"4"`
+	// DrainRevision is Meta.MaintenanceRevision at the last drain or undrain.
+	DrainRevision uint64 `cbor:"DrainRevision,omitempty" since:"5"`
 	// HashSum is the sum of metadata.HashShard over the recorded shards. It is kept from the first inventory that sets HasHashSum.
 	HashSum    uint64 `cbor:"HashSum,omitempty" since:"2"`
 	HasHashSum bool   `cbor:"HasHashSum,omitempty" since:"2"`
