@@ -163,6 +163,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)
 	rpc.Handle(server, protocol.FindWinners, s.Objects.FindWinners)
+	rpc.Handle(server, protocol.ReplicateLoser, s.Objects.UploadReconciler.AdoptLoser)
 	rpc.Handle(server, protocol.CheckWithdrawal, s.Objects.UploadReconciler.CheckWithdrawal)
 	rpc.Handle(server, protocol.LocateRegister, s.Registers.LocateHolders)
 	rpc.Handle(server, protocol.ListOrphanVolumes, s.deletion.ListOrphanVolumes)

@@ -19,7 +19,19 @@ var (
 	ListUnreportedNeedles = NewNodeMethod[Empty, OutcomeReport]("ListUnreportedNeedles", AllowNodes)
 	// FindWinners has a gateway read the needles' idempotency records. The response omits those that are undecided.
 	FindWinners = NewNodeMethod[[]metadata.UnacknowledgedNeedle, []metadata.Duplicate]("FindWinners", AllowLocalDirectory)
+	// ReplicateLoser has a gateway of the other site commit what the caller's directory did not confirm. It needs cluster version 5.
+	ReplicateLoser = NewNodeMethod[LosingObject, Empty]("ReplicateLoser", AllowNodes)
 )
+
+// LosingObject is an object whose idempotency record has chosen another.
+type LosingObject struct {
+	// ID is unsigned.
+	ID string `cbor:"ID"`
+	// Winner, unless nil, has the same content and no link to the object yet.
+	Winner *cluster.NeedleKey `cbor:"Winner,omitempty"`
+	// Discards has the object's needles if no client can have its ID.
+	Discards []cluster.NeedleKey `cbor:"Discards,omitempty"`
+}
 
 // ObjectInUse is the ObjectOutcome.State of an ID that an administrator has found in the application.
 const ObjectInUse = "in_use"

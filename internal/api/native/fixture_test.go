@@ -56,6 +56,8 @@ type fixtureOptions struct {
 	configure func(*gateway.Config)
 	// cutsLink lets unanswered probes cause an outage. Without it, a stall of the test's process cannot.
 	cutsLink bool
+	// remoteURL, unless empty, makes site B's node count as a gateway.
+	remoteURL string
 }
 
 // fixture is a real gateway in each site, with fake stores, directories and writer. Site B has one store.
@@ -79,6 +81,8 @@ type fixture struct {
 	isCPUSaturated atomic.Bool
 	// remoteRegisters has site B's layout.
 	remoteRegisters *register.Table
+	// remote is site B's gateway, whose loops do not run.
+	remote *Gateway
 }
 
 type logBuffer struct {
@@ -153,7 +157,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	}
 	local.followed, local.current = route, route
 	remoteListener := listenOnLoopback(t)
-	f.remoteStore.node = cluster.Node{Name: "b-0", Endpoint: cluster.Endpoint{Site: cluster.SiteB, Address: remoteListener.Addr().String()}}
+	f.remoteStore.node = cluster.Node{Name: "b-0", URL: options.remoteURL, Endpoint: cluster.Endpoint{Site: cluster.SiteB, Address: remoteListener.Addr().String()}}
 	f.directories = [2]*fakeDirectory{local, {keys: []cluster.Key{key}, gateway: f.remoteStore.node, link: &f.remoteStore.pause}}
 	var addresses [2][]string
 	for site, directory := range f.directories {
@@ -181,7 +185,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	})
 	remote, err := f.newAPI(newOptions(cluster.SiteB, f.remoteStore))
 	require.NoError(t, err)
-	f.remoteRegisters = remote.Registers
+	f.remote, f.remoteRegisters = remote, remote.Registers
 	f.remoteStore.stop = network.ServeListener(remoteListener, cluster.SiteB, cluster.NodeRole, func(server *rpc.Server) {
 		f.remoteStore.registerHandlers(server, nil)
 		remote.RegisterHandlers(server)

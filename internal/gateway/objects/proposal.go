@@ -117,6 +117,7 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 		own.Proposer = s.Endpoint
 	}
 	object := &proposedObject{idempotency: p.idempotency, id: own.ObjectID, needles: u.stored, appendedAt: u.appendedAt, storedAt: time.Now()}
+	object.storedUnix = s.Clock.GetWallTime().Unix()
 	u.isAcknowledged = false
 	chosen, err := p.proposeObject(ctx, stored, &own, object)
 	var first objectid.ID
@@ -146,7 +147,7 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 	if isSame {
 		object.unlinkedWinner = &first.Needle
 	}
-	if s.UploadReconciler.discardLoser(ctx, object); !isSame {
+	if s.UploadReconciler.discardLoser(ctx, object, chosen); !isSame {
 		return objectid.ID{}, cmp.Or(err, ErrOtherContent)
 	}
 	return first, s.CheckExpiry(first)

@@ -40,6 +40,8 @@ type proposedObject struct {
 	// appendedAt precedes the append, and storedAt the first proposal.
 	appendedAt clock.Instant
 	storedAt   time.Time
+	// storedUnix is the wall time of storedAt.
+	storedUnix int64
 	// holders are those of the first proposal, or nil if no holder has been sent the ID.
 	holders *protocol.RegisterHolders
 	// unlinkedWinner is the record's object of the same content, until the directories have linked the two.
@@ -78,11 +80,12 @@ func newUploadReconciler(service *Service) *UploadReconciler {
 	return s
 }
 
-// discardLoser takes an object whose idempotency record has another. It waits for at most settleInterval.
-func (s *UploadReconciler) discardLoser(ctx context.Context, object *proposedObject) {
-	ctx, cancel := context.WithTimeout(ctx, settleInterval)
+// discardLoser takes an object whose idempotency record has chosen another. It waits for at most settleInterval and replicationTimeout.
+func (s *UploadReconciler) discardLoser(ctx context.Context, object *proposedObject, chosen idempotencyState) {
+	commitCtx, cancel := context.WithTimeout(ctx, settleInterval)
 	defer cancel()
-	if s.linkToWinner(ctx, object) != nil || object.holders != nil || s.service.Deletion.CommitDiscards(ctx, object.needles...) != nil {
+	if s.linkToWinner(commitCtx, object) != nil || object.holders != nil || s.service.Deletion.CommitDiscards(commitCtx, object.needles...) != nil {
+		s.replicateLoser(ctx, object, chosen)
 		s.withdrawObject(object)
 	}
 }
