@@ -236,7 +236,8 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 		runGateway = stage{adaptLoop(n.gateway.Run), n.gateway.WatchRollback}
 	}
 	if n.store != nil {
-		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.Run)}
+		runPurgeReserves := func(ctx context.Context) { n.store.RunPurgeReserves(ctx, n.heartbeater.getClusterVersion) }
+		runStore = stage{adaptLoop(n.store.Run), adaptLoop(runPurgeReserves), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.Run)}
 	}
 	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.runIsolationProbes), adaptLoop(n.registers.Run), adaptLoop(n.rollbackDetector.Run), adaptLoop(n.nameWitness.Run), adaptLoop(n.runGCTuner)), runStore}
 }

@@ -63,6 +63,7 @@ type Disk struct {
 	attemptsAdded, tornTailAdded wakeup.Signal
 	removalPermits               removalPermits
 	tombstones                   tombstoneSaver
+	purgeReserve                 purgeReserve
 
 	pendingReads, openVolumes, pendingAppendBytes quota.Quota
 	// replyMemory holds other nodes' reads from their wait for the disk until they have been sent.

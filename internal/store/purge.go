@@ -38,6 +38,11 @@ func (s *Store) BeginPurge(ctx context.Context, address metadata.ShardAddress) (
 // rewrite can purge them.
 func (s *Shard) PurgeNeedles(ctx context.Context, needles *roaring.Bitmap, parity []volume.Patch, pace volume.Pacer) error {
 	err := s.Shard.PurgeNeedles(ctx, needles, parity, pace)
+	if isOutOfSpace(err) {
+		err = s.Disk.runWithPurgeReserve(func() error {
+			return s.Shard.PurgeNeedles(ctx, roaring.AndNot(needles, s.ListPurgedNeedles()), parity, pace)
+		})
+	}
 	if cache := s.Disk.store.cache; cache != nil {
 		for sequence := range roaring.Values(needles) {
 			cache.RemoveRecord(cluster.NeedleKey{Volume: s.GetInfo().Volume, Sequence: cluster.Sequence(sequence)})

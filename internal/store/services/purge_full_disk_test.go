@@ -1,26 +1,23 @@
 package services
 
 import (
-	"syscall"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mipic/haystore/internal/engine/volume"
-	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestPurgeNeedsNoFreeSpace(t *testing.T) {
 	c := newPurgeCluster(t)
 	holder := c.addReplica(siteA)
-	dataPath := holder.getPath(volume.DataSuffix)
-	holder.setHook(func(operation vfs.Operation) error {
-		if operation.Kind == vfs.OpWrite && operation.Path != dataPath {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-	err := holder.purgeShard(nil, purgedNeedles...)
-	knownbug.ExpectFailure(t, "purge-fails-on-full-file-system", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, holder.getDisk().GrowPurgeReserve())
+	usage, err := holder.memory.GetUsage(diskPath)
+	require.NoError(t, err)
+	holder.memory.SetCapacity(usage.TotalBytes - usage.AvailableBytes)
+	for _, sequence := range purgedNeedles {
+		require.NoError(t, holder.purgeShard(nil, sequence))
+		_, err = holder.memory.GetSize(filepath.Join(diskPath, "purge-reserve"))
+		require.NoError(t, err, "the next purge needs the reserve too")
+	}
+	c.requireErased(holder)
 }

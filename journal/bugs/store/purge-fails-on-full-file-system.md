@@ -1,10 +1,11 @@
-# A purge in place fails on a file system without a free block.
+# A purge in place failed on a file system without a free block.
 
-Status: open
+Status: fixed
 
 - **Found by:** a model testing the storage core.
 - **Symptom:** other data took the last block of every disk. The bytes outlasted `erase_deadline`, and `erasure-status` correctly said `pending`.
-- **Cause:** the intent goes into a new index file, which takes up to 16 MiB.
-- **Fix:** not built. Each disk could preallocate the space of one intent.
-- **Test:** `TestPurgeNeedsNoFreeSpace`, expected to fail.
-- **Cost:** none.
+- **Cause:** the intent goes into a new index file, which takes up to 16 MiB. The store's reserve is only a number, which other programs ignore.
+- **Fix:** from cluster version 5 on, each disk preallocates the file `purge-reserve`. A purge that finds no space removes it, runs again, and allocates it again.
+- **Limit:** a program that keeps writing can take the blocks in that moment. A disk that was full before the upgrade gets no reserve, and one below 4 GiB gets less than the largest needle needs.
+- **Test:** `TestPurgeNeedsNoFreeSpace`. Its first version refused every write outside the data file, which no atomic purge can pass. It now fills the file system.
+- **Cost:** up to 32 MiB of each disk.
