@@ -44,6 +44,7 @@ func (s *Store) RunPurgeReserves(ctx context.Context, getClusterVersion func() c
 }
 
 // GrowPurgeReserve makes the purge reserve exceed the disk's largest shard, within its bounds and the free space.
+// A flash disk gets none, because a full one demotes its volumes.
 func (d *Disk) GrowPurgeReserve() error {
 	var largestBytes int64
 	for _, shard := range d.ListShards() {
@@ -52,7 +53,7 @@ func (d *Disk) GrowPurgeReserve() error {
 	sizeBytes := min(1<<bits.Len64(uint64(largestBytes+vfs.DirectAlignment)), maxPurgeReserveBytes, d.space.capacityBytes.Load()/purgeReserveDivisor)
 	d.purgeReserve.mutex.Lock()
 	defer d.purgeReserve.mutex.Unlock()
-	if largestBytes == 0 || sizeBytes <= d.purgeReserve.allocatedBytes || d.checkWritable() != nil {
+	if d.IsFlash || largestBytes == 0 || sizeBytes <= d.purgeReserve.allocatedBytes || d.checkWritable() != nil {
 		return nil
 	}
 	return d.runWithSpace(sizeBytes-d.purgeReserve.allocatedBytes, false, func() error { return d.allocatePurgeReserveLocked(sizeBytes) })
