@@ -15,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func buildPartRecord(sequence cluster.Sequence) []byte {
@@ -75,7 +74,7 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 		memory := createClosedShard(t, info, stored)
 		extents := mountShard(t, memory, info).GetIndex()
 		var expected []cluster.Sequence
-		var isSaltAmbiguous bool // see TestRecordWithAnAmbiguousSaltIsNotServed
+		var isSaltAmbiguous bool // a record with a damaged header is then served too
 		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
 			originalSuperblock, hasOtherSalt := bytes.Clone(contents[:superblockSize]), false
 			for range rapid.IntRange(0, 4).Draw(r, "damageCount") {
@@ -99,7 +98,11 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 		require.NoError(r, memory.Remove(getFilePath(info, IndexSuffix)))
 		damaged, _ := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
 		for range 2 {
-			if shard := openShard(r, memory, info); !isSaltAmbiguous {
+			shard := openShard(r, memory, info)
+			for _, sequence := range expected {
+				requireIntactNeedle(r, shard, sequence, records[sequence])
+			}
+			if !isSaltAmbiguous {
 				require.Equal(r, expected, listServedNeedles(r, shard, records))
 			}
 		}
@@ -275,12 +278,8 @@ func TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt(t *testing.T) {
 	require.Equal(t, []cluster.Sequence{1, 2}, listServedNeedles(t, openWithDamagedHeader(t, records), records))
 }
 
-func TestRecordWithAnAmbiguousSaltIsNotServed(t *testing.T) {
-	records := buildRecords(9000, 0)
-	shard := openWithDamagedHeader(t, records)
-	_, err := shard.ReadNeedle(1, 0, len(records[1]))
-	require.Error(t, err)
-	require.NotErrorIs(t, err, ErrDropped, "needle 1 must not count as deleted")
+func TestShardWithAnAmbiguousSaltReportsNoSalt(t *testing.T) {
+	require.Zero(t, openWithDamagedHeader(t, buildRecords(9000, 0)).GetInfo().Salt, "a guessed salt would verify the damaged header")
 }
 
 func TestShardWithAnAmbiguousSaltMayHoldItsIntactNeedle(t *testing.T) {
@@ -289,11 +288,16 @@ func TestShardWithAnAmbiguousSaltMayHoldItsIntactNeedle(t *testing.T) {
 }
 
 func TestIntactNeedleBesideADamagedHeaderIsReadable(t *testing.T) {
-	records := buildRecords(9000, 0)
-	shard := openWithDamagedHeader(t, records)
-	knownbug.ExpectFailure(t, "damaged-header-decides-salt", func(t require.TestingT) {
-		record, err := shard.ReadNeedle(1, 0, len(records[1]))
-		require.NoError(t, err)
-		record.Release()
-	})
+	for _, records := range [][][]byte{buildRecords(9000, 0), buildRecords(0, 9000)} {
+		shard := openWithDamagedHeader(t, records)
+		requireIntactNeedle(t, shard, 1, records[1])
+		require.Equal(t, NeedleVerified, shard.CheckNeedle(t.Context(), 1, nil))
+	}
+}
+
+func requireIntactNeedle(t require.TestingT, shard *Shard, sequence cluster.Sequence, expected []byte) {
+	record, err := shard.ReadNeedle(sequence, 0, len(expected))
+	require.NoError(t, err)
+	defer record.Release()
+	require.True(t, bytes.Equal(expected, record.Bytes), "needle %d has wrong bytes", sequence)
 }

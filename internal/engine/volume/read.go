@@ -190,7 +190,7 @@ func (r Run) verifyRecord(sequence cluster.Sequence) (record []byte, header need
 
 // verifyRecord checks that record is exactly one intact record, of the given needle.
 func (sh *Shard) verifyRecord(sequence cluster.Sequence, record []byte) (needle.Header, error) {
-	header, err := needle.VerifyRecord(record, sh.getKey(sequence), sh.super.info.Salt)
+	header, err := needle.VerifyRecord(record, sh.getKey(sequence), sh.super.getRecordSalt(record))
 	if err == nil && header.Layout.GetRecordLength() != len(record) {
 		err = fmt.Errorf("%w: %s has a record of %d bytes, expected %d", ErrCorrupt, header.Key, header.Layout.GetRecordLength(), len(record))
 	}

@@ -51,11 +51,15 @@ func (s *scanner) releaseWindow() {
 func (s *scanner) findRecords(offset int64) (records []foundRecord, _ error) {
 	defer s.releaseWindow()
 	for offset+needle.Alignment <= s.limit {
-		record, err := s.checkRecord(offset, s.source.super.info.Salt)
+		header, err := s.read(offset, needle.HeaderSize)
 		if err != nil {
 			return nil, err
 		}
-		if record.Length > 0 {
+		record, err := s.checkRecord(offset, s.source.super.getRecordSalt(header))
+		if err != nil {
+			return nil, err
+		}
+		if record.isIntact || record.Length > 0 && !s.source.super.isSaltAmbiguous {
 			if last := len(records) - 1; last >= 0 && records[last].End() > offset {
 				records = records[:last]
 			}
@@ -71,7 +75,7 @@ func (s *scanner) findRecords(offset int64) (records []foundRecord, _ error) {
 
 // inferSalt returns the salt with which most bytes at the start of the area verify. isFound is false if none do.
 // A damaged header verifies with a salt of its own, so a salt that a second record or one of superblocks confirms comes first.
-// It sets the source's isSaltAmbiguous.
+// If several salts verify and none is confirmed, it returns zero and sets the source's isSaltAmbiguous.
 func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, isFound bool, _ error) {
 	defer s.releaseWindow()
 	verifiedBytes, recordCounts := map[uint32]int64{}, map[uint32]int{}
@@ -96,7 +100,9 @@ func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, is
 			}
 		}
 	}
-	s.source.super.isSaltAmbiguous = len(verifiedBytes) > 1 && recordCounts[bestSalt] < 2
+	if s.source.super.isSaltAmbiguous = len(verifiedBytes) > 1 && recordCounts[bestSalt] < 2; s.source.super.isSaltAmbiguous {
+		bestSalt = 0
+	}
 	return bestSalt, len(verifiedBytes) > 0, nil
 }
 

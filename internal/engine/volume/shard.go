@@ -85,7 +85,7 @@ type State struct {
 	// IsIncomplete is set if the shard cannot be repaired in place. It still serves every needle that verifies.
 	IsIncomplete bool
 	// IsSalvaged is set if both the superblock and the index file are lost. The shard then appears as an incomplete
-	// replica of generation 0, with the salt of its records, or 0 if none verifies.
+	// replica of generation 0, with the salt of its records, or 0 if none verifies or they disagree.
 	IsSalvaged bool
 	// UnreadBytes counts the bytes that the scan could not read. They may hold any needle, also one beyond End.
 	UnreadBytes int64

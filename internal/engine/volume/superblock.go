@@ -58,8 +58,18 @@ type superblock struct {
 	trailerBytes int64
 	// isSalvaged marks the substitute for a lost superblock, which is never written.
 	isSalvaged bool
-	// isSaltAmbiguous is set if several inferred salts are equally credible, so that the index may lack intact records.
+	// isSaltAmbiguous is set if several inferred salts are equally credible. info.Salt is zero then.
 	isSaltAmbiguous bool
+}
+
+// getRecordSalt returns the salt with which to verify the header at the start of record. If the salt is ambiguous, any
+// header passes, and only the checksums of the content, which cover the key, identify a record.
+func (s superblock) getRecordSalt(record []byte) uint32 {
+	if !s.isSaltAmbiguous {
+		return s.info.Salt
+	}
+	salt, _ := needle.InferSalt(record)
+	return salt
 }
 
 func selectLayout(version byte, isWriteReplica bool) index.Layout {

@@ -1,6 +1,6 @@
 # One damaged header could hide the intact needles of a file without a superblock
 
-Status: narrowed
+Status: fixed
 
 **Found by** a property test, with a random seed.
 
@@ -8,14 +8,13 @@ Status: narrowed
 
 **Fix.** A salt comes first if a second record shares it, or if the damaged superblock or its copy in the index file has it in its field or would verify with it.
 
-**Tests.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`, `TestDamagedSuperblockConfirmsTheSaltOfASingleIntactRecord`. `TestRecordWithAnAmbiguousSaltIsNotServed` asserts what remains.
-The property test does not check the served needles in the remaining case.
+If no salt is confirmed and several verify, no rule can choose: the same bytes result from salt A and damage to the second header's checksum, and from salt B and damage to the first.
+The mount then chooses none. It indexes each record whose content verifies, since those checksums cover the key and use no salt, and reports the salt as unknown.
+Jobs check each header with the directory's salt, so they copy only the intact record. Gateways get the content without its header.
 
-**What remains.** The file has a record whose only damage is in its header, and either no intact record, or one and no trace of the salt. Every header verifies with exactly one salt, and the content's
-checksums use none. So the same bytes result from salt A and damage to the second header's checksum, and from salt B and damage to the first. No rule can choose from the file alone.
-The store then indexes the larger record. Gateways verify its content, jobs verify its header with the directory's salt, and the shard counts as damaged and is replaced.
+**Wrong guess.** That the store needs a second scan with the directory's salt.
 
-**Cost.** None.
+**Tests.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`, `TestDamagedSuperblockConfirmsTheSaltOfASingleIntactRecord`, `TestIntactNeedleBesideADamagedHeaderIsReadable`, `TestShardWithAnAmbiguousSaltReportsNoSalt`.
+The property test now requires every intact needle in all cases. On real processes, with such a file as the last copy, the intact object answered 503 before the fix, and is repaired into both sites after it.
 
-While two salts are equally credible, `MayHold` is true for every needle, so the file is kept until other shards have them all (`TestShardWithAnAmbiguousSaltMayHoldItsIntactNeedle`).
-A read of the intact needle from that shard still gives an error. A second scan with the directory's salt would end that, and has not been tried. `TestIntactNeedleBesideADamagedHeaderIsReadable` is expected to fail.
+**Cost.** Such a file cannot prove the salt of an unknown volume, so it alone is not adopted. `MayHold` is true for all its needles (`TestShardWithAnAmbiguousSaltMayHoldItsIntactNeedle`).
