@@ -277,6 +277,13 @@ groups:
           summary: A bug has ended requests or jobs of site {{ $labels.site }} in {{ $labels.scope }}.
           description: The logs have the stacks, under "recovered from a panic".
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#a-process-has-panicked
+      - alert: HaystoreProcessRestarting
+        expr: resets(haystore_uptime_seconds[1h]) >= 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted at least {{ $value }} times in an hour."
+          description: Its log and the kernel's show why it exits.
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#a-process-keeps-restarting
       - alert: HaystoreNodesUnhealthy
         # A node that fails repeatedly alternates between the states.
         expr: sum by (site) (max by (site, health) (haystore_directory_nodes{health!="healthy"})) > 0

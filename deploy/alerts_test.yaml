@@ -197,6 +197,18 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="HaystorePanic",site="a"}', value: 2}]
+  - name: a crash loop is reported, and an upgrade with a rollback and a second upgrade is not
+    interval: 1m
+    input_series:
+      - {series: 'haystore_uptime_seconds{site="a",instance="fast"}', values: 1 5 3 6 2 4 1 5 3 6 2}
+      - {series: 'haystore_uptime_seconds{site="a",instance="slow"}', values: 30+60x9 30+60x9 30+60x9 30+60x9 30+60x9 30+60x9}
+      - {series: 'haystore_uptime_seconds{site="a",instance="upgraded"}', values: 9000+60x9 stale 30+60x9 stale 30+60x9 stale 30+60x29}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="HaystoreProcessRestarting",instance="fast"}', value: 1}
+          - {labels: '{alertname="HaystoreProcessRestarting",instance="slow"}', value: 1}
   - name: a scrub that stalls is reported, and a new node on which no shard is due is not
     interval: 4m
     input_series:

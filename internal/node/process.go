@@ -73,6 +73,11 @@ func openProcess(environment Environment, config ProcessConfig, role cluster.Rol
 			return float64(secrets.credentials.GetExpiry().Unix())
 		},
 	))
+	startedAt := p.Clock.Now() // process_start_time_seconds changes with each step of the wall clock
+	p.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "haystore_uptime_seconds", Help: "Time since the process started."},
+		func() float64 { return p.Clock.Now().Sub(startedAt).Seconds() },
+	))
 	p.registerBuildInfo()
 	client.RegisterMetrics(p.registry)
 	p.registry.MustRegister(panics.Counter)

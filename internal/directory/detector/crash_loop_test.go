@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // restartRepeatedly replaces the process of node 0 until isDone, and returns how long that took, or limit.
@@ -67,8 +66,20 @@ func TestLostTimeAddsUpUntilReadmission(t *testing.T) {
 }
 
 func TestCrashLoopAboveMinProcessUptimeIsReported(t *testing.T) {
+	for _, uptime := range []time.Duration{6500 * time.Millisecond, 50 * time.Second} {
+		s := newSimulatedSite(1, 8, 1)
+		s.callsPerSecond = 0
+		isSuspect := func() bool { return s.getHealthStatus(0).Health == cluster.Suspect }
+		require.InDelta(t, minUnstableDuration.Seconds(), s.restartRepeatedly(uptime, 2*time.Second, time.Hour, isSuspect).Seconds(), 5, "uptime %s", uptime)
+		require.Contains(t, s.getHealthStatus(0).Evidence, "restarts repeatedly")
+		require.GreaterOrEqual(t, s.restartRepeatedly(uptime, 2*time.Second, minUnstableDuration, func() bool { return !isSuspect() }), minUnstableDuration)
+		require.Less(t, s.runUntilHealth(0, cluster.Healthy), minStableUptime+5*time.Second, "the last process keeps running")
+	}
+}
+
+func TestRestartAfterALongOutageIsNoCrashLoop(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.callsPerSecond = 0
-	s.restartRepeatedly(6500*time.Millisecond, 2*time.Second, time.Hour, func() bool { return len(s.changes) > 0 })
-	knownbug.ExpectFailure(t, "slower-crash-loop-is-not-reported", func(t require.TestingT) { require.NotEmpty(t, s.changes) })
+	s.restartRepeatedly(5*time.Second, 2*minUnstableDuration, time.Second, func() bool { return false })
+	require.Equal(t, cluster.Healthy, s.getHealthStatus(0).Health)
 }

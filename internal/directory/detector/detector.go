@@ -43,6 +43,10 @@ const (
 	// may be too quick for silenceTimeout.
 	minCrashCount    = 8
 	minProcessUptime = 5 * time.Second
+	// A node restarts repeatedly once its processes have ended before minStableUptime for minUnstableDuration. It still
+	// serves its shards, so they are not rebuilt.
+	minStableUptime     = time.Minute
+	minUnstableDuration = 5 * time.Minute
 
 	// slowFactor makes an outlier: a disk with that multiple of the site's latency, or a store with that many slow
 	// calls for each normal one.
@@ -85,6 +89,9 @@ type nodeState struct {
 	processHeardAt time.Time
 	// crashCount counts the processes that were replaced since one last ran for minProcessUptime.
 	crashCount int
+	// stableAt is the time of the latest heartbeat of a process that had run for minStableUptime, or else of the first
+	// heartbeat after a silence of that duration.
+	stableAt time.Time
 	// isHeard is false from the start of a grace period until the next heartbeat.
 	isHeard bool
 	// wasDownAtElection is set until the first heartbeat of a node that an earlier leader found down.
@@ -114,6 +121,9 @@ func (n *nodeState) isSilent(now time.Time) bool { return !now.Before(n.silentAt
 
 // countCrashes takes the process of a heartbeat that has not been recorded yet.
 func (n *nodeState) countCrashes(process cluster.ProcessID, now time.Time) {
+	if n.process == 0 || now.Sub(n.heardAt) >= minStableUptime || n.process == process && now.Sub(n.processHeardAt) >= minStableUptime {
+		n.stableAt = now
+	}
 	switch {
 	case n.process == 0:
 		n.processHeardAt = now
@@ -362,6 +372,9 @@ func (n *nodeState) findFault(rates [2]reportRate, now time.Time) fault {
 	}
 	if n.problem != "" {
 		return fault{faultReported, n.problem}
+	}
+	if n.process != 0 && n.heardAt.Sub(n.stableAt) >= minUnstableDuration {
+		return fault{faultReported, fmt.Sprintf("restarts repeatedly: no process has run for %s in the last %s", minStableUptime, minUnstableDuration)}
 	}
 	if now.Sub(n.connectedAt) >= gracePeriod {
 		return fault{faultReported, "cannot reach the other site, although most nodes can"}
