@@ -14,7 +14,12 @@ A writer's seal that no store can confirm raises that length too, because a writ
 **What remains.** If the writer dies and all four write replicas are rolled back or given up, the objects since the last minimum length vanish. From cluster version 4 the audit reports an unverified tail, and the case is in the failure model. Two executions leave the same bytes on every disk:
 (A) the five machines lose power after needle 5; (B) their disks are snapshotted after needle 5, needles 6 to 9 are acknowledged, and the machines restart from the snapshots before the next report.
 The audit knows in both that no process can vouch for the tail. Failing for that would fail after every power loss, which loses nothing, until an operator accepts a loss for each open volume without any evidence.
-Only a directory commit before each 201 would separate them.
+Only a directory commit before each 201 would separate them, and uploads to an open volume would then need both directories.
+
+**Tried: a refusal.** A build in which `admin audit` and `audit --wait` exit with 1 on an unverified tail ran 18 scenarios of restores, rebuilds and substitutions on real processes, once each.
+Two that lose no data failed, and passed without the refusal: a restore that skips a store, and the audit after a restart of all nodes. The runbooks' `audit --wait` would fail after every power loss too.
+The only way on is `accept-loss --all`, which would become routine and also silences real losses. The refusal was not kept.
+Refusing only if a directory member has kept running does not help (argued, not built): a crash of all nodes of a small cluster has that shape too.
 
 **Tests.** `TestVolumeKeepsItsRedundancyUntilAnAbsentWriteReplicaIsAbandoned` and `TestDeadMachineAfterRestartOfEveryProcess` were changed to expect the refusal before they force the removal. `TestWritersCountBecomesTheMinimumLengthIfNoStoreConfirmsIt` covers the writer's seal. `TestAuditReportsATailThatAllWriteReplicasMayHaveLost` covers the report.
 `TestAuditFailsAfterAllWriteReplicasHaveLostTheirTail` is expected to fail.
