@@ -53,6 +53,25 @@ func (s *testSite) writeStripe() (id cluster.VolumeID, holders, others []*fakeNo
 	return id, holders, slices.DeleteFunc(slices.Clone(s.nodes), func(node *fakeNode) bool { return slices.Contains(holders, node) })
 }
 
+// startBlockedDrain returns once the drain's only job has built its shards. That job then waits for endJob.
+func (s *testSite) startBlockedDrain(request protocol.DrainNodeRequest) (endJob func(error)) {
+	var isBlocked atomic.Bool
+	result := make(chan error, 1)
+	s.interceptJobs(func(ctx context.Context) error {
+		isBlocked.Store(true)
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	mustCall(s, protocol.DrainNode, request)
+	waittest.WaitUntil(s.t, "the drain's job has built its shards", isBlocked.Load)
+	s.interceptJobs(nil)
+	return func(err error) { result <- err }
+}
+
 func TestDrainTakesTheSpaceOfUploadsOnlyIfForced(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site := startSiteWithSmallVolumes(t, 3)
@@ -74,8 +93,10 @@ func TestDrainReportsThatItWaitsForSpace(t *testing.T) {
 		volume := site.nodes[0].writeVolume()
 		site.awaitVolume(volume.ID, "replicated")
 		target := site.nodes[3-slices.Index(site.nodes, site.findNode(volume.WriteReplicas[0][1].Node))]
-		site.setFreeBytes(2*volumeBytes, target)
-		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true})
+		endJob := site.startBlockedDrain(protocol.DrainNodeRequest{Name: "a-0", Draining: true})
+		site.setFreeBytes(volumeBytes, target) // the removal of the job's replica doubles that
+		endJob(errcode.Errorf(errcode.NoSpace, "disk is full"))
+		time.Sleep(time.Minute) // virtual, and longer than the backoff
 		site.awaitJobsWithoutSpace("drain", 1)
 		status := site.getStatus()
 		require.Contains(t, strings.Join(status.Operations[0].Problems, ""), "waiting for space")
@@ -213,14 +234,50 @@ func TestAcceptedDrainCanBeRepeatedAndEndsIfOnlyTheStripesHoldersHaveSpace(t *te
 		_, holders, others := site.writeStripe()
 		site.setFreeBytes(0, others...)
 		drain := protocol.DrainNodeRequest{Name: holders[0].node.Name, Draining: true}
-		mustCall(site, protocol.DrainNode, drain)
-		time.Sleep(time.Minute) // virtual
-		shardCount := site.getStatus().Nodes[slices.Index(site.nodes, holders[0])].ShardCount
-		knownbug.ExpectFailure(t, "approved-drain-waits-for-space", func(t require.TestingT) { require.Zero(t, shardCount) })
-
+		endJob := site.startBlockedDrain(drain)
 		site.setFreeBytes(0, holders...)
 		mustCall(site, protocol.DrainNode, drain)
+
+		endJob(nil)
+		site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool {
+			return status.Nodes[slices.Index(site.nodes, holders[0])].ShardCount == 0
+		})
 	})
+}
+
+func TestDrainKeepsAStripeWhileItsOnlyTargetRestarts(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site := startSiteWithSmallVolumes(t, 7)
+		id, holders, others := site.writeStripe()
+		others[0].stop()
+		site.awaitStatus("the target is suspect", func(status protocol.SiteStatus) bool {
+			return status.Nodes[slices.Index(site.nodes, others[0])].Health != cluster.Healthy
+		})
+		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: holders[0].node.Name, Draining: true})
+		time.Sleep(500 * time.Millisecond) // virtual, and less than down_after
+		others[0].startProcess()
+		site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool {
+			return status.Nodes[slices.Index(site.nodes, holders[0])].ShardCount == 0
+		})
+		site.awaitVolume(id, "striped")
+	})
+}
+
+func TestDrainIsRefusedIfOnlyTheOtherHoldersHaveSpaceForAShard(t *testing.T) {
+	for name, nodeCount := range map[string]int{"replica": 3, "fragment": 7} {
+		t.Run(name, func(t *testing.T) {
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				site := startSiteWithSmallVolumes(t, nodeCount)
+				id := site.nodes[0].writeVolume().ID
+				site.runOperation(protocol.OperationConvert)
+				shards := site.getVolume(id).Shards
+				site.setFreeBytes(2*volumeBytes, site.nodes...)
+				site.setFreeBytes(10*volumeBytes, site.findNode(shards[1].Machine))
+				_, err := callSite(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: shards[0].Machine, Draining: true})
+				require.ErrorContains(t, err, "volume "+id.String())
+			})
+		})
+	}
 }
 
 func TestRepairsAfterTheLossOfAllNodesLeaveSpaceForUploads(t *testing.T) {
@@ -241,8 +298,12 @@ func TestRepairsAfterTheLossOfAllNodesLeaveSpaceForUploads(t *testing.T) {
 			node.startProcess()
 		}
 		time.Sleep(time.Minute) // virtual
-		problem := site.getStatus().UploadProblem
-		knownbug.ExpectFailure(t, "repairs-of-empty-site-keep-no-reserve", func(t require.TestingT) { require.NotContains(t, problem, "is full") })
+		status := site.getStatus()
+		require.Empty(t, status.UploadProblem)
+		require.Equal(t, 4, status.Jobs.NoSpaceCounts["repair"], "one volume fits beside the space of uploads")
+
+		site.setFreeBytes(4*volumeBytes+volumeBytes/2, site.nodes...)
+		waittest.WaitUntil(t, "the volumes take the space of uploads, since all fit", func() bool { return len(site.listUnderReplicated()) == 0 })
 	})
 }
 

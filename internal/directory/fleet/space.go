@@ -79,14 +79,19 @@ func (f *Fleet) CheckDrain(ctx context.Context, disks []cluster.DiskID) error {
 			f.options.Site, count, cluster.ReplicasPerSite)
 	}
 	var requiredBytes, usableBytes int64
+	sources, usable := map[cluster.DiskID]bool{}, machineSpace{}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		for id := range topology.Disks {
 			switch disk, account := f.describeDisk(topology, id, now), f.getSpace(topology, id); {
 			case disk.Availability == planner.Lost: // its shards are repaired with or without a drain
 			case disk.Draining || slices.Contains(disks, id):
 				requiredBytes += account.GetUsedBytes()
+				if !disk.IsFlash { // whose shards may move to other flash disks
+					sources[id] = true
+				}
 			case isInService(disk.Disk) && !disk.IsFlash && f.diskReports[id].Problem == "":
-				usableBytes += max(account.GetUsableBytes(space.Background), 0)
+				diskBytes := max(account.GetUsableBytes(space.Background), 0)
+				usableBytes, usable[disk.Machine] = usableBytes+diskBytes, usable[disk.Machine]+diskBytes
 			}
 		}
 	})
@@ -94,7 +99,7 @@ func (f *Fleet) CheckDrain(ctx context.Context, disks []cluster.DiskID) error {
 		return errcode.Errorf(errcode.Conflict, "drains would move %s, and the other hard disks of site %s have space for %s; add disks, or use --force, which may take the space that uploads need",
 			formatBytes(requiredBytes), f.options.Site, formatBytes(usableBytes))
 	}
-	return nil
+	return f.checkDrainTargets(ctx, sources, requiredBytes, usable)
 }
 
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }

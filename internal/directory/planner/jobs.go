@@ -39,7 +39,20 @@ func (l *layout) planJob() (*Job, time.Time) {
 			move.Fallback, job.Fallback = job.Fallback, move
 		}
 	}
+	l.addDrainFallback(job)
 	return job, recheckAt
+}
+
+// addDrainFallback lets a stripe whose drain finds space only on its other holders become replicas, as its last fallback.
+func (l *layout) addDrainFallback(job *Job) {
+	for movesFragments := false; job != nil; job = job.Fallback {
+		if movesFragments = movesFragments || job.Purpose == Drain && job.Kind == metadata.RebuildFragments; movesFragments && job.Fallback == nil {
+			replicas := l.planRewrite(metadata.BuildReplicas, Drain, job.Urgency)
+			// Replicas take eight times the space of a fragment, so not even a forced drain gives them that of uploads.
+			replicas.Placement.Priority, replicas.RequiresLackOfSpace, job.Fallback = space.Background, true, replicas
+			return
+		}
+	}
 }
 
 // planFallbackCompaction returns nil unless a compaction is due. It needs only the reserve of the volume's own disks.

@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -97,6 +98,8 @@ type Input struct {
 	CanPurgeInPlace bool
 	// RecordsSharedMachines is set from cluster version 5 on.
 	RecordsSharedMachines bool
+	// LostVolumesExceedSpace is set if the sum of all volumes' Decision.LostVolumeBytes exceeds the site's free space.
+	LostVolumesExceedSpace bool
 	// KeepsRecord prevents the drop of the volume.
 	KeepsRecord bool
 }
@@ -111,6 +114,8 @@ type Decision struct {
 	Measure []state.Shard
 	// Missing has the live needles that the site lacks, whether or not they raise an alarm.
 	Missing metadata.NeedleSet
+	// LostVolumeBytes is the size of Job's targets if it is a repair and the site has no usable shard, or else zero.
+	LostVolumeBytes int64
 	// HasSurplus is set if an available disk has a shard that is not part of the volume's redundancy.
 	HasSurplus bool
 	// UnderReplicatedVolume is set if the volume has fewer readable shards than it should.
@@ -196,6 +201,8 @@ type Job struct {
 	Placement placement.Request
 	// Fallback, unless nil, runs instead if the site has no room for this job. It may have a Fallback too.
 	Fallback *Job
+	// RequiresLackOfSpace restricts a Fallback to sites in which the first job lacks nothing but space.
+	RequiresLackOfSpace bool
 }
 
 // Target is one shard to build.
@@ -219,6 +226,13 @@ func Decide(input Input) Decision {
 		decision.Job = l.planResync()
 	} else {
 		decision.Job, decision.RecheckAt = l.planJob()
+	}
+	if job := decision.Job; job != nil && job.Purpose == Repair && len(l.kept) == 0 {
+		decision.LostVolumeBytes = int64(len(job.Targets)) * job.Placement.SizeBytes
+		// Filling the disks would stop uploads in both sites, and still leave volumes in one site. A single replica's repair would fill them too.
+		if input.LostVolumesExceedSpace {
+			job.Placement.Priority, job.MinTargetCount = space.Background, min(len(job.Targets), max(l.MachineCount, job.MinTargetCount))
+		}
 	}
 	l.assignTiers(decision.Job)
 	if lateAt := l.getLatePurgeTime(); decision.Job != nil && lateAt.After(input.Now) { // the job may still be queued then

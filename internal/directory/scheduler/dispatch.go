@@ -102,6 +102,9 @@ func (s *Scheduler) dispatchJobs(view state.View, now time.Time) error {
 	if isSpaceRetryDue {
 		t.spaceDispatchAt = t.dispatchAt
 	}
+	if s.lostVolumes.totalBytes > 0 {
+		s.lostVolumes.freeBytes = s.options.Fleet.MeasureSpace().FreeBytes
+	}
 	budget := maxExamined
 	urgencyLimit := getUrgencyLimit(s.options.Fleet.ShouldJobsYield())
 	if s.options.Fleet.AwaitsFirstReports() {

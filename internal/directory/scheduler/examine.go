@@ -41,6 +41,7 @@ func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 	if assessed == nil {
 		s.failOperations(e, "does not exist")
 		s.resync.RemoveVolume(id)
+		s.lostVolumes.setRepairBytes(id, 0)
 		delete(s.demoter.chosen, id)
 		delete(s.entries, id)
 		return nil
@@ -104,6 +105,7 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	if input.KeepsRecord, err = s.needsCopyLinks(view, volume); err != nil {
 		return nil, err
 	}
+	input.LostVolumesExceedSpace = s.lostVolumes.exceedsFreeSpace()
 	s.demoter.fillInput(&input)
 	redating, err := s.planRedating(view, &input)
 	return &assessment{Input: input, Decision: planner.Decide(input), redating: redating}, err
@@ -143,6 +145,7 @@ func (s *Scheduler) needsCopyLinks(view state.View, volume *state.Volume) (bool,
 func (s *Scheduler) recordAssessment(e *entry, assessed *assessment) {
 	created := assessed.Volume.Volume
 	s.garbageAges.recordVolume(assessed.Volume)
+	s.lostVolumes.setRepairBytes(created.ID, assessed.LostVolumeBytes)
 	if assessed.isResyncDue() {
 		s.resync.AddVolume(created.ID)
 	} else {

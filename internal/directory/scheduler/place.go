@@ -155,7 +155,15 @@ func getTargetLimit(job *planner.Job, disk *placement.Disk, slotLimit int64) int
 // assessed.Job by the first of its fallbacks that an idle site has room for, if there is none for the job itself.
 func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) (_ *jobPlacement, lacksSpace bool) {
 	preferred := assessed.Job
-	for ; assessed.Job != nil; assessed.Job = assessed.Job.Fallback {
+	lacksOnlySpace := func() bool {
+		unlimited := *assessed
+		unlimited.Job = preferred
+		return s.placeJobUnderLoad(jobLoad{}, moveFrom, &unlimited, func(request placement.Request) []fleet.Target {
+			request.Priority = space.Unlimited
+			return chooseTargets(request)
+		}) != nil
+	}
+	for ; assessed.Job != nil && (!assessed.Job.RequiresLackOfSpace || lacksOnlySpace()); assessed.Job = assessed.Job.Fallback {
 		placed := s.placeJobUnderLoad(s.jobs.load, moveFrom, assessed, chooseTargets)
 		if job := assessed.Job; placed == nil && job.Purpose == planner.Repair && job.Urgency <= planner.UrgencyAtRisk && job.Placement.Priority == space.Background && job.Fallback != nil {
 			continue // a stripe without redundancy does not queue for the few disks that have most space
@@ -165,10 +173,7 @@ func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, choo
 		}
 	}
 	assessed.Job = preferred
-	return nil, s.placeJobUnderLoad(jobLoad{}, moveFrom, assessed, func(request placement.Request) []fleet.Target {
-		request.Priority = space.Unlimited
-		return chooseTargets(request)
-	}) != nil
+	return nil, lacksOnlySpace()
 }
 
 // placeJobUnderLoad chooses the source and the targets whose disks have the least work.

@@ -95,6 +95,7 @@ type Scheduler struct {
 	operations                map[protocol.OperationID]*operation
 	garbageAges               garbageAges
 	confinements              confinementTable
+	lostVolumes               lostVolumeTable
 }
 
 // entry is a volume with pending work.
@@ -146,6 +147,7 @@ func New(term context.Context, options Options) *Scheduler {
 		entries:         map[cluster.VolumeID]*entry{},
 		writers:         map[string]map[cluster.VolumeID]struct{}{},
 		underReplicated: map[cluster.VolumeID]protocol.UnderReplicatedVolume{},
+		lostVolumes:     lostVolumeTable{repairBytes: map[cluster.VolumeID]int64{}},
 		jobs:            newJobTable(),
 		purges:          newPurgeTable(),
 		confinements:    confinementTable{},

@@ -61,5 +61,5 @@ The store's counters alone did not protect the reserve: its reading of the free 
 ## Limits
 
 - After the two racks are lost, the purges meet `erase_deadline` by only half a day. Demotions and moves between racks still wait for the few nodes with space, some for all 16 days, and the flash disks stay full.
-- The check of a drain compares sums. One that passes can still wait, if only a stripe's own machines have space.
+- The [check of a drain](../../bugs/directory/approved-drain-waits-for-space.md) reserves nothing, so a drain waits if other work takes the space.
 - The compaction of a degraded stripe needs space for one compacted fragment on a machine outside the stripe, unless two replicas are smaller than its remaining fragments.
