@@ -44,9 +44,11 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 		status.RebuiltUnix = l.state.GetMeta().RebuiltUnix
 		memberWarnings := make(chan []protocol.Warning, 1)
 		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()
+		tableWarnings := make(chan []protocol.Warning, 1)
+		go func(own protocol.MemberStatus) { tableWarnings <- l.fetchTableWarnings(ctx, own) }(status.Directory)
 		l.fillAuditStatus(ctx, &status)
 		status.Warnings = append(status.Warnings, l.substitution.ListWarnings()...)
-		status.Warnings = append(status.Warnings, listTableWarnings(status.Directory)...)
+		status.Warnings = append(status.Warnings, <-tableWarnings...)
 		status.Warnings = append(append(status.Warnings, l.time.ListWarnings()...), <-memberWarnings...)
 		err := l.fillInheritedOperations(&status)
 		if err == nil {

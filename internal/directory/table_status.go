@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -12,12 +14,41 @@ import (
 // tableWarningPercent of the table's limit gives a warning.
 const tableWarningPercent = 80
 
-// listTableWarnings returns none while the table is empty and has lost no name, because nothing else depends on it.
+func isTableInUse(table *protocol.TableStatus) bool {
+	return table != nil && (table.RowCount > 0 || table.HasLostNames)
+}
+
+// fetchTableWarnings asks the other members if the leader's table is empty, as it is while it catches up or has stopped.
+func (l *leader) fetchTableWarnings(ctx context.Context, own protocol.MemberStatus) []protocol.Warning {
+	if isTableInUse(own.Table) {
+		return listTableWarnings(own)
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberWarningTimeout)
+	defer cancel()
+	return listWarningsOfEmptyTable(own, callVoters(ctx, l, protocol.GetMemberStatus, protocol.Empty{}))
+}
+
+// listWarningsOfEmptyTable returns none if the tables of others are empty too, because nothing else depends on them.
+func listWarningsOfEmptyTable(own protocol.MemberStatus, others map[string]protocol.MemberStatus) (warnings []protocol.Warning) {
+	var source *protocol.MemberStatus
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		if other := others[name]; isTableInUse(other.Table) && (source == nil || other.Table.Leader == name) {
+			source = &protocol.MemberStatus{Name: name, Members: own.Members, Table: other.Table}
+		}
+	}
+	// A member that has stopped reports no limit, and cannot tell whether it has rows.
+	if table := own.Table; table != nil && table.Problem != "" && (source != nil || table.MaxBytes == 0 && len(table.Members) == 0) {
+		warnings = append(warnings, protocol.Warning{Node: own.Name, Text: table.Problem})
+	}
+	if source != nil {
+		warnings = append(warnings, listTableWarnings(*source)...)
+	}
+	return warnings
+}
+
+// listTableWarnings requires a member.Table that is in use.
 func listTableWarnings(member protocol.MemberStatus) (warnings []protocol.Warning) {
 	table := member.Table
-	if table == nil || table.RowCount == 0 && !table.HasLostNames {
-		return nil
-	}
 	addWarning := func(name, text string) {
 		if text != "" {
 			warnings = append(warnings, protocol.Warning{Node: name, Text: text})
