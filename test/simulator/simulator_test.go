@@ -44,6 +44,9 @@ func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o.kinds = nameFaultKinds
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
+	o.kinds, o.duration = substitutionKind, 10*time.Second
+	fmt.Fprintln(report, "with -kinds", o.kinds, "-duration", o.duration)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	t.Log(report)
 	require.NoError(t, err)
 }
