@@ -290,3 +290,36 @@ func TestStaleMemberOfTheOtherSiteVerifiesNoRollback(t *testing.T) {
 		})
 	})
 }
+
+// A node reveals the rollback of site a, whose import from site b restores nothing. The absent node may have the tombstone.
+func TestDetectedRollbackOfBothDirectoriesNeedsAllNodesOfOneSite(t *testing.T) {
+	t.Parallel()
+	for name, endRefusal := range map[string]func(site *testSite){
+		"last node": func(site *testSite) { site.nodes[2].startProcess() },
+		"operator":  func(site *testSite) { mustCall(site, protocol.ConfirmDisks, protocol.Empty{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				siteA, siteB := startCluster(t, newTestConfig(), 3, 3)
+				volume := siteA.nodes[0].openVolume().ID
+				rollBackA, rollBackB := siteA.copyDisks(siteA.members), siteB.copyDisks(siteB.members)
+				siteB.deleteRange(volume, 1, 2)
+				_, mark := siteA.requestLease(protocol.Subscription{}, waitTimeout)
+				for _, n := range slices.Concat(siteA.nodes[2:], siteB.nodes) {
+					n.stop()
+				}
+				rollBackA()
+				rollBackB()
+				siteB.startMembers(siteB.members)
+				siteA.startMembers(siteA.members)
+				isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume, Cursor: mark}, 3*time.Second)
+				require.False(t, isGranted)
+				siteA.requireNoLease()
+				siteB.requireNoLease()
+				endRefusal(siteA)
+				siteA.requireFirstLease(volume)
+				siteB.requireFirstLease(volume)
+			})
+		})
+	}
+}

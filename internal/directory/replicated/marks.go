@@ -16,6 +16,8 @@ type verification struct {
 	branchTerm uint64
 	// hasRaftBarrier is set if the member was not stuck, so that it had applied every committed command.
 	hasRaftBarrier bool
+	// isProvisional is set if isDone holds only until the import is complete.
+	isProvisional bool
 	// awaitsConfirmation is set instead of isDone if nobody vouches for the history.
 	awaitsConfirmation bool
 	// superseded is closed by the next one.
@@ -123,7 +125,18 @@ func newRollbackError(found *protocol.Rollback) error {
 // IsVerified reports whether the member has checked the marks since its start and the last possible branch.
 func (s *State) IsVerified() bool {
 	latest := s.verification.Load()
-	return latest.isDone && latest.branchTerm == s.Group.GetStatus().BranchTerm
+	return latest.isDone && latest.branchTerm == s.Group.GetStatus().BranchTerm && (!latest.isProvisional || !s.GetMeta().IsImported())
+}
+
+// CanVouch reports whether the member's verification is evidence for others.
+func (s *State) CanVouch() bool {
+	latest := s.verification.Load()
+	return latest.isDone && !latest.isProvisional && latest.branchTerm == s.Group.GetStatus().BranchTerm
+}
+
+// SetProvisionallyVerified is SetVerified until the import is complete. The member grants nothing before that.
+func (s *State) SetProvisionallyVerified(branchTerm uint64) {
+	close(s.verification.Swap(&verification{isDone: true, isProvisional: true, branchTerm: branchTerm, superseded: make(chan struct{})}).superseded)
 }
 
 // SetVerified takes the BranchTerm from before the check of the marks.

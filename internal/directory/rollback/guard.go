@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus/witness"
 	"github.com/mipic/haystore/internal/directory/replicated"
@@ -58,6 +59,7 @@ type Guard struct {
 	awaitedAt     time.Time
 	// hasStartedWithState is set if the member's disk had a complete import at the start.
 	hasStartedWithState bool
+	startIncarnation    cluster.Incarnation
 }
 
 // NewGuard returns a guard, which verifies nothing before Run.
@@ -72,7 +74,7 @@ func (g *Guard) Run(ctx context.Context) error {
 	defer pauseChecks.Wait()
 	defer cancel()
 	pauseChecks.Go(func() { g.witness.Run(ctx) })
-	g.hasStartedWithState = g.State.GetMeta().IsImported()
+	g.hasStartedWithState, g.startIncarnation = g.State.GetMeta().IsImported(), g.State.GetMeta().Incarnation
 	for ; ctx.Err() == nil; g.State.HistorySignal.Wait(ctx, stepInterval) {
 		var err error
 		switch status, found := g.State.Group.GetStatus(), g.State.GetRollback(); {
@@ -154,8 +156,10 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 		g.awaitedBranch, g.awaitedAt = branch, time.Now()
 	}
 	// If both sites have restarted, both may have old disks, which only the marks of nodes can reveal.
-	isConfirmedByPeer := isPeerRead && (!g.peer.IsUnverified || g.hasCheckedMostNodes())
-	if needsImport || isConfirmedByPeer || g.isAttested(ctx, branch) {
+	isConfirmedByPeer := isPeerRead && (!g.peer.IsUnverified || g.hasCheckedEnoughNodes())
+	if needsImport && g.hasFoundRollback() && (g.peer.IsUnverified || !g.peer.Identity.IsImported) { // the import may restore nothing
+		g.State.SetProvisionallyVerified(branch.Term)
+	} else if needsImport || isConfirmedByPeer || g.isAttested(ctx, branch) {
 		g.witness.RecordEvidence(pauseCount)
 		g.State.SetVerified(branch.Term)
 	} else if time.Since(g.awaitedAt) >= witness.ConfirmationDelay && !g.State.AwaitsConfirmation() {
@@ -163,6 +167,11 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 		g.State.RequireConfirmation()
 	}
 	return nil
+}
+
+// hasFoundRollback reports whether a rollback has ended the incarnation with which the member started.
+func (g *Guard) hasFoundRollback() bool {
+	return g.hasStartedWithState && g.State.GetMeta().Incarnation != g.startIncarnation
 }
 
 // awaitMarks checks the other site's marks, and gives the nodes timeout to send theirs if those may be needed. It

@@ -17,7 +17,7 @@ import (
 func (g *Guard) resumeWitnessing(ctx context.Context) error {
 	pauseCount := g.witness.CountPauses()
 	err := g.awaitReadBarrier(ctx)
-	if err == nil && g.State.IsVerified() {
+	if err == nil && g.State.CanVouch() {
 		g.witness.RecordEvidence(pauseCount)
 	}
 	return err
@@ -53,7 +53,7 @@ func (g *Guard) getBranch() protocol.HistoryBranch {
 
 // GetVerifiedBranch serves protocol.GetVerifiedBranch.
 func (g *Guard) GetVerifiedBranch(context.Context, protocol.Empty) (protocol.HistoryBranch, error) {
-	if branch := g.getBranch(); g.State.IsVerified() {
+	if branch := g.getBranch(); g.State.CanVouch() {
 		return branch, g.State.CheckHistory()
 	}
 	return protocol.HistoryBranch{}, errcode.Errorf(errcode.Unavailable, "this member has not verified its history")
@@ -91,8 +91,9 @@ func (g *Guard) CheckHeartbeat(ctx context.Context, request protocol.HeartbeatRe
 	return nil
 }
 
-// hasCheckedMostNodes reports whether the marks of a majority of the site's nodes have been checked, if it has any.
-func (g *Guard) hasCheckedMostNodes() bool {
+// hasCheckedEnoughNodes reports whether the marks of a majority of the site's nodes have been checked, if it has any. After a
+// rollback it takes all nodes, since each may be the last with a lost tombstone.
+func (g *Guard) hasCheckedEnoughNodes() bool {
 	var nodeCount, checkedCount int
 	g.State.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {
@@ -105,7 +106,7 @@ func (g *Guard) hasCheckedMostNodes() bool {
 			}
 		}
 	})
-	return nodeCount == 0 || 2*checkedCount > nodeCount
+	return checkedCount == nodeCount || 2*checkedCount > nodeCount && !g.hasFoundRollback()
 }
 
 // IsOutOfContact reports whether the node called name is recorded as down or removed, and therefore no witness.
