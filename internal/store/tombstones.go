@@ -19,8 +19,8 @@ const (
 	syncDelayFactor = 1000
 	minSyncDelay    = 5 * time.Second
 	maxSyncDelay    = 30 * time.Second
-	// cursorSaveInterval spaces the frames that only advance the cursor.
-	cursorSaveInterval = 10 * time.Minute
+	// cursorSaveInterval spaces the frames that only advance the cursor, which reveals a rollback of both directories.
+	cursorSaveInterval = 30 * time.Second
 	saveBackoff        = 30 * time.Second
 )
 

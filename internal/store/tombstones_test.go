@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -127,4 +128,20 @@ func TestVolumeListingHasTheTombstonesOfAnEmptiedVolumeAfterARestart(t *testing.
 	require.NoError(t, err)
 	expected := protocol.ListedVolume{ID: 1, IsRemoved: true, Tombstones: metadata.EncodeBitmap(roaring.BitmapOf(0, 1))}
 	require.Equal(t, []protocol.ListedVolume{expected}, response.Volumes)
+}
+
+// A saved cursor is the only evidence of a rollback of both directories while the holders of a lost tombstone are down.
+func TestCursorWithoutATombstoneIsSavedAfter30Seconds(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.createWriteReplica(1, 1)
+	f.deleteAndWait(1, 0)
+	f.stop()
+	saver := &f.disks[0].tombstones
+	saver.savedCursor.Version--
+	for _, age := range []time.Duration{29 * time.Second, 30 * time.Second} {
+		hasWritten, err := saver.writeFrame(saver.savedAt.Add(age), false)
+		require.NoError(t, err)
+		require.Equal(t, age == 30*time.Second, hasWritten, age)
+	}
 }
