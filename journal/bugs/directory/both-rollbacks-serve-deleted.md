@@ -5,6 +5,15 @@ Status: narrowed
 - **Found by:** a model reproducing the documented exceptions. One holder was down during a delete. All members returned from snapshots, and only that holder started.
 - **Cause:** a restarted directory accepted the other site's answer although that site was unverified too. It only waited 5 s for the nodes' marks.
 - **Fix:** in that case one site must have checked the marks of a majority of its nodes, unless a witness or an operator vouches for it.
-- **What remains:** a majority runs, but none of those nodes has saved a mark from after the snapshots. That equals a power loss at the time of the snapshots. Waiting for every node would need an operator after most power losses of a large cluster.
-- **Cost:** after a restart of every process, the directories serve once most nodes of one site run, or after `confirm-disks`.
-- **Tests:** `TestDirectoriesThatRestartTogetherNeedMostNodesOfOneSite`. `TestRollbackOfBothDirectoriesWithoutAMarkKeepsATombstone` is expected to fail.
+- **Second cause:** a detected rollback ended the refusal too. The directory counted as verified while it imported, vouched for the other site, and got nothing back from that. On real processes, four of five nodes started, one revealed the rollback, and the object was served. It was first taken for a mark that had not been saved, until the leader's log showed the finding.
+- **Second fix:** such a directory vouches for nobody, and after its import needs a verified peer, all of its own nodes or an operator. A disk without a new tombstone also saves its mark every 30 to 60 s instead of every 10 minutes.
+- **What remains:**
+
+  | case | why |
+  |---|---|
+  | A majority of one site's nodes runs, and none has saved a mark from after the snapshots: they have old disks too, or everything stopped within about a minute. | Each running process has the same disk and messages as after a power loss at the time of the snapshots, so only a refusal in both is right. That was rejected as a common outage: every power loss of both sites would need an operator. |
+  | The rollback is detected, and a member restarts before the refusal ends. | The finding is only in memory. Storing it was not built. |
+  | All nodes of one site run, and only stopped nodes of the other have the tombstone, or its holder has yet to repeat it. | Waiting for the repeats of both sites' stores was not built. |
+
+- **Cost:** after a restart of every process, the directories serve once most nodes of one site run, or after `confirm-disks`. After a rollback of both, that takes all nodes of one site. Each disk of a changing site appends 20 bytes once or twice a minute.
+- **Tests:** `TestDirectoriesThatRestartTogetherNeedMostNodesOfOneSite`, `TestDetectedRollbackOfBothDirectoriesNeedsAllNodesOfOneSite`, `TestCursorWithoutATombstoneIsSavedAfter30Seconds`. `TestRollbackOfBothDirectoriesWithoutAMarkKeepsATombstone` is expected to fail.
