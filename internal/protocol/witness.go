@@ -29,6 +29,6 @@ type HistoryBranch struct {
 
 // DescribeUnconfirmedDisks explains why site serves nothing, and names the remedy.
 func DescribeUnconfirmedDisks(site cluster.Site) string {
-	return fmt.Sprintf("site %[1]s has restarted without reaching site %s or most of its own nodes, and may have old disks: restore the link and start the nodes, "+
+	return fmt.Sprintf("site %[1]s has restarted without reaching site %s or enough of its own nodes, and may have old disks: restore the link and start the nodes, "+
 		"or if its disks are current and it has not been replaced, run \"haystore admin confirm-disks --only-site %[1]s\"", site, site.GetPeer())
 }
