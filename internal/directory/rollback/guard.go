@@ -157,12 +157,13 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 	}
 	// If both sites have restarted, both may have old disks, which only the marks of nodes can reveal.
 	isConfirmedByPeer := isPeerRead && (!g.peer.IsUnverified || g.hasCheckedEnoughNodes())
-	if needsImport && g.hasFoundRollback() && (g.peer.IsUnverified || !g.peer.Identity.IsImported) { // the import may restore nothing
+	switch {
+	case needsImport && g.hasFoundRollback() && (g.peer.IsUnverified || !g.peer.Identity.IsImported): // the import may restore nothing
 		g.State.SetProvisionallyVerified(branch.Term)
-	} else if needsImport || isConfirmedByPeer || g.isAttested(ctx, branch) {
+	case needsImport || isConfirmedByPeer || g.isAttested(ctx, branch):
 		g.witness.RecordEvidence(pauseCount)
 		g.State.SetVerified(branch.Term)
-	} else if time.Since(g.awaitedAt) >= witness.ConfirmationDelay && !g.State.AwaitsConfirmation() {
+	case time.Since(g.awaitedAt) >= witness.ConfirmationDelay && !g.State.AwaitsConfirmation():
 		g.Logger.Error("this member grants no lease", "reason", protocol.DescribeUnconfirmedDisks(g.Directory.Site))
 		g.State.RequireConfirmation()
 	}
