@@ -35,8 +35,7 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 | substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. A new directory accepts generation 0 until its first exchange. |
 | gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. Conditions on native uploads are ignored. |
 | gateway | A restarted gateway that cannot sync its tenants waits up to 1.5 s in each read of `default`. Seen: direct reads were redirected five times in a row. |
-| fleet | Garbage that lies only in lost fragments is never measured. A node in a crash loop is down while it runs, and several searches skip down nodes. Nodes whose repair is due do not count for a mass failure. |
-| fleet | `listTableWarnings` gives none if the leader's own table is empty. `drain --rack --wait` after a rebuild sees only the nodes that have registered. |
+| fleet | `drain --rack --wait` after a rebuild sees only the nodes that have registered. |
 | clients | rclone copies up to 4.656 GiB in one request, which exceeds `max_object_size`. `--fallback-url` is ignored with `--cluster`. |
 | clients | Seen: without retries, `aws s3 mv` of version 2.36.47 exits with 0 and moves nothing if the connection of a long copy closes. |
 
