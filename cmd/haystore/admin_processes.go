@@ -54,7 +54,8 @@ func newRemoveNodeCommand(flags *adminFlags) *cobra.Command {
 	}
 	isForced := command.Flags().Bool("force", false, "remove the node even if it may hold the last copy of some objects")
 	return flags.bindProcess(command, func(ctx context.Context, session *adminSession, site cluster.Site, name string) error {
-		return session.reportResult(session.client.Remove(ctx, site, admin.Selection{Name: name}, *isForced), "%s is removed from site %s", name, site)
+		return session.reportResult(session.client.Remove(ctx, site, admin.Selection{Name: name}, *isForced),
+			"%s is removed from site %s. If it was a gateway, take a backup: a restore of an earlier one lacks its logs.", name, site)
 	})
 }
 

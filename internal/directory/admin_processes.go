@@ -48,6 +48,9 @@ func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequ
 	if errcode.GetCode(err) == errcode.Invalid && l.isGatewayUnreplayed(request.Name) { // the node is not registered
 		_, err = l.state.Propose(ctx, state.SettleSkippedStores{Names: []string{metadata.SkippedGatewayPrefix + request.Name}})
 	}
+	if err == nil {
+		err = l.logGatewayRemoval(ctx, request.Name)
+	}
 	return protocol.Empty{}, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -41,7 +42,8 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 	}
 	addJobTargets(targetCounts, &status)
 	if request.Node == "" {
-		status.RebuiltUnix = l.state.GetMeta().RebuiltUnix
+		meta := l.state.GetMeta()
+		status.RebuiltUnix, status.Cursor = meta.RebuiltUnix, metadata.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
 		memberWarnings := make(chan []protocol.Warning, 1)
 		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()
 		tableWarnings := make(chan []protocol.Warning, 1)

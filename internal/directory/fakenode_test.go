@@ -132,6 +132,7 @@ func (n *fakeNode) startProcess() {
 		rpc.Handle(server, protocol.PingAnyGeneration, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 		rpc.Handle(server, protocol.CheckAttempts, n.checkAttempts)
 		rpc.Handle(server, protocol.SaveTenancy, func(context.Context, metadata.TenancyRecords) (protocol.Empty, error) { return protocol.Empty{}, nil })
+		rpc.Handle(server, protocol.LogGatewayRemoval, func(context.Context, protocol.GatewayRemoval) (protocol.Empty, error) { return protocol.Empty{}, nil })
 		rpc.Handle(server, protocol.FenceShard, n.fenceShard)
 		rpc.Handle(server, protocol.ConfirmShards, n.confirmShards)
 		rpc.Handle(server, protocol.ListOrphanVolumes, n.listOrphanVolumes)

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -57,20 +58,28 @@ func (l *leader) saveTenancyOnGateway(ctx context.Context, records metadata.Tena
 	if len(gateways) == 0 { // the other site's gateways fetch the change
 		return nil
 	}
-	localCtx, cancel := context.WithTimeout(ctx, tenancySaveTimeout)
-	defer cancel()
-	err := rpc.CallAny(localCtx, l.options.Client, gateways, protocol.SaveTenancy, records)
-	if err == nil {
-		return nil
-	}
-	if peerErr := l.saveTenancyOnPeerGateway(ctx, records); peerErr != nil {
+	if err := callAnyGateway(ctx, l, gateways, protocol.SaveTenancy, records); err != nil {
 		return errcode.Errorf(errcode.Unavailable, "the change is committed, but no gateway has saved it for a restore, so repeat it, or after \"tenant create\" "+
-			"run \"tenant set --rotate-url-secret\": site %s: %v; other site: %v", l.options.Endpoint.Site, err, peerErr)
+			"run \"tenant set --rotate-url-secret\": %v", err)
 	}
 	return nil
 }
 
-func (l *leader) saveTenancyOnPeerGateway(ctx context.Context, records metadata.TenancyRecords) error {
+// callAnyGateway returns nil once one of gateways, or else one of the other site's, has served the call.
+func callAnyGateway[Request any](ctx context.Context, l *leader, gateways []cluster.Endpoint, method protocol.Method[Request, protocol.Empty], request Request) error {
+	localCtx, cancel := context.WithTimeout(ctx, tenancySaveTimeout)
+	defer cancel()
+	err := rpc.CallAny(localCtx, l.options.Client, gateways, method, request)
+	if err == nil {
+		return nil
+	}
+	if peerErr := callAnyPeerGateway(ctx, l, method, request); peerErr != nil {
+		return fmt.Errorf("site %s: %w; other site: %w", l.options.Endpoint.Site, err, peerErr)
+	}
+	return nil
+}
+
+func callAnyPeerGateway[Request any](ctx context.Context, l *leader, method protocol.Method[Request, protocol.Empty], request Request) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTenancySaveTimeout)
 	defer cancel()
 	sample, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.SampleNodes, protocol.SampleNodesRequest{Count: peerGatewayCount})
@@ -83,7 +92,7 @@ func (l *leader) saveTenancyOnPeerGateway(ctx context.Context, records metadata.
 			gateways = append(gateways, node.Endpoint)
 		}
 	}
-	return rpc.CallAny(ctx, l.options.Client, gateways, protocol.SaveTenancy, records)
+	return rpc.CallAny(ctx, l.options.Client, gateways, method, request)
 }
 
 func runUsageMeter(l *leader) {

@@ -159,6 +159,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ListGatewayRecords, s.listGatewayRecords)
 	rpc.Handle(server, protocol.ReplicateLogLines, s.deleteLog.AppendReplicatedLines)
 	rpc.Handle(server, protocol.LogNameRows, s.deleteLog.AppendNameRows)
+	rpc.Handle(server, protocol.LogGatewayRemoval, s.deleteLog.AppendGatewayRemoval)
 	rpc.Handle(server, protocol.SaveTenancy, s.Tenants.SaveRecords)
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)

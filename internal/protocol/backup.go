@@ -22,6 +22,8 @@ var (
 	ReplicateLogLines = NewNodeMethod[LogLines, Empty]("ReplicateLogLines", AllowNodes)
 	// LogNameRows returns once the receiver has synced committed rows of the name table to its name log.
 	LogNameRows = NewNodeMethod[[]TableRow, Empty]("LogNameRows", AllowDirectories)
+	// LogGatewayRemoval returns once the receiver has synced the entry to its removal log.
+	LogGatewayRemoval = NewNodeMethod[GatewayRemoval, Empty]("LogGatewayRemoval", AllowDirectories)
 	// SaveTenancy returns once the receiver has merged committed records, and synced its file.
 	SaveTenancy = NewNodeMethod[metadata.TenancyRecords, Empty]("SaveTenancy", AllowDirectories)
 )
@@ -30,6 +32,14 @@ var (
 type LogLines struct {
 	LogName string `cbor:"LogName"`
 	Lines   []byte `cbor:"Lines"`
+}
+
+// GatewayRemoval says that a gateway's logs have left the cluster.
+type GatewayRemoval struct {
+	Name string `json:"Name"`
+	// Incarnation and Version form a metadata.Cursor of the gateway's directory that includes the removal.
+	Incarnation cluster.Incarnation `json:"Incarnation"`
+	Version     uint64              `json:"Version"`
 }
 
 // ScanSyncRecordsRequest selects a page.
@@ -59,6 +69,8 @@ type ListGatewayRecordsRequest struct {
 	IsTakedownLog bool `cbor:"IsTakedownLog,omitempty"`
 	// IsNameLog selects the name log.
 	IsNameLog bool `cbor:"IsNameLog,omitempty"`
+	// IsRemovalLog selects the removal log.
+	IsRemovalLog bool `cbor:"IsRemovalLog,omitempty"`
 	// CopyLinkLogName, unless empty, is one of CopyLinkLogNames, and selects that log.
 	CopyLinkLogName string `cbor:"CopyLinkLogName,omitempty"`
 	// ListsNodes selects GatewayRecords.KnownDisks and Gateways in place of a log.
@@ -78,6 +90,8 @@ type GatewayRecords struct {
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 	// NameRows does so in a page of the name log.
 	NameRows []TableRow `cbor:"NameRows,omitempty"`
+	// Removals does so in a page of the removal log.
+	Removals []GatewayRemoval `cbor:"Removals,omitempty"`
 	// NameLogStartUnix, unless zero, is the time until which the name log is pruned. It accompanies a page of any log.
 	NameLogStartUnix int64 `cbor:"NameLogStartUnix,omitempty"`
 	// KnownDisks and Gateways are those of the gateway's volume map.

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/mipic/haystore/internal/cluster/errcode"
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+)
 
 // AcceptNameLoss is an operator's decision to serve the names that are left. It has no effect on a group that has lost none.
 var AcceptNameLoss = NewDirectoryMethod[Empty, Empty]("AcceptNameLoss", AllowNodes|LeaderOnly)
@@ -11,3 +14,34 @@ var ErrTableNotMerged = errcode.Errorf(errcode.Unavailable, "the name table is n
 // ErrNamesLost explains why a group serves nothing, and names the remedy.
 var ErrNamesLost = errcode.Errorf(errcode.NamesLost, "the name table was restored, rolled back or created again, and may lack acknowledged writes: "+
 	"bring back a current directory, or run \"haystore admin accept-name-loss\" to serve the names that are left")
+
+// Keys of tombstones that describe the table's history. No client's key starts with their first byte.
+const (
+	// LossAcceptanceKey is written by AcceptNameLoss. In the outbox and the name log its Value is a LossAcceptance.
+	LossAcceptanceKey = "\xffaccepted-loss"
+	// RestoredVersionKey has the highest version at the start of a backup, and in a table the highest of a restore.
+	RestoredVersionKey = "\xffrestored"
+	// IncompleteRestoreKey replaces RestoredVersionKey if the restore may lack acknowledged writes.
+	IncompleteRestoreKey = "\xffrestored-incompletely"
+)
+
+// LossAcceptance tells a restore which of the logged rows were given up.
+type LossAcceptance struct {
+	Cause LossCause    `cbor:"Cause"`
+	Site  cluster.Site `cbor:"Site"`
+	// KeptVersion is the highest version of both groups before the acceptance.
+	KeptVersion uint64 `cbor:"KeptVersion"`
+}
+
+// LossCause says which versions a LossAcceptance gives up.
+type LossCause uint8
+
+// The values are part of the name log's format.
+const (
+	// LossOfUnknownVersions follows an incomplete restore, or is accepted without the other site's rows.
+	LossOfUnknownVersions LossCause = iota
+	// LossByRollback gives up the versions above KeptVersion and below its own.
+	LossByRollback
+	// LossByCompleteRestore does so too, but there normally are none.
+	LossByCompleteRestore
+)

@@ -34,6 +34,9 @@ func readBackupPage(view state.View, start []byte) (page protocol.TableBackupPag
 	}
 	page.IsIncomplete = !meta.IsMerged() || checkRowVersion(meta, 0) != nil
 	page.Rows, page.End, err = view.ReadRowPage(start, sitestream.MaxPageBytes)
+	if len(start) == 0 && meta.HasCoverage() && meta.RowVersion > 0 {
+		page.Rows = append(page.Rows, protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), Version: meta.RowVersion, IsDeleted: true})
+	}
 	return page, err
 }
 

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
 )
 
@@ -17,8 +21,10 @@ import (
 //
 // Only a newer row ends that state. It comes from a current peer, or from acceptLoss.
 
-// acceptanceKey is that of the tombstone that acceptLoss writes. No client's key starts with its first byte.
-var acceptanceKey = []byte("\xffaccepted-loss")
+// peerCatchUpTimeout bounds the wait of acceptLoss for the peer's outbox.
+const peerCatchUpTimeout = 2 * time.Second
+
+var acceptanceKey = []byte(protocol.LossAcceptanceKey)
 
 // checkRowVersion fails if meta is below its own required version, or below requiredVersion.
 func checkRowVersion(meta state.Meta, requiredVersion uint64) error {
@@ -49,12 +55,58 @@ func (l *leader) acceptLoss(ctx context.Context, _ protocol.Empty) (none protoco
 	if err := cmp.Or(l.confirmLeadership(ctx), l.commitRequirement()); err != nil {
 		return none, err
 	}
+	for deadline := time.Now().Add(peerCatchUpTimeout); !l.isCaughtUp.Load() && ctx.Err() == nil && time.Now().Before(deadline); {
+		wakeup.Sleep(ctx, mergePollInterval)
+	}
+	hasPeerRows := l.isCaughtUp.Load() && l.stream.CheckLink() == nil
+	outboxEnd, err := l.commitAcceptance(ctx, hasPeerRows)
+	if err == nil && hasPeerRows {
+		_ = l.stream.AwaitConfirmedEnd(ctx, outboxEnd) // only saves the peer an acceptance of its own
+	}
+	return none, err
+}
+
+// commitAcceptance returns zero if the group has lost nothing. Its lock excludes imports, which could raise the kept
+// version or store an older acceptance of the peer afterwards.
+func (l *leader) commitAcceptance(ctx context.Context, hasPeerRows bool) (outboxEnd uint64, _ error) {
+	unlock, err := l.locks.lockGroup(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	meta := l.machine.GetMeta()
 	if err := l.checkHistory(meta); !errors.Is(err, protocol.ErrNamesLost) {
-		return none, err
+		return 0, err
+	}
+	acceptance, err := l.encodeAcceptance(meta, hasPeerRows)
+	if err != nil {
+		return 0, err
 	}
 	l.options.Logger.Warn("an operator has accepted the loss of names", "row_version", meta.RowVersion, "required_version", meta.RequiredVersion)
-	tombstone := protocol.TableRow{Key: acceptanceKey, HashRange: meta.Ranges.Start, IsDeleted: true}
-	_, err := l.commitCommand(state.Command{Write: &state.Write{Rows: []protocol.TableRow{tombstone}}})
-	return none, err
+	tombstone := protocol.TableRow{Key: acceptanceKey, HashRange: meta.Ranges.Start, IsDeleted: true, Value: acceptance}
+	meta, err = l.commitCommand(state.Command{Write: &state.Write{Rows: []protocol.TableRow{tombstone}}})
+	return meta.OutboxEnd, err
+}
+
+// encodeAcceptance returns a protocol.LossAcceptance for the state that meta describes.
+func (l *leader) encodeAcceptance(meta state.Meta, hasPeerRows bool) ([]byte, error) {
+	var restored, incomplete protocol.TableRow
+	err := l.viewState(func(view state.View) (err error) {
+		if restored, err = view.GetRowOrTombstone([]byte(protocol.RestoredVersionKey)); err == nil {
+			incomplete, err = view.GetRowOrTombstone([]byte(protocol.IncompleteRestoreKey))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	acceptance := protocol.LossAcceptance{Site: l.options.Endpoint.Site, KeptVersion: meta.RowVersion}
+	switch {
+	case meta.RowVersion == incomplete.Version && incomplete.Version != 0:
+	case meta.RowVersion == restored.Version && restored.Version != 0:
+		acceptance.Cause = protocol.LossByCompleteRestore
+	case hasPeerRows:
+		acceptance.Cause = protocol.LossByRollback
+	}
+	return cbor.Marshal(acceptance)
 }

@@ -25,11 +25,13 @@ type directoryPair struct {
 	*tabletest.Pair
 	t       *testing.T
 	network *rpctest.Cluster
+	// heartbeatSenders registers each gateway of startLoggingGateway.
+	heartbeatSenders map[metadata.SkippedStore]func()
 }
 
 func startDirectoryPair(t *testing.T) directoryPair {
 	network := rpctest.NewMemoryCluster(t)
-	return directoryPair{Pair: tabletest.StartPair(t, network, protocol.AllHashRanges, 1), t: t, network: network}
+	return directoryPair{Pair: tabletest.StartPair(t, network, protocol.AllHashRanges, 1), t: t, network: network, heartbeatSenders: map[metadata.SkippedStore]func(){}}
 }
 
 func (p directoryPair) newClient(callerSite, site cluster.Site) *rpc.DirectoryClient {

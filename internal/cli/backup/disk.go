@@ -83,6 +83,7 @@ func readHeader(view state.View, owner identity.Identity, modifiedAt time.Time) 
 		return Header{}, state.ErrNotImported
 	}
 	header := Header{Cluster: owner.Cluster, StartedAt: modifiedAt.UTC(), Keys: meta.Keys, ClusterVersion: meta.ClusterVersion, UnlistedSite: new(owner.Site.GetPeer())}
+	header.Cursors[owner.Site] = metadata.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
 	if meta.Time.Count.UnixMilli != 0 {
 		header.limitStartTime(time.UnixMilli(meta.Time.Count.UnixMilli).Add(meta.Time.OpenGap))
 	}

@@ -40,6 +40,8 @@ type Header struct {
 	UnlistedSite *cluster.Site `json:"UnlistedSite,omitempty"`
 	// Gateways lists the nodes of the same sites that have the gateway role.
 	Gateways []Store `json:"Gateways,omitempty"`
+	// Cursors has the position of each site's directory before the backup. It is zero if that is unknown.
+	Cursors [2]metadata.Cursor `json:"Cursors,omitzero"`
 	// ClusterVersion is the committed one, which a restore commits too.
 	ClusterVersion cluster.Version `json:"ClusterVersion,omitempty"`
 	// Omissions says what the backup may lack. Reading the file sets it, from the endPage.
@@ -121,7 +123,7 @@ func Describe(input io.Reader) (header Header, totals Totals, err error) {
 		}
 		return state.ValidateTombstones(syncRecords.Tombstones)
 	}, func(rows []protocol.TableRow) error {
-		totals.TableRowCount += len(rows)
+		totals.TableRowCount += countLiveRows(rows)
 		return nil
 	})
 	totals.KeyCount, totals.UnlistedSite = len(header.Keys), header.UnlistedSite

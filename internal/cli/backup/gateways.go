@@ -40,6 +40,10 @@ func (r *restore) readGateway(ctx context.Context, gateway Store, answered *[]St
 	*answered, r.nameReplay.gateways = append(*answered, gateway), append(r.nameReplay.gateways, gateway)
 	r.mutex.Unlock()
 	request.IsTakedownLog, request.TenancyDigests = true, nil
+	if err := r.readGatewayLog(ctx, gateway, request); err != nil {
+		return err
+	}
+	request.IsTakedownLog, request.IsRemovalLog = false, true // an older build repeats its delete log instead
 	return r.readGatewayLog(ctx, gateway, request)
 }
 
@@ -92,6 +96,7 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 	if page.LogProblem != "" {
 		r.logProblems[gateway.getID().String()] = page.LogProblem
 	}
+	r.removals = append(r.removals, page.Removals...)
 	for _, key := range page.Keys {
 		if !slices.Contains(r.header.Keys, key) {
 			r.header.Keys = append(r.header.Keys, key)

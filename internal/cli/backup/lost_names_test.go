@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
@@ -38,6 +39,12 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 			}
 			return log.AppendNameRows(ctx, rows)
 		})
+		rpc.Handle(server, protocol.LogGatewayRemoval, func(ctx context.Context, removal protocol.GatewayRemoval) (protocol.Empty, error) {
+			if g.isDown.Load() {
+				return protocol.Empty{}, errDown
+			}
+			return log.AppendGatewayRemoval(ctx, removal)
+		})
 		rpc.Handle(server, protocol.ListGatewayRecords, func(_ context.Context, request protocol.ListGatewayRecordsRequest) (protocol.GatewayRecords, error) {
 			if g.isDown.Load() {
 				return protocol.GatewayRecords{}, errDown
@@ -47,9 +54,15 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 			return page, err
 		})
 	})
-	node := cluster.Node{Name: name, Process: 1, Machine: endpoint.Address, Endpoint: endpoint, URL: "http://gateway"}
-	_, err := callDirectory(p.t.Context(), protocol.Heartbeat, p.NewDirectoryClients(site)[site], protocol.HeartbeatRequest{Node: node, Build: cluster.GetBuild()})
-	require.NoError(p.t, err)
+	node := cluster.Node{Name: name, Process: cluster.NewRandomID[cluster.ProcessID](), Machine: endpoint.Address, Endpoint: endpoint, URL: "http://gateway"}
+	sendHeartbeat := func() {
+		waittest.WaitUntil(p.t, "the gateway is registered", func() bool {
+			_, err := callDirectory(p.t.Context(), protocol.Heartbeat, p.NewDirectoryClients(site)[site], protocol.HeartbeatRequest{Node: node, Build: cluster.GetBuild()})
+			return err == nil
+		})
+	}
+	p.heartbeatSenders[metadata.SkippedStore{Site: site, Name: name}] = sendHeartbeat
+	sendHeartbeat()
 	return g
 }
 
@@ -161,5 +174,17 @@ func TestRestoreRefusesIncompleteNameLogsWithoutTheFlag(t *testing.T) {
 		client, totals := p.restoreAndAcceptLoss(options)
 		require.Equal(t, []string{"gateway a=gateway-a was not read"}, totals.NameLogProblems)
 		require.Contains(t, listETags(t, client, bucket), "created", "the other site's gateway has the write")
+	})
+}
+
+func TestRestoreKeepsANameThatOnlyTheBackupHas(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startDirectoryPair(t) // without gateways nothing is logged
+		client := tabletest.NewClients(p.Pair)[cluster.SiteA]
+		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "photos"})
+		require.NoError(t, errors.Join(err, client.PutObject(t.Context(), bucket, names.Object{Name: "kept", ETag: "old"}, names.Condition{})))
+		client, totals := p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(p.saveBackup())})
+		require.Zero(t, totals.LoggedRowCount)
+		require.Equal(t, map[string]string{"kept": "old"}, listETags(t, client, bucket))
 	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,6 +25,7 @@ type nameReplay struct {
 	// logStart is the latest protocol.GatewayRecords.NameLogStartUnix.
 	logStart time.Time
 	buckets  names.BucketSet
+	losses   lossFilter
 	// problems is the set of reasons why acknowledged writes may be missing.
 	problems       map[string]bool
 	loggedRowCount int
@@ -41,7 +43,17 @@ func (r *restore) importNames(ctx context.Context, backupVersion cluster.Version
 	if totals.TableRowCount+totals.LoggedRowCount == 0 {
 		return nil
 	}
+	if replay.losses.resolveLosses() {
+		replay.buckets = names.BucketSet{}
+		if err := r.visitNameRows(ctx, request, replay.buckets.AddRows); err != nil {
+			return err
+		}
+	}
+	restored := protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), IsDeleted: true}
 	err := r.visitNameRows(ctx, request, func(rows []protocol.TableRow) error {
+		for _, row := range rows {
+			restored.Version = max(restored.Version, row.Version)
+		}
 		rows, lacksBucket, err := replay.buckets.ResolveRows(rows)
 		if lacksBucket {
 			replay.problems["the logs have objects of a bucket that neither they nor the backup have"] = true
@@ -71,7 +83,10 @@ func (r *restore) importNames(ctx context.Context, backupVersion cluster.Version
 			return err
 		}
 	}
-	return nil
+	if len(totals.NameLogProblems) > 0 {
+		restored.Key = []byte(protocol.IncompleteRestoreKey)
+	}
+	return r.importer.pushTableRows(ctx, []protocol.TableRow{restored})
 }
 
 // newNameLogRequest omits the entries from before a pruned one, if the backup has them: that one may have deleted their rows.
@@ -86,9 +101,14 @@ func (r *restore) newNameLogRequest() protocol.ListGatewayRecordsRequest {
 	return request
 }
 
-// visitNameRows calls visit for each page of the backup and of the name logs.
+// visitNameRows calls visit for each page of the backup and of the name logs, without the rows that nameReplay.losses omits.
 func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewayRecordsRequest, visit func([]protocol.TableRow) error) error {
-	if err := r.visitBackupRows(visit); err != nil {
+	losses := &r.nameReplay.losses
+	err := r.visitBackupRows(func(rows []protocol.TableRow) error {
+		losses.addBackupRows(rows)
+		return visit(rows)
+	})
+	if err != nil {
 		return err
 	}
 	for _, gateway := range r.nameReplay.gateways {
@@ -100,7 +120,7 @@ func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewa
 			if r.nameReplay.loggedRowCount += len(page.NameRows); page.LogProblem != "" {
 				r.nameReplay.problems[fmt.Sprintf("the name log of gateway %s has a gap", gateway.getID())] = true
 			}
-			if err := visit(page.NameRows); err != nil {
+			if err := cmp.Or(losses.addLoggedRows(page.NameRows), visit(losses.omitAbandonedRows(page.NameRows))); err != nil {
 				return err
 			}
 			request.Cursor = page.Next
@@ -113,6 +133,9 @@ func (r *restore) listNameLogProblems(backupVersion cluster.Version, unreadGatew
 	problems := r.nameReplay.problems
 	if backupVersion < cluster.Version5 {
 		problems["the backup predates cluster version 5, with which the name logs begin"] = true
+	}
+	if !r.nameReplay.losses.isExact() {
+		problems[problemAcceptedLoss] = true
 	}
 	for _, id := range unreadGateways {
 		if !containsNode(r.nameReplay.gateways, id) {

@@ -71,10 +71,20 @@ func copyNames(output io.Writer, readPage func(start []byte) (protocol.TableBack
 			if err := errors.Join(err, json.NewEncoder(compressor).Encode(tablePage{TableRows: encoded})); err != nil {
 				return 0, err
 			}
-			rowCount += len(rows)
+			rowCount += countLiveRows(rows)
 		}
 	}
 	return rowCount, cmp.Or(compressor.Close(), readErr, incompleteErr)
+}
+
+// countLiveRows omits the tombstone of protocol.RestoredVersionKey.
+func countLiveRows(rows []protocol.TableRow) (rowCount int) {
+	for _, row := range rows {
+		if !row.IsDeleted {
+			rowCount++
+		}
+	}
+	return rowCount
 }
 
 // tablePage is a value of a backup.

@@ -70,6 +70,8 @@ type restore struct {
 	skipped      []metadata.SkippedStore
 	keylessCount int
 	logProblems  map[string]string
+	// removals has the entries of the gateways' removal logs.
+	removals []protocol.GatewayRemoval
 	// answeredGateways has those whose delete logs were read.
 	answeredGateways []Store
 	// earlierRecords has those of the backup that start with metadata.RestoreRecordPrefix.
@@ -88,7 +90,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		return totals, fmt.Errorf("%w\nrestore another backup, or pass --accept-incomplete", err)
 	}
 	r.latestRecordUnix = totals.latestRecordUnix
-	backupVersion := r.header.ClusterVersion // the gateways may raise the header's
+	backupHeader := r.header // the gateways may raise the version of r.header, and add keys
 	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
 		return totals, fmt.Errorf("backup is of cluster %s, expected %s", r.header.Cluster, own)
 	}
@@ -124,6 +126,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	}
 	gatewayErr := r.readGateways(ctx, selectStores(gateways, r.skipped), selectStores(slices.Concat(stores, gateways), nil))
 	r.readUnlistedGateways(ctx, slices.Concat(stores, gateways))
+	maps.Copy(r.logProblems, listRemovalProblems(backupHeader, r.removals))
 	if err := r.checkDeletedIDs(); err != nil {
 		return totals, errors.Join(gatewayErr, err)
 	}
@@ -164,7 +167,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err
 	}
-	if err := r.importNames(ctx, backupVersion, slices.Concat(r.listSkippedGateways(gateways), unreadGateways), &totals); err != nil {
+	if err := r.importNames(ctx, backupHeader.ClusterVersion, slices.Concat(r.listSkippedGateways(gateways), unreadGateways), &totals); err != nil {
 		return totals, fmt.Errorf("restore the names: %w", err)
 	}
 	gatewayRecords := r.listGatewayRecords(gateways, unreadGateways)

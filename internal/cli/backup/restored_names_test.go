@@ -20,14 +20,22 @@ func (p directoryPair) restoreAndAcceptLoss(options RestoreOptions) (*names.Clie
 	options.Lost, options.Target = p.newClient(cluster.SiteB, cluster.SiteB), p.newClient(cluster.SiteB, cluster.SiteA)
 	totals, err := Restore(p.t.Context(), options)
 	require.NoError(p.t, err)
+	return p.finishRestore(), totals
+}
+
+// finishRestore takes the steps of the runbook that follow the command.
+func (p directoryPair) finishRestore() *names.Client {
 	p.BootstrapSite(cluster.SiteB)
+	for _, sendHeartbeat := range p.heartbeatSenders {
+		sendHeartbeat()
+	}
 	client := tabletest.NewClients(p.Pair)[cluster.SiteA]
 	waittest.WaitUntil(p.t, "the restored table serves", func() bool {
 		_, _ = rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(cluster.SiteA)[cluster.SiteA], protocol.AcceptNameLoss, protocol.Empty{}) // repeated
 		_, err := client.ListObjects(p.t.Context(), names.Bucket{Name: "absent"}, names.ListQuery{Limit: 1})
 		return err == nil
 	})
-	return client, totals
+	return client
 }
 
 func TestRestoreMakesBucketsPrivateUnlessTheOperatorKeepsThem(t *testing.T) {

@@ -77,6 +77,7 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 		header.UnlistedSite = new(ownSite.Directory.Site.GetPeer())
 	}
 	header.addNodes(append(ownSite.Nodes, peerSite.Nodes...)...)
+	header.Cursors[own.Site], header.Cursors[own.Site.GetPeer()] = ownSite.Cursor, peerSite.Cursor
 	header.ClusterVersion, totals.UnlistedSite = ownSite.Versions.Committed, header.UnlistedSite
 	totals.ClusterVersion = header.ClusterVersion
 	err = writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {

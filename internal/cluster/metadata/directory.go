@@ -29,8 +29,8 @@ type ShardReport struct {
 
 // Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.
 type Cursor struct {
-	Incarnation cluster.Incarnation `cbor:"Incarnation"`
-	Version     uint64              `cbor:"Version"`
+	Incarnation cluster.Incarnation `cbor:"Incarnation" json:"Incarnation"`
+	Version     uint64              `cbor:"Version" json:"Version"`
 }
 
 // NodeRecord is a node as its directory sees it.

@@ -50,6 +50,8 @@ type LogEntry struct {
 	CopyOf cluster.NeedleKey `json:"copy_of,omitzero"`
 	// NameRows replaces Object in the name log: a []protocol.TableRow in CBOR and base64.
 	NameRows string `json:"name_rows,omitempty"`
+	// Removal replaces Object in the removal log.
+	Removal protocol.GatewayRemoval `json:"removal,omitzero"`
 }
 
 // Log records a gateway's deletes in one file per day, for a restore and for the time before the directories' delete history.
@@ -59,7 +61,7 @@ type Log struct {
 	// Takedowns is a separate log, which only a restore reads.
 	Takedowns *Log
 	// So are these. chunkLinks has the links whose copies expire soon.
-	copyLinks, chunkLinks, names *Log
+	copyLinks, chunkLinks, names, removals *Log
 
 	fileSystem      vfs.FS
 	name, directory string
@@ -84,11 +86,12 @@ func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 	l.Takedowns = newLog("takedowns", logRetention)
 	l.copyLinks, l.chunkLinks = newLog(protocol.CopyLogName, logRetention), newLog(protocol.ChunkLogName, chunkLogRetention)
 	l.names = newLog("names", logRetention) // RunNameLogPruning removes its files sooner
+	l.removals = newLog("removals", logRetention)
 	return l
 }
 
 func (l *Log) listLogs() []*Log {
-	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks, l.names}
+	return []*Log{l, l.Takedowns, l.copyLinks, l.chunkLinks, l.names, l.removals}
 }
 
 // SetClock makes l and its other logs date their entries and files by getTime. It precedes their use.
@@ -240,7 +243,7 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 			continue
 		}
 		isInRange := entry.Time.UnixMilli() >= request.SinceUnixMilli && entry.Time.UnixMilli() < request.BeforeUnixMilli
-		if id, err := objectid.Parse(entry.Object); (err == nil || entry.NameRows != "") && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
+		if id, err := objectid.Parse(entry.Object); (err == nil || entry.NameRows != "" || entry.Removal.Name != "") && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
 			visit(entry, id)
 		}
 	}

@@ -33,6 +33,8 @@ func (l *Log) ReadRestorePage(request protocol.ListGatewayRecordsRequest) (page 
 	switch {
 	case request.IsNameLog:
 		page.NameRows, page.Next, err = l.listNameRows(request.ListDeletesRequest)
+	case request.IsRemovalLog:
+		page.Removals, page.Next, err = l.listGatewayRemovals(request.ListDeletesRequest)
 	case slices.Contains(protocol.CopyLinkLogNames, request.CopyLinkLogName):
 		page.CopyLinks, page.Next, err = l.FindLog(request.CopyLinkLogName).ListCopyLinks(request.ListDeletesRequest)
 	case request.CopyLinkLogName != "":

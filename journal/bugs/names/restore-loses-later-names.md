@@ -1,6 +1,6 @@
 # A restore loses every S3 write since the backup
 
-Status: narrowed
+Status: fixed
 
 **Found by** a model reviewing the journal.
 
@@ -22,8 +22,8 @@ A restore reads the logs twice, one gateway at a time. Deleted names stay in the
 
 **Limits.** The logs begin with cluster version 5. A gateway's `data_dir` that is an old copy shows no gap, so `accept-name-loss` stays a step of every restore, and buckets still become private.
 That command replays nothing: after a rollback of both sites, a restore does. A write that only one site could log has one copy.
-Two bugs remain: a restore [misses the logs of removed gateways](replay-misses-removed-gateways.md), and [replays writes that were given up](replay-revives-abandoned-history.md).
+The first replay [missed the logs of removed gateways](replay-misses-removed-gateways.md), and [included writes that were given up](replay-revives-abandoned-history.md).
 
-**Tests.** `TestRestoreKeepsTheWritesOfNamesSinceTheBackup`, `TestWriteOfANameFailsUntilAGatewayLogsIt`, `TestRestoreRefusesIncompleteNameLogsWithoutTheFlag`,
+**Tests.** `TestRestoreKeepsTheWritesOfNamesSinceTheBackup`, `TestRestoreKeepsANameThatOnlyTheBackupHas`, `TestWriteOfANameFailsUntilAGatewayLogsIt`, `TestRestoreRefusesIncompleteNameLogsWithoutTheFlag`,
 `TestNameLogIsPagedAndPrunedByAgeAndSize`, `TestAdminTokenListsReadsAndTakesDownAnS3ObjectByItsID`.
 On real processes, two runs of over 4,000 S3 writes and deletes, with two gateways killed and both directories destroyed under load, left no wrong key among 2,494. One run also lost a gateway for good.

@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
+)
+
+const problemRemovedGateway = "it was removed with its logs, and the backup may predate that"
+
+func (p directoryPair) removeNode(site cluster.Site, name string) error {
+	ctx, cancel := context.WithTimeout(p.t.Context(), time.Second) // the gateways send no further heartbeat
+	defer cancel()
+	_, err := callDirectory(ctx, protocol.RemoveNode, p.NewDirectoryClients(site)[site], protocol.RemoveNodeRequest{Name: name})
+	delete(p.heartbeatSenders, metadata.SkippedStore{Site: site, Name: name})
+	return err
+}
+
+func TestRestoreKeepsOrReportsTheWritesThatRemovedGatewaysLogged(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, gateways, client, bucket := startLoggingPair(t)
+		earlierFile := p.saveBackup()
+		for site := range cluster.Site(2) {
+			p.startLoggingGateway(site, "added")
+			gateways[site].isDown.Store(true) // makes the added gateway log the write
+		}
+		time.Sleep(2 * time.Second) // the directories' samples of gateways expire
+		require.NoError(t, client.PutObject(t.Context(), bucket, names.Object{Name: "created"}, names.Condition{}))
+		for site := range cluster.Site(2) {
+			gateways[site].isDown.Store(false)
+			require.NoError(t, p.removeNode(site, "added"))
+		}
+		p.startLoggingGateway(cluster.SiteA, "added") // reuses the name, with an empty data_dir
+		laterFile := p.saveBackup()
+
+		client, totals := p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(laterFile)})
+		require.Contains(t, listETags(t, client, bucket), "created")
+		require.Empty(t, totals.LogProblems)
+
+		p.replaceDirectories()
+		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(earlierFile)), "gateway b=added: "+problemRemovedGateway)
+		_, totals = p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(earlierFile), AcceptsIncomplete: true})
+		require.Equal(t, map[string]string{"a=added": problemRemovedGateway, "b=added": problemRemovedGateway}, totals.LogProblems, "the warnings about deletes")
+	})
+}
+
+func TestRemovalOfAGatewayFailsUntilAGatewayOfEitherSiteLogsIt(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, gateways, _, _ := startLoggingPair(t)
+		file := p.saveBackup()
+		p.startLoggingGateway(cluster.SiteA, "added")
+		for _, gateway := range gateways {
+			gateway.isDown.Store(true)
+		}
+		require.ErrorContains(t, p.removeNode(cluster.SiteA, "added"), "no gateway has logged that")
+		gateways[cluster.SiteB].isDown.Store(false)
+		require.NoError(t, p.removeNode(cluster.SiteA, "added"))
+		gateways[cluster.SiteA].isDown.Store(false)
+		p.replaceDirectories()
+		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(file)), "gateway a=added: "+problemRemovedGateway)
+	})
+}
+
+func TestBackupFollowsOnlyTheRemovalsThatItsDirectoriesHadCommitted(t *testing.T) {
+	earlier, current, later := cluster.GenerateKey(cluster.SiteA), cluster.GenerateKey(cluster.SiteA), cluster.GenerateKey(cluster.SiteA)
+	unlisted := cluster.GenerateKey(cluster.SiteB)
+	header := Header{Keys: []cluster.Key{earlier, current, unlisted}}
+	header.Cursors[cluster.SiteA].Incarnation, header.Cursors[cluster.SiteA].Version = current.GetIncarnation(), 10
+	for removal, expected := range map[protocol.GatewayRemoval]bool{
+		{Incarnation: earlier.GetIncarnation(), Version: 20}: true,
+		{Incarnation: current.GetIncarnation(), Version: 10}: true,
+		{Incarnation: current.GetIncarnation(), Version: 11}: false,
+		{Incarnation: later.GetIncarnation(), Version: 1}:    false,
+		{Incarnation: unlisted.GetIncarnation(), Version: 1}: false,
+	} {
+		require.Equal(t, expected, header.followsRemoval(removal), removal)
+	}
+}
