@@ -84,7 +84,11 @@ func (c *Coordinator) activatePeer(ctx context.Context) error {
 		return nil
 	}
 	// After a restore or a rollback, only a node may have known of the substitution.
-	if err := c.commitRecords(ctx, c.getDeployments().GetCurrent(peer.Site), peer); err != nil {
+	records := metadata.Deployments{peer}
+	for generation := c.getDeployments().GetCurrent(peer.Site).Generation; generation < peer.Generation; generation++ {
+		records = append(records, metadata.Deployment{Site: peer.Site, Generation: generation}) // each may still run
+	}
+	if err := c.commitRecords(ctx, records...); err != nil {
 		return err
 	}
 	// From the substitute's first confirmation on, the state refuses the volumes of its predecessor, however delayed.
