@@ -135,7 +135,7 @@ type TableLookupResponse struct {
 	Rows     []TableRow `cbor:"Rows"`
 }
 
-// TableBackupPage has no tombstones. End is empty in the last page.
+// TableBackupPage has tombstones from cluster version 5 on. End is empty in the last page.
 type TableBackupPage struct {
 	Rows []TableRow `cbor:"Rows"`
 	End  []byte     `cbor:"End"`

@@ -33,8 +33,14 @@ func readBackupPage(view state.View, start []byte) (page protocol.TableBackupPag
 		return page, err
 	}
 	page.IsIncomplete = !meta.IsMerged() || checkRowVersion(meta, 0) != nil
-	page.Rows, page.End, err = view.ReadRowPage(start, sitestream.MaxPageBytes)
-	if len(start) == 0 && meta.HasCoverage() && meta.RowVersion > 0 {
+	if !meta.HasCoverage() {
+		page.Rows, page.End, err = view.ReadRowPage(start, sitestream.MaxPageBytes)
+		return page, err
+	}
+	// A restore replays logged rows from before the backup, and may lack the log that has their deletion.
+	page.Rows, page.End, err = view.ReadFullScanPage(start, sitestream.MaxPageBytes)
+	page.Rows = slices.DeleteFunc(page.Rows, func(row protocol.TableRow) bool { return row.CoveredMark.Epoch != 0 })
+	if len(start) == 0 && meta.RowVersion > 0 {
 		page.Rows = append(page.Rows, protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), Version: meta.RowVersion, IsDeleted: true})
 	}
 	return page, err

@@ -54,7 +54,7 @@ func (r *restore) importNames(ctx context.Context, backupVersion cluster.Version
 		for _, row := range rows {
 			restored.Version = max(restored.Version, row.Version)
 		}
-		rows, lacksBucket, err := replay.buckets.ResolveRows(rows)
+		rows, lacksBucket, err := replay.buckets.ResolveRows(rows, replay.losses.backupStartVersion)
 		if lacksBucket {
 			replay.problems["the logs have objects of a bucket that neither they nor the backup have"] = true
 		}

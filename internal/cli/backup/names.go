@@ -77,7 +77,7 @@ func copyNames(output io.Writer, readPage func(start []byte) (protocol.TableBack
 	return rowCount, cmp.Or(compressor.Close(), readErr, incompleteErr)
 }
 
-// countLiveRows omits the tombstone of protocol.RestoredVersionKey.
+// countLiveRows omits tombstones.
 func countLiveRows(rows []protocol.TableRow) (rowCount int) {
 	for _, row := range rows {
 		if !row.IsDeleted {
@@ -148,8 +148,8 @@ func (i *importer) openTableSession(ctx context.Context) (err error) {
 	return err
 }
 
-// checkTableUnused refuses a target that may hold the names of another backup. A backup has no tombstones of names, so
-// the union of two would have deleted ones.
+// checkTableUnused refuses a target that may hold the names of another backup. One of cluster version 4 has no tombstones
+// of names, so the union of two would have deleted ones.
 func checkTableUnused(ctx context.Context, target *rpc.DirectoryClient, mark protocol.TableMark) error {
 	// A request whose Checked equals its Sender opens no session.
 	session, err := callDirectory(ctx, protocol.OpenTableSession, target, protocol.TableSessionRequest{Sender: mark, Checked: mark, Ranges: protocol.AllHashRanges})

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -17,11 +18,11 @@ import (
 
 const problemRemovedGateway = "it was removed with its logs, and the backup may predate that"
 
-func (p directoryPair) removeNode(site cluster.Site, name string) error {
+func (p directoryPair) removeAddedGateway(site cluster.Site) error {
 	ctx, cancel := context.WithTimeout(p.t.Context(), time.Second) // the gateways send no further heartbeat
 	defer cancel()
-	_, err := callDirectory(ctx, protocol.RemoveNode, p.NewDirectoryClients(site)[site], protocol.RemoveNodeRequest{Name: name})
-	delete(p.heartbeatSenders, metadata.SkippedStore{Site: site, Name: name})
+	_, err := callDirectory(ctx, protocol.RemoveNode, p.NewDirectoryClients(site)[site], protocol.RemoveNodeRequest{Name: "added"})
+	delete(p.heartbeatSenders, metadata.SkippedStore{Site: site, Name: "added"})
 	return err
 }
 
@@ -37,7 +38,7 @@ func TestRestoreKeepsOrReportsTheWritesThatRemovedGatewaysLogged(t *testing.T) {
 		require.NoError(t, client.PutObject(t.Context(), bucket, names.Object{Name: "created"}, names.Condition{}))
 		for site := range cluster.Site(2) {
 			gateways[site].isDown.Store(false)
-			require.NoError(t, p.removeNode(site, "added"))
+			require.NoError(t, p.removeAddedGateway(site))
 		}
 		p.startLoggingGateway(cluster.SiteA, "added") // reuses the name, with an empty data_dir
 		laterFile := p.saveBackup()
@@ -53,6 +54,33 @@ func TestRestoreKeepsOrReportsTheWritesThatRemovedGatewaysLogged(t *testing.T) {
 	})
 }
 
+func TestRestoreKeepsTheDeletesThatOnlyTheBackupHas(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, gateways, client, bucket := startLoggingPair(t)
+		ctx := t.Context()
+		albums, err := client.CreateBucket(ctx, names.Bucket{Name: "albums"})
+		require.NoError(t, errors.Join(err, client.PutObject(ctx, albums, names.Object{Name: "deleted"}, names.Condition{}),
+			client.PutObject(ctx, bucket, names.Object{Name: "deleted"}, names.Condition{})))
+		for site := range cluster.Site(2) {
+			p.startLoggingGateway(site, "added")
+			gateways[site].isDown.Store(true) // makes the added gateway log the deletes
+		}
+		time.Sleep(2 * time.Second) // the directories' samples of gateways expire
+		require.NoError(t, errors.Join(client.DeleteObject(ctx, bucket, "deleted", names.Condition{}),
+			client.DeleteObject(ctx, albums, "deleted", names.Condition{}), client.DeleteBucket(ctx, albums)))
+		for site := range cluster.Site(2) {
+			gateways[site].isDown.Store(false)
+			require.NoError(t, p.removeAddedGateway(site))
+		}
+
+		client, totals := p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(p.saveBackup())})
+		require.Empty(t, totals.NameLogProblems)
+		require.Empty(t, listETags(t, client, bucket))
+		_, err = client.GetBucket(ctx, "albums")
+		require.ErrorIs(t, err, names.ErrBucketNotFound)
+	})
+}
+
 func TestRemovalOfAGatewayFailsUntilAGatewayOfEitherSiteLogsIt(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		p, gateways, _, _ := startLoggingPair(t)
@@ -61,9 +89,9 @@ func TestRemovalOfAGatewayFailsUntilAGatewayOfEitherSiteLogsIt(t *testing.T) {
 		for _, gateway := range gateways {
 			gateway.isDown.Store(true)
 		}
-		require.ErrorContains(t, p.removeNode(cluster.SiteA, "added"), "no gateway has logged that")
+		require.ErrorContains(t, p.removeAddedGateway(cluster.SiteA), "no gateway has logged that")
 		gateways[cluster.SiteB].isDown.Store(false)
-		require.NoError(t, p.removeNode(cluster.SiteA, "added"))
+		require.NoError(t, p.removeAddedGateway(cluster.SiteA))
 		gateways[cluster.SiteA].isDown.Store(false)
 		p.replaceDirectories()
 		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(file)), "gateway a=added: "+problemRemovedGateway)

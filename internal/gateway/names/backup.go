@@ -23,7 +23,7 @@ type BackupFilter struct{ hasBucketID map[uint64]bool }
 // IsOrphanRow takes the rows in the order of their keys. It reports whether row is an object of a bucket that was
 // created after the scan had passed the buckets.
 func (f *BackupFilter) IsOrphanRow(row protocol.TableRow) bool {
-	if row.Key[0] != prefixBucket && row.Key[0] != prefixObject {
+	if row.IsDeleted || row.Key[0] != prefixBucket && row.Key[0] != prefixObject {
 		return false
 	}
 	value, err := decodeValue(row)

@@ -10,14 +10,17 @@ import (
 // BucketSet keeps the latest row or tombstone of each bucket during a restore. The zero value is empty.
 type BucketSet struct{ rowByName map[string]protocol.TableRow }
 
+// isBucketRow is false for a tombstone of a backup, which has only the digest of its key.
+func isBucketRow(row protocol.TableRow) bool { return len(row.Key) > 0 && row.Key[0] == prefixBucket }
+
 // AddRows takes rows of any kind, in any order.
 func (s *BucketSet) AddRows(rows []protocol.TableRow) error {
 	if s.rowByName == nil {
 		s.rowByName = map[string]protocol.TableRow{}
 	}
 	for _, row := range rows {
-		if name := string(row.Key[1:]); row.Key[0] == prefixBucket && row.Version > s.rowByName[name].Version {
-			s.rowByName[name] = row
+		if isBucketRow(row) && row.Version > s.rowByName[string(row.Key[1:])].Version {
+			s.rowByName[string(row.Key[1:])] = row
 		}
 	}
 	return nil
@@ -32,19 +35,19 @@ func (s *BucketSet) ListRows() (rows []protocol.TableRow) {
 }
 
 // ResolveRows follows the last AddRows. It omits the buckets' rows, and the objects of buckets that are gone.
-// lacksBucket is set if such an object is newer than every row of its bucket's name, so that a row is missing.
-func (s *BucketSet) ResolveRows(rows []protocol.TableRow) (resolved []protocol.TableRow, lacksBucket bool, _ error) {
+// lacksBucket is set if such an object is newer than backupVersion and than every row of its bucket's name, so that a row is missing.
+func (s *BucketSet) ResolveRows(rows []protocol.TableRow, backupVersion uint64) (resolved []protocol.TableRow, lacksBucket bool, _ error) {
 	for _, row := range rows {
-		if row.Key[0] == prefixBucket {
+		if isBucketRow(row) {
 			continue
 		}
-		if row.Key[0] == prefixObject && !row.IsDeleted {
+		if !row.IsDeleted && row.Key[0] == prefixObject {
 			bucketRow := s.rowByName[string(row.Key[1:slices.Index(row.Key, 0)])]
 			isOrphan, err := isOrphanObject(row, bucketRow)
 			if err != nil {
 				return nil, false, err
 			} else if isOrphan {
-				lacksBucket = lacksBucket || row.Version > bucketRow.Version
+				lacksBucket = lacksBucket || row.Version > max(bucketRow.Version, backupVersion)
 				continue
 			}
 		}
