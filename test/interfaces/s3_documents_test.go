@@ -89,4 +89,14 @@ func TestS3DocumentsOfSlowClientsLeaveMemoryToOthers(t *testing.T) {
 	})
 	require.Zero(t, sumMetric(c, `haystore_limiter_used\{.*resource="s3_write_memory".*\}`, gateway))
 	require.Equal(t, keyCount, strings.Count(f.sendSigned("POST", "?delete", deletion+"</Delete>"+strings.Repeat(" ", 5<<20)).body, "<Deleted>"))
+
+	f.sendSigned("POST", "?delete", deletion+strings.Repeat(" ", 5<<20)).requireResult(400, "MalformedXML")
+	for _, pool := range []string{"s3_read_memory", "s3_write_memory"} {
+		harness.WaitUntil(t, "the finished requests have released "+pool, func() error {
+			if usedBytes := sumMetric(c, `haystore_limiter_used\{.*resource="`+pool+`".*\}`, gateway); usedBytes != 0 {
+				return fmt.Errorf("%.0f bytes are reserved", usedBytes)
+			}
+			return nil
+		})
+	}
 }

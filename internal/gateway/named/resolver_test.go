@@ -17,14 +17,24 @@ import (
 	"github.com/mipic/haystore/internal/gateway/named"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/table/tabletest"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-// stageFailedWrites passes writes of unknown outcome to a resolver, whose process may restart before it runs.
+// crashPoint is when the resolver's machine loses power.
+type crashPoint int
+
+const (
+	crashNever crashPoint = iota
+	crashAfterWrites
+	crashDuringWrites
+)
+
+// stageFailedWrites passes writes of unknown outcome to a resolver, whose process may restart.
 // It returns a check that exactly the objects without a name are discarded.
-func stageFailedWrites(t *testing.T, restartsResolver bool) (requireExactDiscards func(require.TestingT)) {
+func stageFailedWrites(t *testing.T, crash crashPoint) (requireExactDiscards func(require.TestingT)) {
 	pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1)
 	client := tabletest.NewClients(pair)[cluster.SiteA]
 	bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
@@ -34,10 +44,21 @@ func stageFailedWrites(t *testing.T, restartsResolver bool) (requireExactDiscard
 		require.NoError(t, client.DeleteObject(t.Context(), bucket, fmt.Sprint(index), names.Condition{}))
 	}
 	var discardedSequences sync.Map
-	newResolver := func() *named.Resolver {
-		return named.NewResolver(client, func(_ context.Context, id objectid.ID) { discardedSequences.Store(id.Needle.Sequence, true) }, slog.New(slog.DiscardHandler))
+	startResolver := func(ctx context.Context, disk vfs.FS) *named.Resolver {
+		resolver := named.NewResolver(client, func(_ context.Context, id objectid.ID) { discardedSequences.Store(id.Needle.Sequence, true) }, slog.New(slog.DiscardHandler))
+		resolver.LoadQueue(disk, "/", "cluster")
+		go resolver.Run(ctx)
+		return resolver
 	}
-	resolver := newResolver()
+	firstProcess, stopFirstProcess := context.WithCancel(t.Context())
+	defer stopFirstProcess()
+	disk := vfs.NewMemory()
+	resolver := startResolver(firstProcess, disk)
+	restartResolver := func() {
+		survivor := disk.CloneAfterPowerLoss(0, 0)
+		stopFirstProcess()
+		startResolver(t.Context(), survivor)
+	}
 
 	// The writes whose home is site a commit there, and the others reach no leader.
 	pair.StopSite(cluster.SiteB)
@@ -51,12 +72,13 @@ func stageFailedWrites(t *testing.T, restartsResolver bool) (requireExactDiscard
 			}
 		})
 	}
-	writes.Wait()
-	if restartsResolver {
-		resolver = newResolver()
+	if time.Sleep(time.Second); crash == crashDuringWrites {
+		restartResolver()
 	}
-	go resolver.Run(t.Context())
-	time.Sleep(10 * time.Second)
+	writes.Wait()
+	if time.Sleep(10 * time.Second); crash == crashAfterWrites {
+		restartResolver()
+	}
 	pair.StartSite(cluster.SiteB)
 	time.Sleep(time.Minute)
 
@@ -75,11 +97,15 @@ func stageFailedWrites(t *testing.T, restartsResolver bool) (requireExactDiscard
 }
 
 func TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, false)(t) })
+	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, crashNever)(t) })
 }
 
 func TestUnboundObjectIsDiscardedAfterARestartOfItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, crashAfterWrites)(t) })
+}
+
+func TestUnboundObjectIsDiscardedAfterACrashDuringItsWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "unbound-s3-object-outlives-delete", stageFailedWrites(t, true))
+		knownbug.ExpectFailure(t, "unbound-s3-object-outlives-delete", stageFailedWrites(t, crashDuringWrites))
 	})
 }

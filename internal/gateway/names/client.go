@@ -148,7 +148,7 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite) (no
 	for request.ID.Base = *pair.bases[home].Load(); ; {
 		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home], retriesLinkDown: c.retriesLinkDown}, protocol.WriteTable, request)
 		if err != nil {
-			return none, &PendingWriteError{cause: err, id: request.ID, hash: request.Hash}
+			return none, &PendingWriteError{cause: err, Write: PendingWrite{ID: request.ID, Hash: request.Hash}}
 		}
 		pair.bases[home].Store(&response.Base)
 		pair.witness.recordWrite(ctx, response)

@@ -9,9 +9,14 @@ import (
 // PendingWriteError is the failure of a write that may have taken effect, or may still do so.
 type PendingWriteError struct {
 	cause error
-	// id has no incarnation if no attempt can be executed.
-	id   protocol.WriteID
-	hash protocol.TableHash
+	Write PendingWrite
+}
+
+// PendingWrite identifies such a write. Gateways store it in a file.
+type PendingWrite struct {
+	// ID has no incarnation if no attempt can be executed.
+	ID   protocol.WriteID
+	Hash protocol.TableHash
 }
 
 func (e *PendingWriteError) Error() string { return e.cause.Error() }
@@ -20,16 +25,16 @@ func (e *PendingWriteError) Unwrap() error { return e.cause }
 
 // CancelWrite ends a pending write, and reports whether it had taken effect. It commits a refusal under the write's ID,
 // unless that has a receipt. It returns ErrReceiptLost if the outcome will never be known.
-func (c *Client) CancelWrite(ctx context.Context, pending *PendingWriteError) (hasEffect bool, _ error) {
-	if pending.id.Base.Incarnation == 0 {
+func (c *Client) CancelWrite(ctx context.Context, pending PendingWrite) (hasEffect bool, _ error) {
+	if pending.ID.Base.Incarnation == 0 {
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	pair := c.findPair(pending.hash)
+	pair := c.findPair(pending.Hash)
 	falseCondition := protocol.TableCondition{Kind: protocol.TagIsBelow} // no tag is below the empty one
-	request := protocol.TableWrite{ID: pending.id, Hash: pending.hash, Conditions: []protocol.TableCondition{falseCondition}, RequiredVersion: pair.witness.getRecord().Version}
-	response, _, err := callGroup(ctx, callPlan{group: &pair.groups[pending.hash.GetHomeSite()]}, protocol.WriteTable, request)
+	request := protocol.TableWrite{ID: pending.ID, Hash: pending.Hash, Conditions: []protocol.TableCondition{falseCondition}, RequiredVersion: pair.witness.getRecord().Version}
+	response, _, err := callGroup(ctx, callPlan{group: &pair.groups[pending.Hash.GetHomeSite()]}, protocol.WriteTable, request)
 	if err == nil && response.IsBaseStale {
 		err = ErrReceiptLost
 	}
