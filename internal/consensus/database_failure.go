@@ -36,6 +36,9 @@ func newFailureListener(fs vfs.FS, options Options) *pebble.EventListener {
 		BackgroundError: func(err error) {
 			options.Logger.Error("background work of the database failed", "error", err.Error())
 			if failureCount.Add(1) > maxBackgroundFailureCount && !isCorrupt.Load() {
+				if options.HandleFatalError != nil {
+					options.HandleFatalError(err)
+				}
 				options.Logger.Error("cannot write the database; repair the disk of data_dir, and start the member again", "data_dir", options.DataDirectory)
 				logqueue.ExitProcess(1)
 			}

@@ -81,6 +81,8 @@ type Options struct {
 	Methods *Methods
 	// HandleCorruption, if set, is called in place of ending the process. It has to stop the member, and must not block.
 	HandleCorruption func()
+	// HandleFatalError, if set, replaces the end of the process after a fatal error of the database. It must not return.
+	HandleFatalError func(error)
 }
 
 // Group is this process's member of a Raft group. Its methods are safe for concurrent use.
@@ -147,6 +149,9 @@ func Open(options Options) (*Group, error) {
 	}
 	databaseOptions := newDatabaseOptions(fs, options.Config, options.Logger, options.Collectors)
 	databaseOptions.EventListener = newFailureListener(fs, options)
+	if options.HandleFatalError != nil {
+		databaseOptions.Logger = divertedLogger{libraryLogger{options.Logger}, options.HandleFatalError}
+	}
 	storage, err := openStorageWithOptions(options.DataDirectory, databaseOptions)
 	if err != nil {
 		return nil, err
@@ -207,6 +212,12 @@ func (g *Group) startCore(options Options) error {
 		storage: g.storage, network: g, random: random, logger: g.logger,
 	}, state)
 	return err
+}
+
+// Abandon ends the member's leadership and its calls, if Run may be blocked for ever. It releases nothing.
+func (g *Group) Abandon() {
+	g.stop()
+	g.publishStop()
 }
 
 // Close releases the storage, after the calls to View that are in progress. Run must have returned.

@@ -32,3 +32,11 @@ func (l libraryLogger) Fatal(v ...any)            { panic(panics.Fatal(fmt.Sprin
 func (l libraryLogger) Fatalf(f string, v ...any) { l.Fatal(fmt.Sprintf(f, v...)) }
 func (l libraryLogger) Panic(v ...any)            { l.Fatal(v...) }
 func (l libraryLogger) Panicf(f string, v ...any) { l.Fatal(fmt.Sprintf(f, v...)) }
+
+// divertedLogger passes Pebble's fatal errors to Options.HandleFatalError.
+type divertedLogger struct {
+	libraryLogger
+	handleFatalError func(error)
+}
+
+func (l divertedLogger) Fatalf(f string, v ...any) { l.handleFatalError(fmt.Errorf(f, v...)) }

@@ -26,6 +26,8 @@ type member struct {
 	group   *consensus.Group
 	machine state.Machine
 	witness *witness.Tracker
+	// limits are not the Table's, because requests to an abandoned instance may never return their permits.
+	limits limits
 	// stop ends runMember with an error.
 	stop context.CancelCauseFunc
 	// storedBytes and maxBytes are as in protocol.TableStatus.
@@ -45,16 +47,21 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 	if err := t.bootstrapFounder(name); err != nil {
 		return err
 	}
-	m := &member{Table: t, witness: witness.NewTracker(options.Clock), stop: stop}
+	m := &member{Table: t, witness: witness.NewTracker(options.Clock), limits: newLimits(), stop: stop}
 	m.machine.NotifyCommit = func() {
 		if l := m.leader.Load(); l != nil {
 			l.stream.Signal.Notify()
 		}
 	}
-	m.group, err = consensus.Open(consensus.Options{
-		Config: options.Consensus, FS: options.FS, DataDirectory: t.dataDirectory, StateMachine: &m.machine,
+	isolated := newIsolation(options.FS, options.Logger)
+	groupOptions := consensus.Options{
+		Config: options.Consensus, FS: isolated.fs, HandleFatalError: isolated.handleFatalError, DataDirectory: t.dataDirectory, StateMachine: &m.machine,
 		Self: consensus.Member{Name: name, Address: options.Endpoint.Address}, Seeds: t.listDirectoryAddresses(),
 		Methods: consensusMethods, Client: options.Client, Logger: options.Logger, HandleCorruption: func() { stop(consensus.ErrCorrupt) },
+	}
+	err = isolated.runStep(func() (err error) {
+		m.group, err = consensus.Open(groupOptions)
+		return err
 	})
 	if err != nil {
 		return t.classifyOpenFailure(ctx, name, err)
@@ -67,11 +74,18 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 	loops.Go(func() { m.runGuard(ctx) })
 	loops.Go(func() { m.trackConfirmedVersion(ctx) })
 	loops.Go(func() { m.runLeaderTerms(ctx) })
-	err = cmp.Or(m.group.Run(ctx), context.Cause(ctx))
+	err = cmp.Or(isolated.runStep(func() error { return m.group.Run(ctx) }), context.Cause(ctx))
 	stop(nil)
-	loops.Wait()
-	t.member.Store(nil)
-	return errors.Join(err, m.group.Close())
+	defer t.member.Store(nil)
+	if errors.Is(err, errAbandonedInstance) { // the loops may be blocked in the database
+		m.group.Abandon()
+		return err
+	}
+	return errors.Join(err, isolated.runStep(func() error {
+		loops.Wait()
+		t.member.CompareAndSwap(m, nil)
+		return m.group.Close()
+	}))
 }
 
 // listDirectoryAddresses returns the addresses at which other members may be.

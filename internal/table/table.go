@@ -89,7 +89,6 @@ type Options struct {
 type Table struct {
 	options       Options
 	dataDirectory string
-	limits        limits
 	// member is set while one runs, and failure after one has failed.
 	member  atomic.Pointer[member]
 	failure atomic.Pointer[error]
@@ -101,7 +100,7 @@ type Table struct {
 func New(options Options) *Table {
 	options.FS, options.Logger = unpreallocatedFS{cmp.Or(options.FS, vfs.Default)}, options.Logger.With("group", "table")
 	options.Consensus.CacheSize = options.Config.CacheSize
-	t := &Table{options: options, dataDirectory: filepath.Join(options.ParentDirectory, DirectoryName), limits: newLimits()}
+	t := &Table{options: options, dataDirectory: filepath.Join(options.ParentDirectory, DirectoryName)}
 	t.registerMetrics()
 	return t
 }
@@ -165,10 +164,20 @@ func (t *Table) getLeader() *leader {
 
 // Run serves until ctx ends. The RPC server has to outlive it, so that a leader can hand over.
 func (t *Table) Run(ctx context.Context) {
+	abandonedCount := 0
 	for t.awaitGroupRecord(ctx); ctx.Err() == nil; t.awaitGroupRecord(ctx) {
 		err := t.runMember(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errAbandonedInstance) {
+			if abandonedCount++; abandonedCount == maxAbandonedCount {
+				err = fmt.Errorf("restart the process, after %d fatal errors: %w", abandonedCount, err)
+				t.options.Logger.Error("the name table's member has stopped", "error", err)
+				t.failure.Store(&err)
+				<-ctx.Done()
+				return
+			}
 		}
 		t.options.Logger.Error("the name table's member has stopped, and starts again", "error", err)
 		if errors.Is(err, errAbandonedState) || errors.Is(err, errDamagedState) || errors.Is(err, consensus.ErrCorrupt) {
