@@ -15,7 +15,6 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 
 ## Gaps in the tests
 
-- The test of S3's documents no longer checks for leaked reservations.
 - No test shows that a name survives a restore if only the backup has it. The logs also cover the hour before a backup.
 - The simulator's kinds `returning-disks` and `substitute-site` are not in CI. Its clocks, and those of `test/faults`, have no boot ID.
 

@@ -72,6 +72,21 @@ func checkS3TakenDownBucket(t *testing.T, f *s3Fixture) {
 	f.sendSigned("GET", "/key", "").requireResult(404, "NoSuchKey")
 }
 
+func checkS3TakedownBatch(t *testing.T, f *s3Fixture) {
+	const name = "s3://takedown-batch/key"
+	f.putText("key", "text")
+	_, object, err := f.cluster.NewNameClient(cluster.SiteB).GetObject(t.Context(), *f.bucket, "key")
+	require.NoError(t, err)
+	_, err = f.cluster.GetShell().TryCommand("admin", "takedown", name, "s3://takedown-batch/")
+	require.ErrorContains(t, err, "expected s3://BUCKET/KEY")
+	harness.WaitUntil(t, "the repeat of the failed batch prints the ID", func() error {
+		if output, err := f.cluster.GetShell().TryCommand("admin", "takedown", name); !strings.Contains(output, object.IDs[0].String()) {
+			return fmt.Errorf("output is %q: %w", output, err)
+		}
+		return nil
+	})
+}
+
 func checkS3DeletedPart(t *testing.T, f *s3Fixture) {
 	upload, err := f.sites[0].CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")})
 	require.NoError(t, err)

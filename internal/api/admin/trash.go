@@ -124,7 +124,7 @@ func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []
 			if outcome.State == protocol.ObjectDeleted || outcomes[index].State == protocol.ObjectNeverIssued {
 				outcomes[index] = outcome
 			} else if outcome.State == protocol.ObjectPending && outcomes[index].State == outcome.State && outcomes[index].Detail != outcome.Detail {
-				outcomes[index].Detail = "deleted in each site; the sites have not confirmed it to each other"
+				outcomes[index].Detail = mergePendingDetails(outcomes[index].Detail, outcome.Detail)
 			}
 		}
 	}
@@ -137,6 +137,15 @@ func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []
 		}
 	}
 	return outcomes, nil
+}
+
+// mergePendingDetails keeps any detail but the usual one of a cut, since it may have the IDs of an S3 key.
+func mergePendingDetails(first, second string) string {
+	const cutPrefix = "deleted in site "
+	if strings.HasPrefix(first, cutPrefix) && strings.HasPrefix(second, cutPrefix) {
+		return "deleted in each site; the sites have not confirmed it to each other"
+	}
+	return first + "; " + second
 }
 
 // takeDownInGroup tries another node if one answers with a transient error, as it does when cut off from its directory.

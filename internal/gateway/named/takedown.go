@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
@@ -19,42 +21,76 @@ import (
 // markLookupTimeout bounds the delay of a read whose content is deleted.
 const markLookupTimeout = time.Second
 
+const (
+	maxConcurrentTakedowns = 32
+	// rowDeletionTimeout counts from the start of a takedown, whose client waits for 30 s.
+	rowDeletionTimeout = 20 * time.Second
+)
+
 // Trash is a trash.Service whose takedowns accept names too.
 type Trash struct {
 	*trash.Service
 	Names *Service
 }
 
-// TakeDownObjects takes IDs, and names of the form s3://BUCKET/KEY.
+// TakeDownObjects takes IDs, and names of the form s3://BUCKET/KEY. It deletes the rows last, and then never fails, so
+// that a repeat after an error finds the IDs.
 func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
+	rowCtx, cancel := context.WithTimeout(ctx, rowDeletionTimeout)
+	defer cancel()
 	outcomes, err := t.Service.TakeDownObjects(ctx, slices.DeleteFunc(slices.Clone(texts), protocol.IsObjectName))
 	if err != nil {
 		return nil, err
 	}
 	for index, text := range texts {
 		if protocol.IsObjectName(text) {
-			outcome, err := t.takeDownName(ctx, text)
-			if err != nil {
-				return nil, err
-			}
-			outcomes = slices.Insert(outcomes, index, outcome)
+			outcomes = slices.Insert(outcomes, index, protocol.ObjectOutcome{ID: text, State: protocol.ObjectPending})
 		}
 	}
-	return outcomes, nil
+	rows := make([]*takenDownRow, len(texts))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentTakedowns)
+	for index, text := range texts {
+		if protocol.IsObjectName(text) {
+			calls.Go(func() (err error) {
+				rows[index], err = t.takeDownContent(ctx, &outcomes[index])
+				return err
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	for index, row := range rows {
+		if row != nil {
+			calls.Go(func() error {
+				outcomes[index].State, outcomes[index].Detail = t.deleteRow(rowCtx, *row)
+				return nil
+			})
+		}
+	}
+	return outcomes, calls.Wait()
 }
 
-// takeDownName deletes the row last, so that a repeat finds the IDs.
-func (t Trash) takeDownName(ctx context.Context, text string) (protocol.ObjectOutcome, error) {
-	outcome := protocol.ObjectOutcome{ID: text, State: protocol.ObjectPending}
-	bucketName, name, _ := strings.Cut(strings.TrimPrefix(text, protocol.ObjectNamePrefix), "/")
+// takenDownRow is a name whose content both sites have deleted.
+type takenDownRow struct {
+	bucket names.Bucket
+	object names.Object
+	ids    []string
+}
+
+// takeDownContent takes the name in outcome.ID. It returns nil, and completes outcome, unless its row is to be deleted.
+func (t Trash) takeDownContent(ctx context.Context, outcome *protocol.ObjectOutcome) (*takenDownRow, error) {
+	bucketName, name, _ := strings.Cut(strings.TrimPrefix(outcome.ID, protocol.ObjectNamePrefix), "/")
 	if bucketName == "" || name == "" {
-		return outcome, errcode.Errorf(errcode.Invalid, "name is %q, expected %sBUCKET/KEY", text, protocol.ObjectNamePrefix)
+		return nil, errcode.Errorf(errcode.Invalid, "name is %q, expected %sBUCKET/KEY", outcome.ID, protocol.ObjectNamePrefix)
 	}
 	bucket, object, err := t.Names.GetObject(ctx, bucketName, name)
 	if errors.Is(err, names.ErrBucketNotFound) || errors.Is(err, names.ErrObjectNotFound) {
-		return protocol.ObjectOutcome{ID: text, State: protocol.ObjectNeverIssued, Detail: err.Error()}, nil
+		outcome.State, outcome.Detail = protocol.ObjectNeverIssued, err.Error()
+		return nil, nil
 	} else if err != nil {
-		return outcome, err
+		return nil, err
 	}
 	var ids []string
 	for _, id := range object.IDs {
@@ -62,22 +98,26 @@ func (t Trash) takeDownName(ctx context.Context, text string) (protocol.ObjectOu
 	}
 	parts, err := t.Service.TakeDownObjects(ctx, ids)
 	if err != nil {
-		return outcome, err
+		return nil, err
 	}
 	for _, part := range parts {
 		if part.State != protocol.ObjectDeleted {
 			outcome.Detail = part.Detail
-			return outcome, nil
+			return nil, nil
 		}
 	}
-	condition := names.NewUnchangedCondition(object)
-	err = t.Names.RunWrite(ctx, func(ctx context.Context) error { return t.Names.DeleteObject(ctx, bucket, name, condition) })
+	return &takenDownRow{bucket, object, ids}, nil
+}
+
+// deleteRow returns the fields of a protocol.ObjectOutcome.
+func (t Trash) deleteRow(ctx context.Context, row takenDownRow) (state, detail string) {
+	err := t.Names.RunWrite(ctx, func(ctx context.Context) error {
+		return t.Names.DeleteObject(ctx, row.bucket, row.object.Name, names.NewUnchangedCondition(row.object))
+	})
 	if err == nil || errors.Is(err, names.ErrObjectNotFound) {
-		outcome.State, outcome.Detail = protocol.ObjectDeleted, strings.Join(ids, " ")
-	} else {
-		outcome.Detail = fmt.Sprintf("the content %s is deleted, but the key may remain: %v", strings.Join(ids, " "), err)
+		return protocol.ObjectDeleted, strings.Join(row.ids, " ")
 	}
-	return outcome, nil
+	return protocol.ObjectPending, fmt.Sprintf("the content %s is deleted, but the key may remain: %v", strings.Join(row.ids, " "), err)
 }
 
 // classifyDeletedContent returns names.ErrObjectNotFound if id was taken down and the name still has it, or else ErrContentDeleted.

@@ -8,10 +8,16 @@ Status: narrowed
 
 **Cause.** The gateway kept the object after any unknown outcome, and never asked again.
 
-**Fix.** The gateway commits a refusal under the write's ID, which returns the receipt if there is one, and discards the object unless the write had succeeded. That queue is in memory, so the object still stays if the gateway stops first, or if a rollback has lost the receipts. To close that, store the write's ID in the needle, and let the directory's check of unacknowledged needles cancel the write.
+**Fix.** The gateway commits a refusal under the write's ID, which returns the receipt if there is one, and discards the object unless the write had succeeded. That queue is in a file, so it outlasts a restart. The object still stays if the gateway dies during the request, or if a rollback has lost the receipts. `erasure-status` of equal content reports it.
 
-**What failed.** Repeating the write itself would have let it replace a newer object minutes later.
+**What failed.** Repeating the write itself would have let it replace a newer object minutes later. A design that stores the write's ID in the needle, and lets the directory cancel it, was dropped because it can discard acknowledged objects:
+
+- A request changes its write's ID after a fence or a stale base, so the first ID's refusal proves nothing. A log written before each attempt has the same flaw, once it loses its tail.
+- A gateway that is only paused takes the cancellation for a fence, and binds the discarded object.
+- After a rollback of both sites, acknowledged writes have no receipts, and their names may yet return.
+
+A full fix needs a permanent row for each cancellation, which every binding checks, and proof that the group has lost no entry since the needle's append.
 
 **Cost.** One table write for each failed upload.
 
-**Test.** `TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect`; `TestUnboundObjectIsDiscardedAfterARestartOfItsGateway` is expected to fail.
+**Tests.** `TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect`, `TestUnboundObjectIsDiscardedAfterARestartOfItsGateway`; `TestUnboundObjectIsDiscardedAfterACrashDuringItsWrite` is expected to fail.
