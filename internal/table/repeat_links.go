@@ -3,8 +3,10 @@ package table
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
@@ -14,22 +16,46 @@ import (
 // A client that repeats a write replaces its earlier attempt, whose IDs it never learns. The leader links the new objects
 // to those, so that their erasure covers both. It holds the key's lock from the read of the row to the commit.
 
-// listRepeatLinks returns no link unless each of ids has the size and the checksum of its counterpart in replacedIDs.
-func listRepeatLinks(ids, replacedIDs []string) (links []metadata.CopyLink) {
-	if len(ids) != len(replacedIDs) {
+// listRepeatLinks links each replaced object to the new one that has its first byte, if the concatenations are equal in
+// size and checksum.
+func listRepeatLinks(texts, replacedTexts []string) (links []metadata.CopyLink) {
+	if len(texts) == 0 || len(replacedTexts) == 0 {
 		return nil
 	}
-	for index, text := range ids {
-		id, err := objectid.Parse(text)
-		replaced, replacedErr := objectid.Parse(replacedIDs[index])
-		if err != nil || replacedErr != nil || id.Size != replaced.Size || id.Checksum != replaced.Checksum {
-			return nil
+	ids, size := parseContent(texts)
+	replacedIDs, replacedSize := parseContent(replacedTexts)
+	if size == 0 || size != replacedSize || combineChecksums(ids) != combineChecksums(replacedIDs) {
+		return nil
+	}
+	var offset int64 // of replaced, from the start of ids[0]
+	for _, replaced := range replacedIDs {
+		for len(ids) > 1 && offset >= ids[0].Size {
+			offset, ids = offset-ids[0].Size, ids[1:]
 		}
-		if id.Needle != replaced.Needle {
-			links = append(links, metadata.CopyLink{Object: id.Needle, CopyID: replaced.FormatUnsigned()})
+		if offset += replaced.Size; ids[0].Needle != replaced.Needle {
+			links = append(links, metadata.CopyLink{Object: ids[0].Needle, CopyID: replaced.FormatUnsigned()})
 		}
 	}
 	return links
+}
+
+// parseContent returns a size of zero if an ID is malformed.
+func parseContent(texts []string) (ids []objectid.ID, size int64) {
+	for _, text := range texts {
+		id, err := objectid.Parse(text)
+		if err != nil {
+			return nil, 0
+		}
+		ids, size = append(ids, id), size+id.Size
+	}
+	return ids, size
+}
+
+func combineChecksums(ids []objectid.ID) (checksum uint32) {
+	for _, id := range ids {
+		checksum = uint32(needle.ShiftCRC(uint64(checksum), crc32.Castagnoli, 32, id.Size)) ^ id.Checksum
+	}
+	return checksum
 }
 
 // commitLinkedWrite commits the links of write in this site's directory, and then write.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
@@ -110,5 +111,25 @@ func TestPartsAreLinkedOnlyToARepeatedPartOrAWhollyEqualObject(t *testing.T) {
 		require.Equal(t, []metadata.CopyLink{
 			newLink(newContentID(1, 1), newContentID(0, 1)), newLink(newContentID(3, 1), newContentID(1, 1)), newLink(newContentID(4, 2), newContentID(2, 2)),
 		}, f.listLinks())
+	})
+}
+
+func TestEqualContentIsLinkedWhateverItsParts(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		var ids []objectid.ID
+		for _, parts := range [][]string{{"ab", "c", "def"}, {"abcdef"}, {"a", "bcd", "ef"}, {"abcd", "ef"}, {"ef", "abcd"}} {
+			start := len(ids)
+			for _, content := range parts {
+				id := newContentID(len(ids), needle.UpdateChecksum(0, []byte(content)))
+				id.Size = int64(len(content))
+				ids = append(ids, id)
+			}
+			require.NoError(t, f.clients[0].PutObject(t.Context(), f.bucket, names.Object{Name: "key", IDs: ids[start:]}, names.Condition{}))
+		}
+		var expected []metadata.CopyLink
+		for replacedIndex, index := range []int{3, 3, 3, 4, 7, 7, 8} {
+			expected = append(expected, newLink(ids[index], ids[replacedIndex]))
+		}
+		require.Equal(t, expected, f.listLinks())
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
@@ -146,33 +147,13 @@ func (a *checksumAlgorithm) combineParts(parts []names.Part, checksumType string
 			return checksum{}, newInvalidRequest("part %d has no %s checksum", part.Number, a.name)
 		}
 		if composite.Write(digest); checksumType == checksumFullObject {
-			crc = a.shiftCRC(crc, 8*size, part.ID.Size) ^ new(big.Int).SetBytes(digest).Uint64()
+			crc = needle.ShiftCRC(crc, a.polynomial, 8*size, part.ID.Size) ^ new(big.Int).SetBytes(digest).Uint64()
 		}
 	}
 	if checksumType == checksumFullObject {
 		return checksum{a, base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, crc)[8-size:])}, nil
 	}
 	return checksum{a, fmt.Sprintf("%s-%d", base64.StdEncoding.EncodeToString(composite.Sum(nil)), len(parts))}, nil
-}
-
-// shiftCRC multiplies crc by x^(8*byteCount), which gives its share of the CRC of a message that is byteCount bytes longer.
-func (a *checksumAlgorithm) shiftCRC(crc uint64, bitCount int, byteCount int64) uint64 {
-	one := uint64(1) << (bitCount - 1)
-	multiply := func(left, right uint64) (product uint64) {
-		for bit := one; bit != 0; bit >>= 1 {
-			if left&bit != 0 {
-				product ^= right
-			}
-			right = right>>1 ^ a.polynomial*(right&1)
-		}
-		return product
-	}
-	for power := one >> 8; byteCount > 0; power, byteCount = multiply(power, power), byteCount>>1 {
-		if byteCount&1 != 0 {
-			crc = multiply(crc, power)
-		}
-	}
-	return crc
 }
 
 // selectType validates the checksum type of a multipart upload, which may be empty for the default.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The garbage queue has the replaced IDs, but nothing linked them to their successor.
 
-**Fix.** The table's leader compares the replaced row with the new one under the name's lock. If all their objects are equal in size and checksum, it commits links in its directory before the write. That covers PUTs, copies, parts and completions. Under cluster version 4 only the gateway commits them, after the write.
+**Fix.** The table's leader compares the replaced row with the new one under the name's lock. If their contents are equal in size and checksum, it commits links in its directory before the write. That covers PUTs, copies, parts and completions. Under cluster version 4 only the gateway commits them, after the write.
 
 **What failed.** At first the gateway read the key and linked before its write. That missed an attempt that bound in between, and [linked too much](s3-link-names-other-object.md). A condition on the row that was read would have made concurrent equal PUTs starve each other.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The gateway compared the IDs by index, and linked before the table had evaluated the conditions.
 
-**Fix.** The leader links only a write whose conditions hold, and only if the whole row is equal. If that write then fails to commit, its discarded object keeps the link, which no other object's erasure follows.
+**Fix.** The leader links only a write whose conditions hold, and only if the whole content is equal. If that write then fails to commit, its discarded object keeps the link, which no other object's erasure follows.
 
 **Cost.** None.
 
