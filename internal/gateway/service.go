@@ -145,6 +145,7 @@ func New(options Options) (*Service, error) {
 	}
 	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
 	s.nameResolver = named.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
+	s.nameResolver.LoadQueue(options.FS, options.DataDirectory, options.Client.GetIdentity().Cluster)
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()
 	s.deleteLog.Site = options.Node.Endpoint.Site.String()

@@ -25,6 +25,7 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 | area | lead |
 |---|---|
 | names | Seen once, and not in 18 repeats: after an accepted loss and a further rollback, one site answered 503 for 60 s. `acceptLoss` takes no key lock. |
+| names | If the response to a takedown of S3 keys is lost, its repeat says `never_issued`, without the IDs for `erase`. One undeletable ID fails its whole batch of garbage. |
 | erasure | Seen: during two rolling upgrades, 20 unnamed objects lost their trash, probably through old gateways. With new gateways and old directories, erasures stayed `pending`. |
 | erasure | Seen: a chunk of a finished tus upload, and objects of uploads that got 409 or 422, were live after a load. |
 | erasure | `erase` of all IDs of a chain of equal PUTs builds a quadratic number of links. A chain of about 15,000 should time out. |
