@@ -144,6 +144,9 @@ func (l *leader) sealVolume(_ context.Context, request protocol.SealVolumeReques
 }
 
 func (l *leader) importSyncRecords(ctx context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
+	if err := l.checkFirstPeer(ctx, request); err != nil {
+		return protocol.PushSyncRecordsResponse{}, err
+	}
 	l.pushedAt.Store(new(time.Now()))
 	if err := l.upgrades.FollowPeer(ctx, request.ClusterVersion); err != nil {
 		return protocol.PushSyncRecordsResponse{}, err

@@ -34,7 +34,7 @@ func RunDirectory(ctx context.Context, environment Environment, config Directory
 		tableMember.RegisterHandlers(p.server)
 		member.RegisterHandlers(p.server)
 		p.server.GetClusterVersion = member.GetClusterVersion
-		p.members.RegisterHandlers(p.server)
+		p.members.RegisterHandlers(p.server, member.HasPeer)
 		serveHTTP := func(ctx context.Context) error {
 			return p.serveOperatorHTTP(ctx, p.httpListener, p.newOperatorMux(member.IsReady))
 		}

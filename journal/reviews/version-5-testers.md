@@ -30,7 +30,7 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 | restore | Seen: a restore forgets `confirm-unreachable`, and the runbook does not say so. After two substitutions it may remember only generation 0 as replaced. |
 | restore | The delete logs of gateways that were added and removed since a backup may be missed. A replaced member has no `bootstrapped` file. |
 | substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
-| substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. A new directory accepts generation 0 until its first exchange. |
+| substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. |
 | gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. Conditions on native uploads are ignored. |
 | gateway | A restarted gateway that cannot sync its tenants waits up to 1.5 s in each read of `default`. Seen: direct reads were redirected five times in a row. |
 | fleet | `drain --rack --wait` after a rebuild sees only the nodes that have registered. |

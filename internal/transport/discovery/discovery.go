@@ -136,9 +136,13 @@ func (t *Tracker) announceMembers(ctx context.Context) {
 	calls.Wait()
 }
 
-// RegisterHandlers makes a directory member's server take the other site's announcements, as further seeds.
-func (t *Tracker) RegisterHandlers(server *rpc.Server) {
+// RegisterHandlers makes a directory member's server take the other site's announcements, as further seeds. It ignores them while
+// hasPeer is false, because they may then come from a replaced site.
+func (t *Tracker) RegisterHandlers(server *rpc.Server, hasPeer func() bool) {
 	rpc.Handle(server, protocol.AnnounceMembers, func(_ context.Context, addresses []string) (protocol.Empty, error) {
+		if !hasPeer() {
+			return protocol.Empty{}, nil
+		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.sites[t.options.PeerDirectory.Site].announced = addresses

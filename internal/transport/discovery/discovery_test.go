@@ -101,7 +101,9 @@ func TestDirectoryThatMovedUnseenAnnouncesItself(t *testing.T) {
 	moved, _ := f.startMember(cluster.SiteB)
 	dead := f.getDeadAddress()
 	stranded := f.openTracker(dead, dead)
-	endpoint, _ := f.network.StartServer(cluster.SiteA, cluster.DirectoryRole, stranded.RegisterHandlers)
+	endpoint, _ := f.network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+		stranded.RegisterHandlers(server, func() bool { return true })
+	})
 	f.setMembers(endpoint.Address, moved)
 	f.runTracker(stranded)
 
@@ -144,4 +146,16 @@ func FuzzDamagedFileIsIgnored(fuzzer *testing.F) {
 		require.Error(t, err)
 		require.Zero(t, stored)
 	})
+}
+
+func TestNewDirectoryIgnoresAnnouncements(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	tracker := f.openTracker(f.getDeadAddress(), f.getDeadAddress())
+	endpoint, _ := f.network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+		tracker.RegisterHandlers(server, func() bool { return false })
+	})
+	_, err := rpc.Call(t.Context(), f.network.NewClient(cluster.SiteB, cluster.DirectoryRole), endpoint, protocol.AnnounceMembers, []string{"replaced:9101"})
+	require.NoError(t, err)
+	require.Empty(t, tracker.sites[cluster.SiteB].announced)
 }
