@@ -45,3 +45,33 @@ func TestTakedownSucceedsOnlyOnceBothSitesHaveIt(t *testing.T) {
 		})
 	}
 }
+
+func TestTakedownSkipsNoRowOfItsList(t *testing.T) {
+	f, id := startClientFixture(t), fakegateway.FormatID(1, nil)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `[{"id": %q, "state": "deleted"}]`, id)
+	}))
+	defer server.Close()
+	for _, row := range []string{"2027-01-10 03:00:00          7 42/cat.jpg", "haystore:photos/42/my dog.jpg", "2024/summer trip.jpg", "photos,bird.jpg", "cat"} {
+		for _, list := range []string{row + "\n" + id, row + "\nid\n" + id} {
+			output, _, err := f.runCommand(list, "admin", "takedown", "-", "--url", server.URL)
+			require.ErrorContains(t, err, "line 1: ", list)
+			require.ErrorContains(t, err, "s3://BUCKET/KEY", list)
+			require.Empty(t, output)
+
+			_, messages, err := f.runCommand(list, "delete", "--dry-run", "-")
+			require.NoError(t, err)
+			require.Contains(t, messages, fmt.Sprintf("skipped as a title: %q", row))
+		}
+	}
+	for _, start := range []string{"", "# Notice 17\n\n", "Object ID\n", "sep=;\npath;id\ncat.jpg;"} {
+		_, _, err := f.runCommand(start+id, "admin", "takedown", "-", "--url", server.URL)
+		require.NoError(t, err, start)
+	}
+}
+
+func TestFallbackURLIsRefusedWithAClusterFile(t *testing.T) {
+	t.Setenv("HAYSTORE_URL", "")
+	_, _, err := startClientFixture(t).runCommand("", "admin", "tenant", "list", "--cluster", t.TempDir(), "--fallback-url", "http://127.0.0.1:1")
+	require.ErrorContains(t, err, "--fallback-url needs --url")
+}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cli/recovery"
+	"github.com/mipic/haystore/internal/cli/transfer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -118,7 +119,7 @@ func (r *objectReport) getError() error {
 
 func readIDs(command *cobra.Command, arguments []string) (ids []string, _ error) {
 	ids = slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool { return !protocol.IsObjectName(argument) })
-	entries, err := readEntries(command, slices.DeleteFunc(slices.Clone(arguments), protocol.IsObjectName))
+	entries, err := readEntries(command, slices.DeleteFunc(slices.Clone(arguments), protocol.IsObjectName), transfer.RefuseTitle)
 	for _, entry := range entries {
 		ids = append(ids, string(entry.ID))
 	}

@@ -18,7 +18,7 @@ func newDeleteCommand() *cobra.Command {
   haystore delete photos.csv --dry-run`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			entries, err := readEntries(command, arguments)
+			entries, err := readEntries(command, arguments, newTitleReporter(command))
 			if err != nil {
 				return err
 			}

@@ -44,7 +44,7 @@ func (o *getOptions) runGet(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	entries, err := readEntries(command, arguments)
+	entries, err := readEntries(command, arguments, newTitleReporter(command))
 	if err != nil {
 		return err
 	}

@@ -77,9 +77,9 @@ func isTerminal(output io.Writer) bool {
 
 // readEntries resolves arguments that are IDs, object URLs, files with lists, or "-" for a list on standard input.
 // It reads all of them before anything is acted on.
-func readEntries(command *cobra.Command, arguments []string) (entries []transfer.Entry, err error) {
+func readEntries(command *cobra.Command, arguments []string, handleTitle transfer.TitleHandler) (entries []transfer.Entry, err error) {
 	for _, argument := range arguments {
-		listed, err := readArgument(command, argument)
+		listed, err := readArgument(command, argument, handleTitle)
 		if err != nil {
 			return nil, err
 		}
@@ -88,7 +88,14 @@ func readEntries(command *cobra.Command, arguments []string) (entries []transfer
 	return entries, nil
 }
 
-func readArgument(command *cobra.Command, argument string) ([]transfer.Entry, error) {
+func newTitleReporter(command *cobra.Command) transfer.TitleHandler {
+	return func(text string) error {
+		fmt.Fprintf(command.ErrOrStderr(), "skipped as a title: %.200q\n", text)
+		return nil
+	}
+}
+
+func readArgument(command *cobra.Command, argument string, handleTitle transfer.TitleHandler) ([]transfer.Entry, error) {
 	if id, err := client.ParseID(argument); err == nil {
 		return []transfer.Entry{{ID: id}}, checkIDArgument(command, argument, id)
 	}
@@ -101,7 +108,7 @@ func readArgument(command *cobra.Command, argument string) ([]transfer.Entry, er
 		defer file.Close()
 		name, input = argument, file
 	}
-	entries, err := transfer.ReadList(input)
+	entries, err := transfer.ReadListWithTitleHandler(input, handleTitle)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}

@@ -54,6 +54,8 @@ func (f *ConnectionFlags) LoadCluster() (cluster *clusterfile.Cluster, err error
 	switch {
 	case len(urls) > 0 && clusterPath != "":
 		return nil, errors.New("set either --url or --cluster, not both")
+	case len(urls) == 0 && len(f.fallbackURLs) > 0:
+		return nil, errors.New("--fallback-url needs --url; a cluster file lists both sites")
 	case len(urls) > 0:
 		cluster, err = describeCluster(urls, f.fallbackURLs)
 	case clusterPath != "" && hasToken && token == "": // an unset variable must not select the default tenant

@@ -49,12 +49,28 @@ var (
 	damagedID = regexp.MustCompile(`(?i)[0-9a-f]{12}.?[a-z2-7]{12}|[a-z0-9]{32}`)
 	// objectAddress matches a cell with a URL or a path, which may name an S3 object, and so must not be skipped as a title.
 	objectAddress = regexp.MustCompile(`://|^/\S|^\S*\pL\S*/\S+$|^[0-9.-]*[a-z][a-z0-9.-]*/`)
+	// separatorHint matches the row that tells Excel the separator.
+	separatorHint = regexp.MustCompile(`^"?sep=.?"?$`)
 )
 
 // ReadList parses a manifest, or any table with one ID or object URL in each row. It takes UTF-8, or UTF-16 with a byte
 // order mark; cells separated by commas, semicolons, tabs or bars; titles and a header; blank rows and # comments.
 // A row that is invalid or has two readings is an error, so that no ID is skipped or taken from the wrong column.
 func ReadList(input io.Reader) ([]Entry, error) {
+	return ReadListWithTitleHandler(input, func(string) error { return nil })
+}
+
+// TitleHandler gets each row above the first ID that is neither a comment nor a header with an ID column. Any text can
+// be an S3 key, so the parser cannot know that such a row names no object. An error rejects the list.
+type TitleHandler func(text string) error
+
+// RefuseTitle is the TitleHandler of commands that also act on S3 objects.
+func RefuseTitle(text string) error {
+	return fmt.Errorf(`%w: %.200q; pass an S3 object as an argument s3://BUCKET/KEY, start a title with "#", and name the ID column of a header "id"`, client.ErrInvalidID, text)
+}
+
+// ReadListWithTitleHandler is ReadList with a handler for the titles.
+func ReadListWithTitleHandler(input io.Reader, handleTitle TitleHandler) ([]Entry, error) {
 	decoded, err := io.ReadAll(transform.NewReader(input, unicode.BOMOverride(encoding.Nop.NewDecoder())))
 	if err != nil {
 		return nil, err
@@ -63,7 +79,7 @@ func ReadList(input io.Reader) ([]Entry, error) {
 	if !strings.Contains(text, "\n") {
 		text = strings.ReplaceAll(text, "\r", "\n")
 	}
-	parser, reader := listParser{idColumn: -1, pathColumn: -1}, newTableReader(text, findSeparator(text))
+	parser, reader := listParser{idColumn: -1, pathColumn: -1, handleTitle: handleTitle}, newTableReader(text, findSeparator(text))
 	for {
 		start := reader.InputOffset()
 		cells, err := reader.Read()
@@ -116,6 +132,7 @@ type listParser struct {
 	// header is nil unless a row names the ID column. title is the last other row above the first entry.
 	header, title []string
 	hasTitle      bool
+	handleTitle   TitleHandler
 	// idColumn comes from the header or else from the first entry. Both columns are -1 while unknown.
 	idColumn, pathColumn int
 	entries              []Entry
@@ -159,7 +176,10 @@ func (p *listParser) parseRow(text string, cells []string) error {
 		return fmt.Errorf(`%w: %.200q; "admin takedown" takes an S3 object only as an argument s3://BUCKET/KEY, and a comment starts with "#"`, client.ErrInvalidID, text)
 	case p.idColumn < 0 && (isComment || !damagedID.MatchString(text)):
 		p.title, p.hasTitle = cells, p.hasTitle || !isComment
-		return nil
+		if isComment || separatorHint.MatchString(text) {
+			return nil
+		}
+		return p.handleTitle(text)
 	case isComment:
 		return nil
 	case p.header != nil:
