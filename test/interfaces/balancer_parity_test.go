@@ -74,6 +74,7 @@ func TestBalancersAnswerLikeAGateway(t *testing.T) {
 			objectPaths[name] = append(objectPaths[name], f.uploadObject("Haystore-Meta-Exif.make", "pinhole"))
 		}
 		assert.Equal(t, "pinhole", f.sendNative("GET", objectPaths[name][0], "").requireResult(200, "photo").header.Get("Haystore-Meta-Exif.make"))
+		f.sendNative("GET", objectPaths[name][0], "", "Expect", "100-continue").requireResult(200, "photo")
 		for _, bucket := range []string{"/" + name, "/haystore-lookup"} {
 			require.Contains(t, []int{http.StatusOK, http.StatusConflict}, f.sendS3("PUT", bucket, "").status)
 			require.Contains(t, f.sendS3("GET", bucket, "").body, "<ListBucketResult")
