@@ -13,12 +13,14 @@ import (
 
 // checkS3Programs runs the script of each installed client. They get only the cluster's endpoints and credentials.
 func checkS3Programs(t *testing.T, f *s3Fixture) {
+	guidePath, err := filepath.Abs("../../docs/use/s3-api.md")
+	require.NoError(t, err)
 	for name, probe := range map[string]string{"aws": "aws --version", "boto3": "python3 -c 'import boto3'", "rclone": "rclone version", "restic": "restic version"} {
 		t.Run(name, func(t *testing.T) {
 			workDirectory := t.TempDir()
 			shell := []string{
 				"--ignore-environment", "--chdir", workDirectory, "PATH=" + os.Getenv("PATH"), "HOME=" + workDirectory, "LC_ALL=C.UTF-8",
-				"URL_A=" + f.urls[0], "URL_B=" + f.urls[1], "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
+				"GUIDE=" + guidePath, "URL_A=" + f.urls[0], "URL_B=" + f.urls[1], "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
 				"AWS_ACCESS_KEY_ID=" + f.key.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + f.key.SecretAccessKey, "bash", "-o", "pipefail", "-exc",
 			}
 			requireInstalled(t, name, exec.Command("env", append(shell, probe)...).Run())

@@ -11,3 +11,14 @@ rclone copy sitea:rclone restored
 diff -r source restored
 test "$(date -r restored/large.bin +%F)" = 2020-01-01
 rclone purge siteb:rclone
+
+# The guide's migration, with keys that rclone's default encoding skips.
+export RCLONE_CONFIG_OLD_TYPE=s3 RCLONE_CONFIG_OLD_ENDPOINT=$URL_A RCLONE_CONFIG_HAYSTORE_TYPE=s3 RCLONE_CONFIG_HAYSTORE_ENDPOINT=$URL_B
+grep -oE 'rclone (sync|check) [^`]*old:photos haystore:photos' "$GUIDE" | sed 's/old:photos/old:migration-source/; s/haystore:photos/haystore:migration-target/' > migrate.sh
+test "$(wc -l < migrate.sh)" = 2
+for key in ．/dog a/．/bird a/．．/fish; do # the default encoding stores a fullwidth dot as "."
+  printf photo | rclone rcat "old:migration-source/$key"
+done
+bash -e migrate.sh
+rclone lsf --recursive --files-only --fast-list --s3-encoding Slash,InvalidUtf8 haystore:migration-target
+test "$(rclone size --json --s3-encoding Slash,InvalidUtf8 haystore:migration-target | grep -o '"count":[0-9]*')" = '"count":3'
