@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestFurtherAttemptsDoNotProlongAWaitForHungStores(t *testing.T) {
@@ -46,6 +44,6 @@ func TestUploadToHungStoresFailsWithinTheProgressTimeout(t *testing.T) {
 			time.Sleep(7 * time.Second)
 		}
 		appends.Wait()
-		knownbug.ExpectFailure(t, "frozen-disks-delay-refusal", func(t require.TestingT) { require.LessOrEqual(t, slices.Max(durations), progressTimeout) })
+		require.LessOrEqual(t, slices.Max(durations), progressTimeout)
 	})
 }

@@ -21,6 +21,9 @@ const (
 	allocationFailureTimeout = 9 * time.Second
 	// progressTimeout ends an upload, or a volume, that makes no progress.
 	progressTimeout = 30 * time.Second
+	// minStoreWait is the part of progressTimeout that an upload must have waited for stores before that ends it. The rest
+	// allows for its transfers and its waits for a volume.
+	minStoreWait = progressTimeout - volumeWaitTimeout
 	// maxHedgeBackoff leaves a further hedge the time to commit.
 	maxHedgeBackoff = progressTimeout / 2
 	// resumptionCheckTimeout bounds the time for which an upload notices neither a commit nor a link cut.
@@ -79,6 +82,9 @@ func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 		}
 		if err := u.checkProgress(latest, lastCommittedAt, now); err != nil {
 			return nil, err
+		}
+		if remaining := u.getCommitDeadline(lastCommittedAt).Sub(now); remaining > 0 {
+			delay = min(delay, remaining)
 		}
 		timer.Reset(delay)
 		select {
@@ -269,10 +275,18 @@ func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) 
 		return errors.Join(errcode.ErrSiteFull, l.getAllocationError())
 	case latest == nil && (min(idleTime, now.Sub(u.pendingAt)) >= volumeWaitTimeout || len(u.attempts) == maxAttempts || cannotAllocate):
 		return errors.Join(errNoVolume, l.getAllocationError())
-	case max(idleTime, u.storeWait) >= progressTimeout:
+	case idleTime >= progressTimeout, u.storeWait >= minStoreWait && !now.Before(u.getCommitDeadline(lastCommittedAt)):
 		return errAppendTimeout
 	}
 	return nil
+}
+
+// getCommitDeadline returns when the upload will have seen no commit in its volume pool for progressTimeout.
+func (u *upload) getCommitDeadline(lastCommittedAt time.Time) time.Time {
+	if lastCommittedAt.After(u.startedAt) {
+		return lastCommittedAt.Add(progressTimeout)
+	}
+	return u.startedAt.Add(progressTimeout)
 }
 
 // trackAllocationFailures returns how long the upload has seen allocations fail, with no commit in its volume pool.
