@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// A gateway refuses a read after it has queued for a second, which is after the balancer's timeout for an image.
+// A gateway refuses a read after it has waited a second for the CPU, which is after the balancer's timeout for an image.
 func TestNginxLimitsTheRetriesOfImagesInAnOverload(t *testing.T) {
 	const readerCount, readsPerReader, burst = 100, 6, 100
 	findProgram(t, "nginx")

@@ -7,6 +7,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway"
 )
 
@@ -15,6 +17,16 @@ const OverloadedHeader = "Haystore-Overloaded"
 
 func isOperatorRequest(path []byte) bool {
 	return string(path) == "/metrics" || bytes.HasPrefix(path, []byte("/v1/admin/")) || bytes.HasPrefix(path, []byte("/debug/"))
+}
+
+// isImagePath reports whether path is that of a native object below 1 MiB, or of the lookup of its holder.
+func isImagePath(path []byte) bool {
+	idText, isObjectPath := bytes.CutPrefix(path, []byte("/v1/objects/"))
+	if end := bytes.IndexAny(idText, "./"); end >= 0 {
+		idText = idText[:end]
+	}
+	id, err := objectid.Parse(idText)
+	return isObjectPath && err == nil && id.Size < needle.MaxImageLength
 }
 
 // formatOverloadResponse returns errOverloaded for a request that has not been read, and so has no ID.

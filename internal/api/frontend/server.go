@@ -57,7 +57,7 @@ func New(options gateway.Options) (*Server, error) {
 		Handle: s.handleRequest, Admit: s.admitBody, HandleMalformed: s.handleMalformed, Scheduler: options.Scheduler, CheckLink: service.Link.CheckLink,
 		MaxConnections: config.MaxConnections, HeaderTimeout: config.HeaderTimeout.Get(), IdleTimeout: config.IdleTimeout.Get(),
 		ShutdownTimeout: config.ShutdownTimeout.Get(), Logger: options.Logger, ReportBodyError: s.logBrokenDownload,
-		IsHealthCheck: IsHealthCheck, IsOperatorRequest: isOperatorRequest, OverloadResponse: formatOverloadResponse(), MaxSlotWait: config.MaxQueueDelay.Get(),
+		IsHealthCheck: IsHealthCheck, IsImagePath: isImagePath, IsOperatorRequest: isOperatorRequest, OverloadResponse: formatOverloadResponse(), MaxSlotWait: config.MaxQueueDelay.Get(),
 		Pace: httpserver.Pace{StallTimeout: config.StallTimeout.Get(), MinBytesPerSecond: int64(config.MinTransferRate)},
 	}
 	if config.UsesTLS() {

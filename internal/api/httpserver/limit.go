@@ -14,6 +14,8 @@ const (
 	// minIdleTime protects the connection of a client that is about to send a request.
 	minIdleTime      = 500 * time.Millisecond
 	evictionInterval = 100 * time.Millisecond
+	// imageSlotWaitDivisor lets a refusal precede the balancers' timeout of 0.5 s, which has no retry budget.
+	imageSlotWaitDivisor = 4
 	// evictionSampleSize bounds the connections that one eviction examines.
 	evictionSampleSize = 2048
 )
@@ -46,12 +48,15 @@ func (l *listener) addConn(conn *Conn) error {
 }
 
 // promoteConn exchanges a slot of the reserve for a regular one, until MaxSlotWait after the connection's arrival.
-func (l *listener) promoteConn(conn *Conn) error {
+func (l *listener) promoteConn(conn *Conn, path []byte) error {
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
 	var expired <-chan time.Time
-	if l.options.MaxSlotWait > 0 {
-		expired = time.After(l.options.MaxSlotWait - time.Since(conn.arrivedAt))
+	if maxWait := l.options.MaxSlotWait; maxWait > 0 {
+		if l.options.IsImagePath != nil && (conn.request.Header.IsGet() || conn.request.Header.IsHead()) && l.options.IsImagePath(path) {
+			maxWait /= imageSlotWaitDivisor
+		}
+		expired = time.After(maxWait - time.Since(conn.arrivedAt))
 	}
 	if !l.acquireSlot(l.slots, expired) {
 		return ErrTooManyConnections

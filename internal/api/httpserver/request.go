@@ -65,7 +65,7 @@ func (o *Options) acceptHeader(request *fasthttp.RequestCtx) bool {
 		conn.listener.healthCheckers.addAddress(request.RemoteIP())
 	}
 	if err == nil && !conn.hasRegularSlot && (!isHealthCheck || request.Request.Header.ContentLength() > 0) {
-		err = conn.listener.promoteConn(conn)
+		err = conn.listener.promoteConn(conn, request.Path())
 	}
 	if err != nil {
 		o.refuseRequest(request, err)

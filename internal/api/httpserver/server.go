@@ -34,7 +34,7 @@ const (
 	longAcceptQueueLength = 512
 )
 
-// Options configures Serve. Only TLS and MaxSlotWait may be left unset.
+// Options configures Serve. Only TLS, IsImagePath and MaxSlotWait may be left unset.
 type Options struct {
 	// Handle answers a request, whose body is a stream.
 	Handle fasthttp.RequestHandler
@@ -57,6 +57,8 @@ type Options struct {
 	CheckLink func() error
 	// OverloadResponse is the whole response for a connection that an overload has left unread.
 	OverloadResponse []byte
+	// IsImagePath reports whether a read of path waits for only a part of MaxSlotWait.
+	IsImagePath func(path []byte) bool
 	// MaxSlotWait is how long any other request waits for a connection slot before ErrTooManyConnections. Zero refuses none.
 	MaxSlotWait   time.Duration
 	HeaderTimeout time.Duration

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,20 @@ func TestHealthCheckIsAnsweredWhileAllConnectionsAreBusy(t *testing.T) {
 		client.readResponse().requireError(t, http.StatusServiceUnavailable, "overloaded")
 	}
 	require.Equal(t, http.StatusCreated, busy.sendText("x").readResponse().status)
+}
+
+func TestImageReadIsRefusedBeforeOtherRequestsThatWaitForASlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{configure: func(config *gateway.Config) {
+		config.HeaderTimeout, config.StallTimeout = units.Duration(2*testTimeout), units.Duration(2*testTimeout)
+	}})
+	image, listener, options := f.uploadObject(1000), listenOnLoopback(t), f.HTTP
+	f.url, options.MaxConnections, options.MaxSlotWait = "http://"+listener.Addr().String(), 1, 20*time.Second
+	busy := f.dialGateway().beginUpload("Expect: 100-continue\r\nContent-Length: 1")
+	other := f.dialGateway().sendText(unknownObjectRequest)
+	f.serveListener(listener, options)
+	require.Equal(t, http.StatusContinue, busy.readResponse().status)
+	f.getObject(image).requireError(t, http.StatusServiceUnavailable, "overloaded")
+	require.NoError(t, busy.Close())
+	other.readResponse().requireError(t, http.StatusNotFound, "not_found")
 }
