@@ -10,6 +10,7 @@ script, and empty the cache. Empty it again after a minute.
 import argparse
 import collections
 import dataclasses
+import functools
 import http.client
 import itertools
 import json
@@ -26,6 +27,8 @@ import urllib.parse
 import urllib.request
 
 CONNECTION_COUNT = 8
+# After a failure this many gateways are asked at once, since each one of a dark site takes REQUEST_TIMEOUT_SECONDS.
+MAX_FAILOVER_REQUESTS = 32
 MAX_QUEUED_PAGES = 1000
 REQUEST_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.5
@@ -67,20 +70,31 @@ def fetch_page(gateway_url: str, cursor: str) -> Page:
     return Page([delete["id"] for delete in body["deletes"]], body["cursor"], body["has_more"], request_time, time.monotonic())
 
 
+def try_fetch_page(gateway_url: str, cursor: str) -> tuple[str, Page] | None:
+    try:
+        return gateway_url, fetch_page(gateway_url.rstrip("/"), cursor)
+    except (OSError, http.client.HTTPException) as error:
+        print(f"reading the feed at {gateway_url} failed: {error}", file=sys.stderr)
+        return None
+
+
 def read_feed(cursor: str, pages: queue.Queue[Page | Exception]) -> None:
     """Queues each page, and the exception that ends the feed. A cursor is valid at every gateway."""
     try:
-        for gateway_url in itertools.cycle(os.environ["HAYSTORE_URL"].replace(",", " ").split()):
-            try:
-                while True:
-                    page = fetch_page(gateway_url.rstrip("/"), cursor)
-                    pages.put(page)
-                    cursor = page.cursor
-                    time.sleep(0 if page.has_more else 1)
-            except (OSError, http.client.HTTPException) as error:
-                print(f"reading the feed at {gateway_url} failed: {error}", file=sys.stderr)
+        gateway_urls = os.environ["HAYSTORE_URL"].replace(",", " ").split()
+        if not gateway_urls:
+            raise PurgeError("HAYSTORE_URL is empty")
+        rotation, failover_count = itertools.cycle(gateway_urls), min(len(gateway_urls), MAX_FAILOVER_REQUESTS)
+        pool, candidate_urls = multiprocessing.pool.ThreadPool(failover_count), [next(rotation)]
+        while True:
+            if first_result := next(filter(None, pool.imap_unordered(functools.partial(try_fetch_page, cursor=cursor), candidate_urls)), None):
+                gateway_url, page = first_result
+                pages.put(page)
+                cursor, candidate_urls = page.cursor, [gateway_url]
+                time.sleep(0 if page.has_more else 1)
+            else:
+                candidate_urls = list(itertools.islice(rotation, failover_count))
                 time.sleep(RETRY_DELAY_SECONDS)
-        raise PurgeError("HAYSTORE_URL is empty")
     except Exception as error:
         pages.put(error)
 

@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,6 +77,13 @@ func TestPurgeScriptReadsTheFeedAtAnotherGateway(t *testing.T) {
 	require.Contains(t, output, "the feed has a gap")
 	require.Equal(t, "250", cursor)
 	require.GreaterOrEqual(t, purgeCount.Load(), int64(250))
+}
+
+func TestPurgeScriptReachesTheFeedBehindManySilentGateways(t *testing.T) {
+	t.Parallel()
+	silentURL := startServer(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	output, _ := runPurgeScript(t, strings.Repeat(silentURL+",", 12)+startServer(t, serveFeed(1, serveStatus(http.StatusGone))), startServer(t, http.NotFound))
+	require.Contains(t, output, "the feed has a gap")
 }
 
 func TestPurgeScriptPurgesConcurrentlyOverKeptConnections(t *testing.T) {
