@@ -55,7 +55,13 @@ func newListKeysCommand(flags *adminFlags, printsJSON *bool) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if keys = slices.DeleteFunc(keys, func(key admin.Key) bool { return len(arguments) > 0 && key.Tenant != arguments[0] }); *printsJSON {
+		keys = slices.DeleteFunc(keys, func(key admin.Key) bool { return len(arguments) > 0 && key.Tenant != arguments[0] })
+		if len(arguments) > 0 && len(keys) == 0 {
+			if err := session.checkTenantExists(ctx, arguments[0]); err != nil {
+				return err
+			}
+		}
+		if *printsJSON {
 			return writeIndentedJSON(session.output, keys)
 		}
 		table := tabwriter.NewWriter(session.output, 0, 0, 2, ' ', 0)

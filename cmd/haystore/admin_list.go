@@ -82,11 +82,15 @@ func (f *scanFlags) checkTenants(ctx context.Context, session *adminSession) (ha
 	if err != nil || f.tenant == "" {
 		return page.HasTenants, err
 	}
-	tenants, err := readFromEitherSite(ctx, session, session.client.ListTenants)
-	if err == nil && !slices.ContainsFunc(tenants, func(tenant admin.Tenant) bool { return tenant.Name == f.tenant }) {
-		err = fmt.Errorf("tenant %q does not exist", f.tenant)
+	return page.HasTenants, session.checkTenantExists(ctx, f.tenant)
+}
+
+func (s *adminSession) checkTenantExists(ctx context.Context, name string) error {
+	tenants, err := readFromEitherSite(ctx, s, s.client.ListTenants)
+	if err == nil && !slices.ContainsFunc(tenants, func(tenant admin.Tenant) bool { return tenant.Name == name }) {
+		err = fmt.Errorf("tenant %q does not exist", name)
 	}
-	return page.HasTenants, err
+	return err
 }
 
 // describeSelection returns the flags that decide the content of a list.

@@ -64,6 +64,9 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 	if err != nil || parsed > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as \"4096\", \"150KB\" or \"32GiB\"", text)
 	}
+	if parsed == 0 && bytes.ContainsAny(text, "123456789") { // zero often means no limit
+		return fmt.Errorf("%q is not a size: it is less than one byte; add a unit such as GiB", text)
+	}
 	*b = Bytes(parsed)
 	return nil
 }

@@ -24,7 +24,7 @@ func TestBytesAreFormattedExactly(t *testing.T) {
 }
 
 func TestInvalidTextIsRefusedAndChangesNothing(t *testing.T) {
-	for _, text := range []string{"", "-1", "12 parsecs", "MiB", "8EiB", "1e30", "1,5GiB", "1,024"} {
+	for _, text := range []string{"", "-1", "12 parsecs", "MiB", "8EiB", "1e30", "1,5GiB", "1,024", "0.4"} {
 		size := KiB
 		require.ErrorContains(t, size.UnmarshalText([]byte(text)), "is not a size", text)
 		require.Equal(t, KiB, size)
