@@ -56,6 +56,7 @@ paths:
         "403": *error
         "408": {description: The body arrived too slowly., content: *errorContent}
         "410": *error
+        "412": *error
         "413": *error
         "415": *error
         "422": *error

@@ -30,7 +30,9 @@ func TestUnreadableEndOfAnObjectOfOneNeedleGetsAStatus(t *testing.T) {
 	for _, store := range f.fakeWriter.stores {
 		store.flipByte(stored.id.Needle, 11<<20)
 	}
-	received, err := f.trySend(http.MethodGet, stored.path, nil)
+	require.Equal(t, http.StatusServiceUnavailable, f.getObject(stored).status)
+
+	received, err := f.trySend(http.MethodGet, stored.path, nil, "Range", "bytes=0-")
 	require.Less(t, len(received.body), len(stored.content))
 	knownbug.ExpectFailure(t, "download-breaks-off-from-6-mib", func(t require.TestingT) {
 		require.NoError(t, err)

@@ -70,6 +70,22 @@ func newPreconditionError(message string) error {
 	return frontend.NewError(errPreconditionFailed.Status, errPreconditionFailed.Code, message)
 }
 
+var (
+	writeConditions = []string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch, fasthttp.HeaderIfUnmodifiedSince}
+	// creationConditions omits If-None-Match, which is true for an object that does not exist yet.
+	creationConditions = []string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfUnmodifiedSince}
+)
+
+// refuseConditions fails if the request has one of headerNames.
+func refuseConditions(request *fasthttp.RequestCtx, operationName string, headerNames []string) error {
+	for _, name := range headerNames {
+		if len(request.Request.Header.Peek(name)) > 0 {
+			return newPreconditionError(operationName + " cannot evaluate " + name)
+		}
+	}
+	return nil
+}
+
 type deleteResult struct {
 	ID     string `json:"id"`
 	Status int    `json:"status"`
@@ -80,10 +96,8 @@ func (g *Gateway) serveBatchDelete(request *fasthttp.RequestCtx, _ []byte) error
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch, fasthttp.HeaderIfUnmodifiedSince} {
-		if len(request.Request.Header.Peek(name)) > 0 {
-			return newPreconditionError("a batch of deletes cannot evaluate " + name)
-		}
+	if err := refuseConditions(request, "a batch of deletes", writeConditions); err != nil {
+		return err
 	}
 	texts, isValid := parseBatch(encoded)
 	if !isValid {

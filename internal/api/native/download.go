@@ -49,7 +49,13 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	if err != nil {
 		return err
 	}
-	if cacheControl, err = g.renewCacheControl(request, grant); err != nil {
+	if status == fasthttp.StatusOK { // a player asks for a range, and often leaves before its end
+		err = download.PreloadSegments()
+	}
+	if err == nil {
+		cacheControl, err = g.renewCacheControl(request, grant)
+	}
+	if err != nil {
 		download.Close()
 		return err
 	}

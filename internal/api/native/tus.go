@@ -127,6 +127,9 @@ func (g *Gateway) openUpload(request *fasthttp.RequestCtx, idText []byte) (*resu
 	if err := cmp.Or(checkTusVersion(request), g.admitRequest(request, gateway.OperationUpload, nil)); err != nil {
 		return nil, err
 	}
+	if err := refuseConditions(request, "a resumable upload", writeConditions); err != nil && getTusMethod(request) != fasthttp.MethodHead {
+		return nil, err
+	}
 	if err := g.checkUploadGeneration(request.Path(), idText); err != nil {
 		return nil, err
 	}
@@ -175,7 +178,7 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 
 func (g *Gateway) checkUploadCreation(request *fasthttp.RequestCtx) (initial resumable.State, terms uploadTerms, err error) {
 	terms, err = g.authorizeUpload(request)
-	if err = cmp.Or(err, checkTusVersion(request)); err != nil {
+	if err = cmp.Or(err, checkTusVersion(request), refuseConditions(request, "an upload", creationConditions)); err != nil {
 		return initial, terms, err
 	}
 	initial, err = parseUploadCreation(request, terms)

@@ -24,7 +24,7 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload
 	header := &request.Request.Header
 	parsed.terms, err = g.authorizeUpload(request)
 	parsed.body = frontend.NewRequestBody(request, parsed.terms.maxSize)
-	if err = cmp.Or(err, parsed.body.CheckLimit()); err != nil {
+	if err = cmp.Or(err, parsed.body.CheckLimit(), refuseConditions(request, "an upload", creationConditions)); err != nil {
 		return parsed, err
 	}
 	if err := frontend.CheckBodyIsWhole(header); err != nil {

@@ -40,6 +40,8 @@ type Download struct {
 	unread, currentRange Range
 	current              segmentRef
 	readAhead
+	// preloaded keeps later segments in the service's table, where openSegment finds them.
+	preloaded      []segmentRef
 	hasSpoolFailed bool
 	// private is the only segment of a download that shares none.
 	private segment
@@ -163,6 +165,7 @@ func (d *Download) openSegment(withMediaType bool, maxWait time.Duration) (err e
 			return err
 		}
 	}
+	d.releasePreloaded(d.unread.Start)
 	if withMediaType {
 		d.MediaType = d.current.mediaType
 	}
@@ -205,6 +208,7 @@ func (d *Download) rereadSegment(cause error) ([][]byte, error) {
 	d.service.Logger.Warn("spooled segment is read again", "error", cause)
 	d.current.removeFromTable()
 	d.hasSpoolFailed, d.currentRange.End = true, d.unread.Start
+	d.releasePreloaded(d.id.Size) // the download may now have to wait for memory
 	d.cancelPrefetch()
 	return d.ReadPieces()
 }
@@ -226,6 +230,9 @@ func (d *Download) SpillToSpool(unsentLength int) bool {
 	if d.hasSpoolFailed {
 		return false
 	}
+	for index := range d.preloaded {
+		d.preloaded[index].spill(d.service.Spool)
+	}
 	d.spillPrefetched(d.service.Spool)
 	if unsentLength == 0 && d.unread.Start == d.currentRange.End {
 		d.current.release()
@@ -246,6 +253,7 @@ func (d *Download) releasePieces() {
 // Close ends the download.
 func (d *Download) Close() {
 	d.cancelPrefetch()
+	d.releasePreloaded(d.id.Size)
 	d.releasePieces()
 	d.current.release()
 	d.private.result.Release()

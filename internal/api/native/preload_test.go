@@ -1,0 +1,32 @@
+package native
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/latency/memory"
+)
+
+func TestPreloadedSegmentsAreReadOnceAndReleasedInOrder(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, heldLocally)
+	p := f.openPlayer(f.uploadObject(manifest.PartSize), 0)
+	require.NoError(t, p.PreloadSegments())
+	require.EqualValues(t, 4, f.stores[0].diskReadCount.Load())
+	p.readUntil(manifest.PartSize)
+	require.EqualValues(t, 4, f.stores[0].diskReadCount.Load())
+	require.Less(t, f.getUsed("clip_read_memory"), 2*memory.SegmentSize)
+}
+
+func TestPreloadTakesNoContendedMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: limitMemory})
+	f.occupyReadMemory()
+	p := f.openPlayer(f.uploadObject(manifest.PartSize), 0)
+	usedBytes := f.getUsed("clip_read_memory")
+	require.NoError(t, p.PreloadSegments())
+	require.Equal(t, usedBytes, f.getUsed("clip_read_memory"))
+	p.readUntil(manifest.PartSize)
+}
