@@ -50,7 +50,7 @@ func newAdminCommand() *cobra.Command {
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
 		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newConfirmDestroyedCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags), newConfirmDisksCommand(flags), newConfirmTimeCommand(flags),
-		newAcceptNameLossCommand(flags), newTenantCommand(flags), newKeyCommand(flags), newLimitResyncCommand(flags),
+		newAcceptNameLossCommand(flags), newConfirmNewClusterCommand(flags), newTenantCommand(flags), newKeyCommand(flags), newLimitResyncCommand(flags),
 		newSubstituteSiteCommand(flags), newConfirmUnreachableCommand(flags),
 	)
 	return command

@@ -80,8 +80,8 @@ type Directory struct {
 	// checker compares the members' states.
 	checker *statecheck.Checker
 	time    *timekeeping.Service
-	// bootstrapTime is the result of readBootstrapTime.
-	bootstrapTime time.Time
+	// hasBootstrapFile is the result of the function of that name at the start.
+	hasBootstrapFile bool
 	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
 	nodeHandoverAt       time.Time
 	registerLogPositions registerlayout.LogPositions
@@ -126,7 +126,7 @@ func Open(options Options) (*Directory, error) {
 		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
 	}
 	d := &Directory{options: options, state: local, table: absentTable{}, leases: leases.NewTable(local), feed: newRouteFeed(local)}
-	local.Clock, d.bootstrapTime = options.Clock, readBootstrapTime(options)
+	local.Clock, d.hasBootstrapFile = options.Clock, hasBootstrapFile(options)
 	d.generations = &substitution.Member{State: local, Directory: options.Directory, PeerDirectory: options.PeerDirectory, Logger: options.Logger}
 	d.generations.FollowState()
 	d.time = d.openTimekeeping()
@@ -201,6 +201,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, protocol.LocateDeleted, (*leader).locateDeleted)
 	handleAsLeader(d, server, protocol.FindEarlierDeletes, (*leader).findEarlierDeletes)
+	handleAsLeader(d, server, protocol.ConfirmNewCluster, (*leader).confirmNewCluster)
 	handleAsLeader(d, server, protocol.ConfirmDestruction, (*leader).confirmDestruction)
 	handleAsLeader(d, server, protocol.ListWriterVolumes, (*leader).listWriterVolumes)
 	handleAsLeader(d, server, protocol.PushSyncRecords, (*leader).importSyncRecords)

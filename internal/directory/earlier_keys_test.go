@@ -1,12 +1,15 @@
 package directory_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/knownbug"
@@ -58,8 +61,59 @@ func TestNewDirectoriesDenyNoKeyOfStoppedStores(t *testing.T) {
 }
 
 func TestKeyOfStoresThatStayStoppedIsNeverDenied(t *testing.T) {
-	isDenied := isKeyDeniedAfterBootstrap(t, 8*24*time.Hour)
-	knownbug.ExpectFailure(t, "bootstrap-denies-ids-of-stopped-holders", func(t require.TestingT) { require.False(t, isDenied) })
+	require.False(t, isKeyDeniedAfterBootstrap(t, 8*24*time.Hour))
+}
+
+func TestEarlierKeysStayPossibleUntilAnOperatorConfirmsANewCluster(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		siteB.stopDirectory()
+		siteA.replaceDirectory(0)
+		siteB.replaceDirectory(0)
+		siteA.awaitImport()
+		time.Sleep(settlingTime)
+		siteA.stopDirectory()
+		require.NoError(t, os.Remove(filepath.Join(siteA.members[0].options.DataDirectory, "bootstrapped")))
+		siteA.startMembers(siteA.members)
+		require.True(t, siteA.fetchKeys().MayLackEarlierKeys, "a member that has joined later")
+
+		siteA.nodes[0].writeVolume()
+		siteB.replaceDirectory(0)
+		siteB.awaitImport()
+		time.Sleep(settlingTime)
+		require.NotZero(t, siteB.getStatus().RebuiltUnix)
+		require.True(t, siteB.fetchKeys().MayLackEarlierKeys, "a directory that was rebuilt from such a one")
+
+		mustCall(siteA, protocol.ConfirmNewCluster, protocol.Empty{})
+		require.False(t, siteA.fetchKeys().MayLackEarlierKeys)
+	})
+}
+
+// The execution equals a restart of both sites at the time of the copies.
+func TestKeyThatBothDirectoriesLoseByARollbackIsNeverDenied(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		siteA.nodes[0].writeVolume()
+		rollBackA, rollBackB := siteA.copyDisks(siteA.members), siteB.copyDisks(siteB.members)
+		siteA.replaceDirectory(0)
+		siteA.awaitImport()
+		incarnation := siteA.nodes[0].writeVolume().ID.GetIncarnation()
+		for _, node := range slices.Concat(siteA.nodes, siteB.nodes) {
+			node.stop()
+		}
+		rollBackA()
+		rollBackB()
+		siteB.startMembers(siteB.members)
+		siteA.startMembers(siteA.members)
+		for _, site := range []*testSite{siteA, siteB} {
+			mustCall(site, protocol.ConfirmDisks, protocol.Empty{})
+		}
+		response := siteA.fetchKeys()
+		hasKey := slices.ContainsFunc(response.Keys, func(key cluster.Key) bool { return key.GetIncarnation() == incarnation })
+		knownbug.ExpectFailure(t, "bootstrap-denies-ids-of-stopped-holders", func(t require.TestingT) {
+			require.True(t, hasKey || response.MayLackEarlierKeys || slices.Contains(response.LostKeys, incarnation))
+		})
+	})
 }
 
 func TestRebuiltDirectoryLacksNoEarlierKey(t *testing.T) {
@@ -68,5 +122,7 @@ func TestRebuiltDirectoryLacksNoEarlierKey(t *testing.T) {
 		site.nodes[0].writeVolume()
 		site.replaceDirectory(0)
 		require.False(t, site.fetchKeys().MayLackEarlierKeys)
+		time.Sleep(settlingTime)
+		require.False(t, site.fetchKeys().MayLackEarlierKeys, "after the commit")
 	})
 }

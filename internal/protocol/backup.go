@@ -28,6 +28,9 @@ var (
 	SaveTenancy = NewNodeMethod[metadata.TenancyRecords, Empty]("SaveTenancy", AllowDirectories)
 )
 
+// ConfirmNewCluster is an operator's statement that no ID has a key which the directory lacks. It needs cluster version 5.
+var ConfirmNewCluster = NewDirectoryMethod[Empty, Empty]("ConfirmNewCluster", AllowNodes|LeaderOnly)
+
 // LogLines has whole lines of a gateway's log.
 type LogLines struct {
 	LogName string `cbor:"LogName"`

@@ -15,7 +15,6 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 
 ## Gaps in the tests
 
-- No test shows that a name survives a restore if only the backup has it. The logs also cover the hour before a backup.
 - The simulator's kind `returning-disks` is not in CI. Its clocks, and those of `test/faults`, have no boot ID.
 
 ## Leads
@@ -24,11 +23,9 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 
 | area | lead |
 |---|---|
-| names | Seen once, and not in 18 repeats: after an accepted loss and a further rollback, one site answered 503 for 60 s. `acceptLoss` takes no key lock. |
+| names | Seen once, and not in 18 repeats: after an accepted loss and a further rollback, one site answered 503 for 60 s. `acceptLoss` took no lock then, which may have been the cause. |
 | names | If the response to a takedown of S3 keys is lost, its repeat says `never_issued`, without the IDs for `erase`. One undeletable ID fails its whole batch of garbage. |
 | erasure | Seen: a chunk of a finished tus upload, and objects of uploads that got 409 or 422, were live after a load. [One cause](../bugs/uploads/substitution-keeps-duplicate.md) of the 422 is fixed. |
-| restore | Seen: a restore forgets `confirm-unreachable`, and the runbook does not say so. After two substitutions it may remember only generation 0 as replaced. |
-| restore | The delete logs of gateways that were added and removed since a backup may be missed. A replaced member has no `bootstrapped` file. |
 | substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
 | substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. |
 | gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. Conditions on native uploads are ignored. |

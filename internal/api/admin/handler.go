@@ -77,6 +77,7 @@ var endpoints = []endpoint{
 	{"PUT " + sitePath + diskConfirmationPath, auditTimeout, bindSite(confirmDisks)},
 	{"PUT " + sitePath + substitutePath, auditTimeout, bindSite(substituteSite)},
 	{"PUT " + sitePath + unreachablePeerPath, callTimeout, bindSite(confirmUnreachable)},
+	{"PUT " + sitePath + newClusterConfirmationPath, callTimeout, bindSite(confirmNewCluster)},
 	{"PUT " + sitePath + nameLossAcceptancePath, callTimeout, bindSite(acceptNameLoss)},
 	{"GET " + sitePath + maintenanceRevisionPath, callTimeout, bindSite(getMaintenanceRevision)},
 	{"PUT " + sitePath + resyncLimitsPath, callTimeout, bindSite(setResyncLimits)},

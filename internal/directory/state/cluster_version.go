@@ -53,6 +53,7 @@ var kindVersions = map[string]cluster.Version{
 	"RecordTime":       cluster.Version4,
 	"RedateTombstones": cluster.Version4,
 
+	"RecordEarlierKeys": cluster.Version5,
 	"RecordRegisterLog": cluster.Version5,
 }
 

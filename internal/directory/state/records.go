@@ -19,6 +19,8 @@ type Meta struct {
 	Keys        []cluster.Key       `cbor:"Keys"`
 	// LostKeys has the incarnations that a reported shard has named while Keys lacked them.
 	LostKeys []cluster.Incarnation `cbor:"LostKeys,omitempty" since:"4"`
+	// EarlierKeys says whether further keys may be lost, which no store has reported yet.
+	EarlierKeys EarlierKeys `cbor:"EarlierKeys,omitempty" since:"5"`
 	// Peer is the other site's current directory. Every other key of that site belongs to a replaced one.
 	Peer cluster.Incarnation `cbor:"Peer"`
 	// Origin is the incarnation from the bootstrap if a rollback has ended it, and otherwise zero.

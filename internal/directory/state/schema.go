@@ -36,6 +36,7 @@ var CommandTypes = map[string]reflect.Type{
 	"RecordDuplicates":       reflect.TypeFor[RecordDuplicates](),
 	"RecordGarbage":          reflect.TypeFor[RecordGarbage](),
 	"RecordPurge":            reflect.TypeFor[RecordPurge](),
+	"RecordEarlierKeys":      reflect.TypeFor[RecordEarlierKeys](),
 	"RecordRegisterLog":      reflect.TypeFor[RecordRegisterLog](),
 	"RecordTableGroup":       reflect.TypeFor[RecordTableGroup](),
 	"RecordTime":             reflect.TypeFor[RecordTime](),

@@ -113,7 +113,7 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 		return nil, fmt.Errorf("both directories have lost the key of volume %s: restore a backup", volume)
 	}
 	if flags := &m.keyring.mayLackEarlierKeys; flags[0].Load() && flags[1].Load() {
-		return nil, fmt.Errorf("both directories are new, and may have lost the key of volume %s: restore a backup if they have replaced others", volume)
+		return nil, fmt.Errorf("both directories are new, and may have lost the key of volume %s: restore a backup if they have replaced others, or else run \"haystore admin confirm-new-cluster\"", volume)
 	}
 	return nil, ErrUnknownKey
 }
