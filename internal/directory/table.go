@@ -64,10 +64,12 @@ func (d *Directory) RecordTableGroup(group protocol.TableGroup) error {
 	return err
 }
 
-// NewTakedownFilter implements table.Directory. A takedown also marks the object's copies, which it does not delete.
+// maxFilterCacheBytes bounds the tombstones that one listing keeps, whose page may have 1,000 volumes.
+const maxFilterCacheBytes = 4 << 20
+
+// NewTakedownFilter implements table.Directory. Any tombstone counts, as it does for a read of the name.
 func (d *Directory) NewTakedownFilter() func(cluster.NeedleKey) (bool, error) {
-	firstMark := uint64(cluster.NeedleKey{}.GetTakedownMark().Sequence)
-	tombstonesByVolume := map[cluster.VolumeID]*roaring.Bitmap{}
+	tombstonesByVolume, cachedBytes := map[cluster.VolumeID]*roaring.Bitmap{}, uint64(0)
 	return func(key cluster.NeedleKey) (bool, error) {
 		tombstones := tombstonesByVolume[key.Volume]
 		if tombstones == nil {
@@ -81,12 +83,13 @@ func (d *Directory) NewTakedownFilter() func(cluster.NeedleKey) (bool, error) {
 			if err != nil {
 				return false, errcode.Errorf(errcode.Unavailable, "read the takedowns of volume %s: %v", key.Volume, err)
 			}
-			if !tombstones.IntersectsWithInterval(firstMark, firstMark+uint64(cluster.MaxNeedleCount)) {
-				tombstones.Clear() // a page may have 1,000 volumes
+			if cachedBytes > maxFilterCacheBytes {
+				clear(tombstonesByVolume)
+				cachedBytes = 0
 			}
-			tombstonesByVolume[key.Volume] = tombstones
+			tombstonesByVolume[key.Volume], cachedBytes = tombstones, cachedBytes+tombstones.GetSizeInBytes()
 		}
-		return tombstones.Contains(uint32(key.Sequence)) && tombstones.Contains(uint32(key.GetTakedownMark().Sequence)), nil
+		return tombstones.Contains(uint32(key.Sequence)), nil
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 // NewNamedService connects the gateway to the name table. Requests for IDs do not depend on it.
 func (s *Service) NewNamedService() *named.Service {
-	return &named.Service{Table: s.newNameClient(), Objects: s.Objects, Link: s.Link, Resolver: s.nameResolver, Directory: s.Directory}
+	return &named.Service{Table: s.newNameClient(), Objects: s.Objects, Link: s.Link, Resolver: s.nameResolver}
 }
 
 func (s *Service) newNameClient() *names.Client {

@@ -40,7 +40,7 @@ func TestListingOmitsTakenDownNamesAndTheirCommonPrefixes(t *testing.T) {
 			}
 			return append(listed, page.CommonPrefixes...)
 		}
-		require.Equal(t, []string{"deleted", "marked", "b/"}, listNames(names.ListQuery{Delimiter: "/", Limit: 10}))
+		require.Equal(t, []string{"marked", "b/"}, listNames(names.ListQuery{Delimiter: "/", Limit: 10}))
 		require.Equal(t, []string{"b/visible"}, listNames(names.ListQuery{Limit: 1}))
 		require.Len(t, listNames(names.ListQuery{Limit: 10, IncludesTakenDown: true}), 6)
 	})

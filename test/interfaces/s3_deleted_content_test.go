@@ -1,7 +1,6 @@
 package interfaces
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -10,7 +9,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // checkS3DeletedContent binds a name to a deleted object, as a restore with incomplete name logs does.
@@ -28,7 +26,10 @@ func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 
 	// rclone sends HEAD before an overwrite or a delete.
 	_, err = f.sites[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket, Key: new("key")}, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
-	knownbug.ExpectFailure(t, "restored-key-cannot-be-repaired-by-rclone", func(t require.TestingT) { require.NotContains(t, fmt.Sprint(err), "StatusCode: 503") })
+	require.ErrorContains(t, err, "StatusCode: 404")
+	listed, err := f.sites[1].ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket})
+	require.NoError(t, err)
+	require.Empty(t, listed.Contents)
 	f.putText("key", "repaired")
 	require.Equal(t, "repaired", f.getText("key"))
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // Service is safe for concurrent use.
@@ -24,8 +23,6 @@ type Service struct {
 	Objects  *objects.Service
 	Link     *remotesite.Monitor
 	Resolver *Resolver
-	// Directory is that of the gateway's site.
-	Directory *rpc.DirectoryClient
 }
 
 // RunWrite refuses write during an outage of the link, and cancels its context when one begins.

@@ -15,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // markLookupTimeout bounds the delay of a read whose content is deleted.
@@ -120,13 +119,11 @@ func (t Trash) deleteRow(ctx context.Context, row takenDownRow) (state, detail s
 	return protocol.ObjectPending, fmt.Sprintf("the content %s is deleted, but the key may remain: %v", strings.Join(row.ids, " "), err)
 }
 
-// classifyDeletedContent returns names.ErrObjectNotFound if id was taken down and the name still has it, or else ErrContentDeleted.
+// classifyDeletedContent returns names.ErrObjectNotFound if the name still has id, or else ErrContentDeleted. A name
+// keeps deleted content during a takedown, and after an accepted loss of its overwrite or delete.
 func (s *Service) classifyDeletedContent(ctx context.Context, bucketName, name string, id objectid.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, markLookupTimeout)
 	defer cancel()
-	if mark, err := rpc.CallDirectory(ctx, s.Directory, protocol.LookupNeedle, id.Needle.GetTakedownMark()); err != nil || !mark.Deleted {
-		return ErrContentDeleted
-	}
 	if _, current, err := s.GetObject(ctx, bucketName, name); err != nil || !slices.Contains(current.IDs, id) {
 		return ErrContentDeleted
 	}

@@ -106,7 +106,7 @@ type ListQuery struct {
 	AfterUploadID string
 	// Limit bounds the sum of items and common prefixes. It is from 1 to MaxPageSize.
 	Limit int
-	// IncludesTakenDown also lists the names whose content a pending takedown has deleted.
+	// IncludesTakenDown also lists the names whose content is deleted, as by a pending takedown.
 	IncludesTakenDown bool
 }
 
