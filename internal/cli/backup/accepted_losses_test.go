@@ -41,11 +41,13 @@ func (p directoryPair) rollBackAndAcceptLoss(snapshots [2]*vfs.MemFS, bucket nam
 		p.StartSite(site)
 	}
 	runUnnoticed()
-	for site, witness := range witnesses {
-		p.Members[site][0].Table.ExchangeWitness(witness)
-	}
 	client := tabletest.NewClients(p.Pair)[cluster.SiteA]
-	waittest.WaitUntil(p.t, "the loss is noticed", func() bool { return p.Members[cluster.SiteA][0].Table.GetStatus().HasLostNames })
+	waittest.WaitUntil(p.t, "the loss is noticed", func() bool {
+		for site, witness := range witnesses { // repeated as by a node, because a new epoch forgets them
+			p.Members[site][0].Table.ExchangeWitness(witness)
+		}
+		return p.Members[cluster.SiteA][0].Table.GetStatus().HasLostNames
+	})
 	waittest.WaitUntil(p.t, "the loss is accepted and the key is deleted", func() bool {
 		for site := range cluster.Site(2) {
 			if _, err := rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(site)[site], protocol.AcceptNameLoss, protocol.Empty{}); err != nil {
