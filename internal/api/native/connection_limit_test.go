@@ -27,6 +27,7 @@ func TestIdleConnectionYieldsItsSlot(t *testing.T) {
 		client.readResponse().requireError(t, http.StatusNotFound, "not_found")
 		require.NoError(t, client.Close())
 	}
+	require.NoError(t, idle.SetReadDeadline(time.Now().Add(testTimeout))) // the burst can outlast the earlier deadline
 	_, err := idle.reader.ReadByte()
 	require.ErrorIs(t, err, io.EOF)
 }
