@@ -5,29 +5,13 @@ Models found, fixed and checked all of these.
 ## Open
 
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
-- [The balancers' retry budget never applies to images](balancers/balancer-retry-budget-misses-images.md)
 - [The Go client of cluster version 3 stores eight objects for one failed upload with a tenant's key](clients/old-client-repeats-tenant-upload.md)
-- [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four fragments, or during a resync](deletes/degraded-stripe-outlasts-deadline.md)
-- [`erased` ignores the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
 - [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
-- [An approved drain can wait until disks are added](directory/approved-drain-waits-for-space.md)
 - [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
-- [After the loss of all its nodes, repairs fill a smaller site and stop uploads](directory/repairs-of-empty-site-keep-no-reserve.md)
-- [A store that crashes 6.5 s after each start stays healthy, and fires no alert](directory/slower-crash-loop-is-not-reported.md)
-- [The download of an unreadable object of 6 to 16 MiB is reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
-- [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
-- [A listing shows an S3 key whose takedown is pending](names/listing-shows-taken-down-key.md)
-- [A restore silently loses the S3 writes that only removed gateways had logged](names/replay-misses-removed-gateways.md)
-- [A restore replays S3 writes that `accept-name-loss` had given up](names/replay-revives-abandoned-history.md)
-- [An S3 read can return an older value than an earlier read](names/s3-read-misses-earlier-read.md)
-- [A fatal error of the name table ends the directory's process](names/table-failure-ends-directory.md)
-- [A purge in place fails on a file system without a free block](store/purge-fails-on-full-file-system.md)
 - [A direct upgrade from cluster version 2 forgets half of the idempotency keys](upgrades/direct-upgrade-forgets-keys.md)
-- [With frozen disks, an upload is refused after up to 34 s instead of 30](uploads/frozen-disks-delay-refusal.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
-- [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
 - [A tus upload of several requests completes only while both directories have a majority](uploads/tus-completion-needs-directories.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
@@ -35,30 +19,32 @@ Models found, fixed and checked all of these.
 
 ## Narrowed
 
-- [A delayed drain or resync limit undoes a later one](access/late-drain-undoes-later-change.md)
 - [A signed path or key takes a second object after two holders return with old logs](access/two-old-register-logs-reuse-path.md)
-- [`erased` ignores the object that a repeated S3 write replaced](deletes/s3-erased-despite-repeated-put.md)
+- [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
+- [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
+- [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
 - [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
-- [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
-- [rclone cannot overwrite or delete a restored key whose object is gone](names/restored-key-cannot-be-repaired-by-rclone.md)
+- [The download of an unreadable object of 6 to 16 MiB can be reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
+- [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
+- [An S3 read can return an older value than an earlier read](names/s3-read-misses-earlier-read.md)
 - [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
 - [Each site can be substituted from the other during a cut](operations/each-site-substitutes-the-other.md)
-- [Live objects answered 404 after both directories were bootstrapped without a restore](restore/bootstrap-denies-ids-of-stopped-holders.md)
+- [A rebuilt survivor takes its state from the replaced site](operations/rebuilt-survivor-imports-replaced-site.md)
+- [Live objects answered 404 after both directories had lost their key](restore/bootstrap-denies-ids-of-stopped-holders.md)
+- [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
 - [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
 - [The proxies reset a download that paused for six minutes near its end](balancers/balancers-truncate-pause-near-end.md)
 - [The audit passed although the last acknowledged needle of the only surviving write replica was corrupt](store/corrupt-last-needle-raises-no-alarm.md)
-- [One damaged header could hide the intact needles of a file without a superblock](store/damaged-header-decides-salt.md)
 - [HAProxy closed the connections of refused uploads without a response](balancers/haproxy-drops-early-refusal.md)
 - [With one holder down, an overtaken repeat left a live duplicate](uploads/overlapping-repeat-keeps-duplicate.md)
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
 - [A register was taken for unused after its holders had lost their logs](uploads/registers-lost-with-their-holders.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
-- [Stuck members took a cursor beyond their failed command for a rollback](directory/stuck-majority-reports-rollback.md)
 - [A live duplicate outlasted its object's delete](uploads/tus-retry-leaves-live-duplicate.md)
 - [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
 
@@ -76,6 +62,7 @@ Models found, fixed and checked all of these.
 - [Direct reads evade a key's rate and priority](access/direct-reads-bypass-key-rate.md)
 - [A quota does not hold while one directory is down](access/directory-outage-suspends-quota.md)
 - [`erasure-status` names another tenant's object as a possible duplicate](access/erasure-names-other-tenants-object.md)
+- [A delayed drain or resync limit undoes a later one](access/late-drain-undoes-later-change.md)
 - [An abandoned request makes a private tenant public again](access/late-tenant-change-undoes-private.md)
 - [`/metrics` names private tenants without a token](access/metrics-name-private-tenants.md)
 - [A loss of register logs that is dated over a day ahead is ignored](access/misdated-register-loss-is-ignored.md)
@@ -99,6 +86,7 @@ Models found, fixed and checked all of these.
 - [An attribute at the start of a token file's line is a token with all scopes](access/token-file-takes-attribute-as-token.md)
 - [Objects behind a slow upload count twice after a gateway's pause or a rebuild](access/unsettled-usage-counts-twice.md)
 - [Behind a balancer, the Go client kept reading from the other site](balancers/client-keeps-holders-of-other-site.md)
+- [HAProxy failed every read by ID that had `Expect: 100-continue`](balancers/haproxy-fails-read-with-expect.md)
 - [Behind HAProxy, nobody could delete at a full site, or take an object down during a cut](balancers/haproxy-full-site-refuses-deletes.md)
 - [Behind HAProxy, a refused upload consumed the next request](balancers/haproxy-refused-put-blocks-connection.md)
 - [Both balancers took a write to some S3 keys for a signing request, and repeated it](balancers/haproxy-repeats-write-to-signing-suffix.md)
@@ -106,20 +94,27 @@ Models found, fixed and checked all of these.
 - [nginx dropped metadata whose name has a dot](balancers/nginx-drops-dotted-metadata.md)
 - [nginx repeated S3 writes that a gateway had already applied](balancers/nginx-repeats-s3-put.md)
 - [After a site's loss, nginx waited 30 s for one dark gateway of the other site](balancers/nginx-waits-for-dark-gateway-of-other-site.md)
+- [`--fallback-url` was ignored with a cluster file](clients/cluster-file-ignores-fallback-url.md)
 - [With its own transport, the Go client could not read a gzip object](clients/custom-transport-cannot-read-gzip.md)
 - [The Python and JavaScript examples failed for a private tenant](clients/examples-fail-for-private-tenant.md)
 - [One ID of another tenant ended `get` and `delete`, with a wrong summary](clients/foreign-id-ends-batch.md)
+- [`--quota 0.4` removed the quota](clients/fractional-quota-means-no-limit.md)
+- [`admin key list` showed no keys for a misspelled tenant, and exited with 0](clients/key-list-accepts-unknown-tenant.md)
 - [With a private tenant's upload-only key, a repeated `put --manifest` uploaded no new file](clients/private-upload-key-cannot-resume-put.md)
 - [A mass delete delayed later purges of the CDN by minutes](clients/purge-script-lags-mass-delete.md)
 - [One dead gateway stopped all purges of the CDN](clients/purge-script-needs-first-gateway.md)
+- [Eleven silent gateways in a row kept the purge script from the feed](clients/purge-script-stalls-on-silent-gateways.md)
 - [A resumed listing gained a column if the first tenant was created meanwhile](clients/resumed-list-changes-columns.md)
 - [`Head` and `CheckExistence` ignored the Go client's retry budget](clients/retry-budget-ignores-head.md)
 - [The export to S3 altered objects with `Content-Encoding: gzip`](clients/s3-export-decodes-gzip.md)
 - [With a rate-limited key, the export to S3 copied nothing](clients/s3-export-fails-with-key-rate.md)
 - [The export to S3 omitted every object with a file name, and exited with 0](clients/s3-export-skips-objects-with-filename.md)
 - [The documented migration of a bucket dropped a key, and its check passed](clients/s3-migration-merges-unicode-spellings.md)
+- [The documented migration skipped keys with a `.` or `..` segment, and its check passed](clients/s3-migration-skips-dot-segments.md)
 - [A takedown skipped a list's `BUCKET/KEY` rows if the key had a space](clients/takedown-list-skips-paths-with-spaces.md)
+- [A takedown skipped the rows of an S3 listing above its list's first ID](clients/takedown-list-skips-s3-listing-rows.md)
 - [A takedown skipped the S3 rows of its list, and exited with 0](clients/takedown-list-skips-s3-names.md)
+- [An `erase` that named many objects of one chain of links followed the chain for each of them](deletes/erase-of-repeated-puts-exceeds-delete-rate.md)
 - [`admin erase` destroyed the trash of another object with the same content](deletes/erase-purges-equal-trash.md)
 - [`admin erase` of a large object destroyed the trash of version 1 volumes](deletes/erase-purges-version-1-trash.md)
 - [`admin erase` exited with 0 but skipped the parts while a holder was stopped](deletes/erase-skips-parts-of-silent-store.md)
@@ -127,6 +122,7 @@ Models found, fixed and checked all of these.
 - [`erase` purged nothing for an S3 key that was written hundreds of times with the same content](deletes/erase-times-out-on-repeated-puts.md)
 - [`erase --wait` could not purge the abandoned parts of a failed first attempt](deletes/erase-waits-for-abandoned-parts.md)
 - [`erase --wait` waited for `trash_retention` after the directory had discarded a duplicate](deletes/erase-waits-for-discarded-duplicate.md)
+- [`erased` ignored a multipart object that a copy onto itself replaced](deletes/erased-despite-copied-multipart-object.md)
 - [`erased` was reported while parity encoded a hedged duplicate](deletes/erased-despite-duplicate-in-parity.md)
 - [`erased` ignored a failed attempt from before a rebuild](deletes/erased-despite-failed-upload-before-rebuild.md)
 - [`erased` ignored a torn append in a volume with a provisional length](deletes/erased-despite-provisional-torn-append.md)
@@ -136,17 +132,24 @@ Models found, fixed and checked all of these.
 - [The feed skipped a replayed delete without a 410](deletes/feed-omits-replayed-delete.md)
 - [A replaced site served deleted objects for 40 s after its fence](deletes/fenced-site-serves-deleted.md)
 - [A takedown or `erase` of an original ended the trash of its recovered object](deletes/original-ends-trash-of-recovered.md)
+- [One deleted duplicate in a stripe kept the erasures of other objects of its length `pending`](deletes/parity-matches-other-content.md)
 - [After a restore, a new consumer of the feed always got 410](deletes/restored-feed-refuses-new-consumer.md)
+- [`erased` ignored the object that a repeated S3 write replaced](deletes/s3-erased-despite-repeated-put.md)
+- [`erase` of an S3 object could purge the first part of a different, replaced object](deletes/s3-link-names-other-object.md)
 - [`HaystoreScrubStalled` fires on a new node, and the name table's alert is silent while all its members are stopped](directory/alerts-misread-new-or-stopped-processes.md)
+- [An approved drain could wait until disks were added](directory/approved-drain-waits-for-space.md)
 - [A store in a crash loop is never repaired, and fires no alert](directory/crash-loop-is-never-repaired.md)
 - [After an election, the audit passes with both replicas on one machine](directory/election-hides-shared-machine.md)
 - [A new leader takes flash disks for hard disks](directory/election-moves-images-off-flash.md)
+- [`status` gave no warning about the name table if the leader's own table was empty](directory/empty-table-hides-warnings.md)
 - [Before cluster version 4 is committed, `drain --force` is not forced](directory/forced-drain-is-unforced-before-commit.md)
 - [`drain --force` never moves the fragment of a degraded stripe](directory/forced-drain-waits-for-degraded-stripes.md)
 - [The manual promised a restart without confirmation for a minute, but a witness covers only 40 s](directory/member-witness-expires-early.md)
 - [`HaystorePanic` fires without a panic](directory/panic-alert-fires-without-panic.md)
 - [A rack's restart moves the whole flash tier to hard disks](directory/rack-restart-empties-flash.md)
+- [After the loss of all its nodes, repairs fill a smaller site and stop uploads](directory/repairs-of-empty-site-keep-no-reserve.md)
 - [A full site of six machines that loses one never recovers, whatever is deleted](directory/six-machine-site-never-compacts.md)
+- [A store that crashes 6.5 s after each start stays healthy, and fires no alert](directory/slower-crash-loop-is-not-reported.md)
 - [Stopped gateways pause the repair of a dead store](directory/stopped-gateways-pause-repair.md)
 - [`status` says 0% full for disks that are 95% full](directory/used-share-ignores-open-volumes.md)
 - [A DELETE ignored `If-Unmodified-Since`, and deleted](gateway/delete-ignores-unmodified-since.md)
@@ -164,17 +167,25 @@ Models found, fixed and checked all of these.
 - [A key without the scope `delete` got 403 when it repeated a PutObject after a 503](gateway/s3-repeated-put-needs-delete-scope.md)
 - [A few XML bodies or some hundred listings took a node to twice its memory limit](gateway/s3-xml-body-exceeds-memory.md)
 - [Uploads got 201 but lost their stored headers after a restart or during a rebuild](gateway/starting-gateway-drops-stored-headers.md)
+- [A native upload ignored its conditions](gateway/upload-ignores-conditions.md)
 - [A viral clip with a stored header cost the stores 12 times its bytes](gateway/viral-clip-with-headers-evicts-cache.md)
 - [Unacknowledged writes on returning disks destroyed acknowledged objects](names/abandoned-write-destroys-s3-object.md)
+- [After `accept-name-loss`, the rollback of one site stopped S3 writes again](names/accepted-loss-returns-after-rollback.md)
 - [The return of current disks did not end a loss of names](names/current-disks-do-not-end-name-loss.md)
 - [A file from another cluster stopped S3 in both sites](names/foreign-name-version-stops-s3.md)
 - [A leader's wrong clock kept deleted S3 objects on the disks](names/leader-clock-step-blocks-s3-garbage.md)
 - [A killed directory leader failed S3 writes](names/leader-crash-fails-s3-writes.md)
+- [A listing showed an S3 key whose takedown was pending](names/listing-shows-taken-down-key.md)
 - [A multipart completion acknowledged bytes that only one site had](names/multipart-completes-without-substitute.md)
 - [Reads of names waited 5 s for their 503 during a restore](names/name-reads-wait-during-restore.md)
 - [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
 - [An S3 write can run twice if its home group is rebuilt during the call](names/repeated-call-runs-name-write-twice.md)
+- [A restore silently lost the S3 writes that only removed gateways had logged](names/replay-misses-removed-gateways.md)
+- [A restore replayed S3 writes that `accept-name-loss` had given up](names/replay-revives-abandoned-history.md)
+- [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
 - [A restore published a bucket that had been made private](names/restore-reopens-private-bucket.md)
+- [A restore revived S3 keys that were deleted before its backup](names/restore-revives-keys-deleted-before-backup.md)
+- [rclone could not overwrite a restored key whose object was gone](names/restored-key-cannot-be-repaired-by-rclone.md)
 - [A multipart completion acknowledged a deleted part](names/restored-upload-completes-with-deleted-part.md)
 - [After a rollback to cluster version 4's release, deleted S3 objects stayed on the disks](names/rollback-blocks-s3-garbage.md)
 - [DeleteBucket never answered beside concurrent writes](names/s3-bucket-delete-never-returns.md)
@@ -187,8 +198,10 @@ Models found, fixed and checked all of these.
 - [A copy of an S3 key to itself brought the deleted key back](names/s3-self-copy-undoes-delete.md)
 - [A taken-down S3 key answered 304, so caches kept it](names/s3-takedown-answers-304.md)
 - [Rollbacks of one site after the other were reported as a loss of names](names/sequential-rollbacks-stop-names.md)
+- [A fatal error of the name table ended the directory's process](names/table-failure-ends-directory.md)
 - [A member whose name table did not open retried for ever](names/table-open-failure-never-rejoins.md)
 - [One unreadable sector of a name table stopped half of all S3 writes](names/table-read-error-stops-s3-writes.md)
+- [A takedown of many S3 keys reported deleted keys as `never_issued`, and lost their IDs](names/takedown-of-many-keys-loses-ids.md)
 - [Names reverted without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [`accept-loss` gave up an open volume whose replicas the other site recorded](operations/accept-loss-ignores-open-replicas-of-peer.md)
 - [`admin audit` asked a replaced site, and passed although the substitute was empty](operations/audit-asks-replaced-site.md)
@@ -208,14 +221,19 @@ Models found, fixed and checked all of these.
 - [A repeated restore reports buckets as private, and leaves them public](restore/repeated-restore-keeps-public-buckets.md)
 - [A restore after an interrupted one brought deleted S3 keys back](restore/repeated-restore-revives-deleted-keys.md)
 - [A restore ended the trash retention](restore/restore-ends-trash-retention.md)
+- [A restore after two substitutions forgot the second replaced site](restore/restore-forgets-replaced-generations.md)
 - [A restore of a backup from cluster version 3 undoes the last revocations](restore/restore-of-version-3-undoes-revocation.md)
 - [A restore undid a delete whose gateway had an old or unwritable log](restore/restore-trusts-old-delete-log.md)
 - [A restore undid the revocations and `--private` of the last 5 s](restore/restore-undoes-last-revocation.md)
 - [The audit counted stale parity while a data fragment lagged](store/audit-counts-stale-parity.md)
 - [Stale parity was not rewritten after `admin compact`](store/compacted-stripe-keeps-stale-parity.md)
+- [A purge in place failed on a file system without a free block](store/purge-fails-on-full-file-system.md)
 - [A purge of small objects exceeded `memory_limit`](store/purge-of-small-objects-exceeds-memory.md)
 - [Stale parity could not be purged if the missed purge exceeded one batch](store/stale-parity-is-not-purged.md)
 - [The README's test command failed where `/dev/shm` is large](testing/disk-check-test-renames-across-file-systems.md)
+- [No test of durability in CI met a real sync](testing/fault-tests-meet-no-real-sync.md)
+- [`TestIdleConnectionYieldsItsSlot` failed on a busy machine](testing/idle-connection-test-outlasts-deadline.md)
+- [Tests on clusters began before the name table had started](testing/tests-start-before-the-name-table.md)
 - [After all wall clocks stepped forward, uploads were dated by the elapsed time](time/clock-step-backdates-uploads.md)
 - [Each restart of a site's directory during a cut lost up to 2 s of elapsed time](time/directory-restarts-delay-elapsed-time.md)
 - [`erased` was reported while a stopped node had the object, after a rebuild during a time gap](time/erased-after-rebuild-in-time-gap.md)
@@ -226,12 +244,15 @@ Models found, fixed and checked all of these.
 - [A used signed path took a second object after a time gap and a substitution](time/substitution-after-time-gap-reuses-signed-path.md)
 - [A gateway with a wrong clock gave its objects a wrong upload time for good](time/wrong-clock-stores-wrong-upload-time.md)
 - [A gateway of an older build stayed ready after the commit, and denied S3 keys](upgrades/old-gateway-stays-ready-after-commit.md)
+- [With frozen disks, an upload was refused after up to 34 s instead of 30](uploads/frozen-disks-delay-refusal.md)
 - [A tus completion with an unknown outcome kept its chunks](uploads/interrupted-tus-completion-keeps-chunks.md)
 - [The keyed repeat of a large upload timed out, and that of a deleted object was compared by a weak hash](uploads/large-keyed-repeat-times-out.md)
 - [One tenant's refused conditional PUTs stopped every upload at a gateway that reported ready](uploads/refused-puts-block-uploads.md)
 - [A substitute's live tus uploads got 404 from the survivor and from the replaced site](uploads/survivor-asks-replaced-registers.md)
 - [A keyed or signed upload's duplicate outlasted the delete of an unreported winner](uploads/unreported-winner-keeps-duplicate.md)
 - [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
+- [One damaged header could hide the intact needles of a file without a superblock](store/damaged-header-decides-salt.md)
+- [Stuck members took a cursor beyond their failed command for a rollback](directory/stuck-majority-reports-rollback.md)
 - [`substitute-site` fenced the only site that had the old objects, without `--force`](operations/substitution-check-ignores-resync.md)
 - [After a restore, `erasure-status` said `erased` while an unacknowledged duplicate was live](deletes/erased-despite-restore.md)
 - [The feed of deletes answered 410 after concurrent deletes in the other site](deletes/reordered-pushes-break-feed.md)
