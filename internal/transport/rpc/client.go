@@ -89,7 +89,7 @@ func OpenStream[Request, Response any](ctx context.Context, client *Client, endp
 func (c *Client) getPeerKey(endpoint cluster.Endpoint, method protocol.Descriptor) peerKey {
 	return peerKey{
 		endpoint: endpoint, role: method.Server, isBudgeted: method.Flags&protocol.Budgeted != 0 && endpoint.Site != c.GetIdentity().Site,
-		isAnyGeneration: method.Flags&protocol.AnyGeneration != 0 || c.options.AcceptsAnyGeneration,
+		isAnyGeneration: method.Flags&protocol.AnyGeneration != 0 || c.options.AcceptsAnyGeneration && c.GetCredentials().ExportPeerGeneration() == nil,
 	}
 }
 

@@ -28,7 +28,8 @@ type Options struct {
 	LinkProxy string
 	// Dial defaults to DialTCP.
 	Dial DialFunc
-	// AcceptsAnyGeneration is for a tool that does not follow substitutions. The servers still check its own generation.
+	// AcceptsAnyGeneration is for a tool that does not follow substitutions, and applies until the credentials know of one.
+	// The servers still check its own generation.
 	AcceptsAnyGeneration bool
 }
 
