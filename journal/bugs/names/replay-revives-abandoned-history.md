@@ -20,7 +20,7 @@ An abandoned tombstone of a bucket is newer than the live bucket's row.
 | before an acceptance that followed an incomplete restore, a cut, or writes on the old disks | refuses too, since the abandoned versions are no known interval |
 
 A restore leaves a tombstone with its highest version, so the acceptance that ends it gives up nothing, and the same backup restores again.
-The acceptance now holds the group's lock. Without it, an import could also overwrite it with the other site's older acceptance; that was found by reading, and has no test.
+The acceptance holds the group's lock, which also fixes [another bug](accepted-loss-returns-after-rollback.md).
 
 **Rejected.** Tombstones for absent keys would protect only the keys that clients touch, and an abandoned delete would still remove a key that the backup has.
 
