@@ -137,6 +137,7 @@ func TestTusUploadNeverReportsAnExpiredObject(t *testing.T) {
 	completed, interrupted := u.createTusUpload(signedurl.UploadsPath+"?ttl=60"), u.createTusUpload(signedurl.UploadsPath+"?ttl=60")
 	u.startPatch(completed, 0, "12").readResponse().requireOffset(t, 2)
 	u.startPatch(interrupted, 0, "1").readResponse().requireOffset(t, 1)
+	u.failMarkerAppend()
 	directory := u.directories[0]
 	directory.withLock(func() { directory.deleteFailure = errcode.Errorf(errcode.Invalid, "injected failure") })
 	require.Equal(t, http.StatusServiceUnavailable, u.startPatch(interrupted, 1, "2").readResponse().status)

@@ -195,6 +195,7 @@ func TestTusUploadResumesAfterACrashBetweenItsProposalAndItsCompletion(t *testin
 	f := newIdempotencyFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)
 	f.sendFirstPatch(location, "1").requireOffset(t, 1)
+	f.failMarkerAppend()
 	f.setDirectoryFailing(true)
 	require.Equal(t, http.StatusServiceUnavailable, f.startPatch(location, 1, "2").readResponse().status)
 	f.restartWithOptions(func(options *gateway.Options) { options.FS = vfs.NewMemory() })
@@ -219,14 +220,15 @@ func TestUnrecordedChunkOfVersion3KeepsTheErasurePendingUntilItExpires(t *testin
 	require.True(t, f.hasUnknownChunkLink())
 }
 
-func TestTusUploadCompletesOnlyOnceItsChunksAreLinked(t *testing.T) {
+func TestTusUploadWithoutAMarkerCompletesOnlyOnceItsChunksAreLinked(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)
 	f.sendFirstPatch(location, "1").requireOffset(t, 1)
+	f.failMarkerAppend()
 	f.setDirectoryFailing(true)
 	require.Equal(t, http.StatusServiceUnavailable, f.startPatch(location, 1, "2").readResponse().status)
 	require.True(t, f.isUnacknowledged(1))
 	f.setDirectoryFailing(false)
 	f.requireOnlyObject(f.sendRequest(http.MethodHead, location, nil, headerTusResumable, tusVersion), "12")
-	require.Len(t, f.directories[0].listCopyLinks(cluster.NeedleKey{Volume: f.fakeWriter.volume, Sequence: 1}), 1)
+	require.Contains(t, f.directories[0].listCopyLinks(f.getNeedleKey(1)), metadata.CopyLink{Object: f.getNeedleKey(1), CopyID: f.readAppend(0).ID})
 }

@@ -52,7 +52,7 @@ type UploadOrigin struct {
 	StoredUnix uint32 `cbor:"StoredUnix"`
 	// ChunkOwner, unless zero, is the resumable upload of which the needle is a chunk.
 	ChunkOwner uint64 `cbor:"ChunkOwner,omitempty"`
-	// PartGroup is a result of HashPartGroup.
+	// PartGroup is a result of HashPartGroup, or the group of a tus completion's marker.
 	PartGroup uint32 `cbor:"PartGroup,omitempty"`
 }
 

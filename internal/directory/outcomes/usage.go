@@ -13,11 +13,11 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// selectObjects omits the parts of large objects and the chunks of resumable uploads.
+// selectObjects omits the parts of large objects and the chunks and markers of resumable uploads.
 func selectObjects(response protocol.ReadHeadersResponse) (ids []objectid.ID) {
 	for index, header := range response.Headers {
-		isChunk := len(response.Attributes) > 0 && metadata.DecodeUploadOrigin(response.Attributes[index].FindValue(needle.AttributeUploadOrigin)).ChunkOwner != 0
-		if header.Kind != needle.KindPart && !isChunk {
+		isObject := len(response.Attributes) == 0 || metadata.DecodeUploadOrigin(response.Attributes[index].FindValue(needle.AttributeUploadOrigin)).IsObject()
+		if header.Kind != needle.KindPart && isObject {
 			ids = append(ids, objectid.FromHeader(header))
 		}
 	}

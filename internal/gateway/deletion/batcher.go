@@ -97,6 +97,7 @@ type Batcher struct {
 	pacer              pacer
 	batchQueued        wakeup.Signal
 	orphansQueued      wakeup.Signal
+	linksDeferred      wakeup.Signal
 	lowPriorityNeedles *semaphore.Weighted
 	// file is nil without LoadOrphans. orphansChanged wakes its writer.
 	file           *orphanFile
@@ -111,7 +112,9 @@ type Batcher struct {
 	next    *batch // nil if nothing waits
 	orphans []cluster.NeedleKey
 	// copyLinks has those of loadCopyLinks, until they are committed.
-	copyLinks []metadata.CopyLink
+	copyLinks         []metadata.CopyLink
+	deferred          []deferredLinks
+	deferredLinkCount int
 	// savedCount of the orphans are at the start of the file.
 	savedCount int
 	// nextSync is closed once the other orphans are durable. It stays open if their write fails.
@@ -122,7 +125,7 @@ type Batcher struct {
 func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger *slog.Logger) *Batcher {
 	return &Batcher{
 		directory: directory, link: link, logger: logger, nextSync: make(chan struct{}), rollbackDetected: wakeup.NewSignal(),
-		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(),
+		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(), linksDeferred: wakeup.NewSignal(),
 		lowPriorityNeedles: semaphore.NewWeighted(maxLowPriorityNeedles),
 	}
 }
@@ -246,6 +249,7 @@ func (b *Batcher) Run(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	senders.Go(func() { b.sendBatches(ctx) })
+	senders.Go(func() { b.runDeferredLinks(ctx) })
 	if b.file != nil {
 		senders.Go(func() { b.mirrorOrphans(ctx) })
 		senders.Go(func() { b.commitLoadedLinks(ctx) })

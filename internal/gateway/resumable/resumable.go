@@ -303,15 +303,15 @@ func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reade
 	return id, chunks, err
 }
 
-// recordObject completes the upload with the idempotency record's object, once the directories have linked every chunk to
-// that. It deletes chunks, which end with ownLastChunk, and the recorded chain.
+// recordObject completes the upload with the idempotency record's object, once the check of its erasure covers every
+// chunk. It deletes chunks, which end with ownLastChunk, and the recorded chain.
 func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk string, chunks []objectid.ID) error {
 	for u.ObjectID == "" {
 		linked := u.State
 		later, err := u.listChunks(ctx, linked.LastChunk, ownLastChunk)
 		chunks, ownLastChunk = append(chunks, later...), linked.LastChunk
 		if err == nil {
-			err = u.objects.Deletion.CommitCopies(ctx, id.Needle, slices.Concat(chunks, u.listUnrecordedChunks(id))...)
+			err = u.objects.LinkChunks(ctx, id, slices.Concat(chunks, u.listUnrecordedChunks(id)))
 		}
 		if err == nil {
 			err = u.updateState(ctx, func(state *State) error {

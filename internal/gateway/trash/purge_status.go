@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -39,7 +40,7 @@ func (s *Service) CheckPurge(ctx context.Context, texts []string) ([]protocol.Ob
 	if err != nil {
 		return nil, err
 	}
-	if err = s.checkCopies(ctx, verified, links); err != nil {
+	if links, err = s.checkCopies(ctx, verified, links); err != nil {
 		return nil, err
 	}
 	return outcomes, s.checkUnacknowledged(withoutLinks(ctx), verified, links)
@@ -72,21 +73,21 @@ func (s *Service) checkObjects(ctx context.Context, verified []verifiedID, areCo
 }
 
 // checkCopies covers the chunks of resumable uploads, and the duplicates of repeated ones, of the objects that are erased so far.
-// It follows links transitively.
-func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (err error) {
+// It follows links transitively, and returns all of them.
+func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) (_ []metadata.CopyLink, err error) {
 	visited, owners := map[metadata.CopyLink]bool{}, newLinkedOwners(verified)
 	defer owners.propagatePending(verified)
 	for len(links) > 0 && err == nil {
 		if err = s.commitMarks(ctx); err != nil { // a timeout of a later pass must not prevent their purge
-			return err
+			return nil, err
 		}
 		if links, err = s.addIndirectLinks(ctx, verified, links, visited, owners); err != nil {
-			return err
+			return nil, err
 		}
 		links, err = s.checkLinks(ctx, verified, links)
 		links = slices.DeleteFunc(links, func(link metadata.CopyLink) bool { return visited[link] })
 	}
-	return err
+	return slices.Collect(maps.Keys(visited)), err
 }
 
 // checkLinks checks the copies that links name. It returns the links of those copies, as links of the verified objects.

@@ -50,10 +50,11 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 			chunkGroups[link.Object] = append(chunkGroups[link.Object], id.Needle)
 		}
 	}
+	markerGroups := listUnlinkedMarkerGroups(erased, links)
 	var groups []cluster.NeedleKey
 	for _, id := range erased {
 		groups = append(append(groups, getContentGroup(id.ID), newInUseLink(id.ID).Object), chunkGroups[id.Needle]...)
-		groups = append(groups, listPartGroups(id.ID)...)
+		groups = append(append(groups, listPartGroups(id.ID)...), markerGroups[id.Needle]...)
 	}
 	members, err := s.listGroupMembers(ctx, erased, groups)
 	if err != nil {
@@ -66,6 +67,9 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 		})
 		for _, group := range chunkGroups[owner.Needle] {
 			matches = append(matches, members[group]...)
+		}
+		for _, group := range markerGroups[owner.Needle] {
+			s.checkMarkers(owner, members[group])
 		}
 		for _, id := range matches {
 			candidates, owners = append(candidates, verifiedID{id, &protocol.ObjectOutcome{}}), append(owners, owner)

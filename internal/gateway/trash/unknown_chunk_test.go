@@ -20,7 +20,8 @@ func TestUnknownChunkKeepsAnObjectPendingUntilItsVolumeExpires(t *testing.T) {
 		id := objectid.ID{Needle: cluster.NeedleKey{Volume: 1}, MediaCode: 1}
 		owner := verifiedID{id, &protocol.ObjectOutcome{State: protocol.ObjectErased}}
 		id.IsManifest, id.ExpiresUnix = true, uint32(now.Add(remaining).Unix())
-		require.NoError(t, s.checkCopies(t.Context(), []verifiedID{owner}, []metadata.CopyLink{{Object: id.Needle, CopyID: id.FormatUnsigned()}}))
+		_, err := s.checkCopies(t.Context(), []verifiedID{owner}, []metadata.CopyLink{{Object: id.Needle, CopyID: id.FormatUnsigned()}})
+		require.NoError(t, err)
 		require.Equal(t, remaining > 0, owner.outcome.State == protocol.ObjectPending)
 	}
 }

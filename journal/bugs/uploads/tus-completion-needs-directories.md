@@ -1,13 +1,22 @@
-# A tus upload of several requests completes only while both directories have a majority
+# A tus upload of several requests completed only while both directories had a majority
 
-Status: open
+Status: fixed
 
-**Found by** a model comparing the promises of two releases. The last `PATCH` gets 503, and the client resumes once the directories answer.
+**Found by** a model comparing the promises of two releases. The last `PATCH` got 503, and the client resumed once the directories answered.
 
-**Cause.** The completion links its chunks to the object in both directories before it returns the ID. Without the links, `erasure-status` could say `erased` while a chunk has the bytes.
+**Cause.** The completion linked its chunks to the object in both directories before it returned the ID. Without the links, `erasure-status` could say `erased` while a chunk has the bytes.
 
-**Fix.** None; no fix was built. The links could follow the response if the check of an erasure stayed `pending` until they are committed, also after the gateway's crash.
+**Fix.** If the links fail, the gateway stores [an empty marker](../../../docs/design/upload-outcomes.md#a-tus-completion-without-a-directory), which needs no directory, and commits the links later.
+The record of unacknowledged needles already survives a crash, so the marker keeps the erasure `pending` with no new format.
 
-**Cost.** None.
+| rejected | reason |
+|---|---|
+| a queue in `data_dir`, as in cluster version 3 | The loss of that disk would give a false `erased`. |
+| a marker that expires with the chunks | Its expiry needs a volume of its own, and so a directory. |
+| a marker in a group of chunks | The directories never remove that record, so the erasure would stay `pending` for good. |
 
-**Test.** `TestTusUploadOfTwoRequestsCompletesWithoutADirectory`, expected to fail.
+**Cost.** Such a completion waits about 6 s for the directories first. If its gateway stops before they return, `erasure-status` of that object says `pending` until 21 days after the seal of the marker's volume; the bytes leave as usual.
+Objects above 16 MiB, and several uploads to one signed path, need the directories as before.
+
+**Test.** `TestTusUploadCompletesWithoutADirectory` and `TestErasureWaitsForTheLinksOfAMarkedObject`. On real processes, completions succeeded with all members of either site killed.
+The object of a gateway that kept running was then erased, and that of a killed one stayed `pending` while four nodes had its chunk.
