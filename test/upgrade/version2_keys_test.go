@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -23,6 +22,5 @@ func TestIdempotencyKeysSurviveADirectUpgradeFromVersion2(t *testing.T) {
 	expectedIDs := uploadWithKeys()
 	c.SwitchBuild(harness.ReleaseBuild, c.ListProcesses()...)
 	waitUntilCommitted(c, cluster.NewestVersion)
-	actualIDs := uploadWithKeys()
-	knownbug.ExpectFailure(t, "direct-upgrade-forgets-keys", func(t require.TestingT) { require.Equal(t, expectedIDs, actualIDs) })
+	require.Equal(t, expectedIDs, uploadWithKeys())
 }

@@ -44,6 +44,8 @@ type Coordinator struct {
 	startedAt, joinedAt time.Time
 	// usableAt is when minUploadNodeCount nodes had reported.
 	usableAt time.Time
+	// version2ReportedAt is the time of the last report with HasVersion2Keys.
+	version2ReportedAt time.Time
 	// layout is the committed one. offered is the latest from a node, which is newer after a rebuild or a rollback.
 	layout, offered *metadata.RegisterLayout
 	reports         map[string]report
@@ -93,6 +95,10 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 		latest.votingAt = time.Now()
 	}
 	c.reports[node.Name] = report{received, latest.votingAt}
+	if received.HasVersion2Keys {
+		c.version2ReportedAt = time.Now()
+	}
+	update.HasVersion2Keys = time.Since(c.version2ReportedAt) < reportTimeout
 	if update.Revision = c.layout.GetRevision(); update.Revision > received.Revision {
 		update.Layout = c.layout
 	}

@@ -2,6 +2,7 @@ package registerlayout
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,20 @@ func TestRefusedReportIsNotRecorded(t *testing.T) {
 	_, err = c.SyncLayout(received)
 	require.NoError(t, err)
 	require.Len(t, c.reports, 1)
+}
+
+func TestNodeThatMissedVersion2LearnsOfItsKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Coordinator{state: &replicated.State{}, reports: map[string]report{}, startedAt: time.Now()}
+		syncLayout := func(received protocol.RegisterReport) bool {
+			update, err := c.SyncLayout(received)
+			require.NoError(t, err)
+			return update.HasVersion2Keys
+		}
+		require.False(t, syncLayout(protocol.RegisterReport{Node: "new"}))
+		syncLayout(protocol.RegisterReport{Node: "upgraded", HasVersion2Keys: true})
+		require.True(t, syncLayout(protocol.RegisterReport{Node: "new"}))
+		time.Sleep(reportTimeout)
+		require.False(t, syncLayout(protocol.RegisterReport{Node: "new"}))
+	})
 }

@@ -67,6 +67,9 @@ func (p *Proposal) prepareIdempotencyRecord(ctx context.Context) (err error) {
 	if err = p.service.recordFirstUse(ctx, p.idempotency); err != nil {
 		return err
 	}
+	if err = p.service.importVersion2Key(ctx, p.idempotency); err != nil {
+		return err
+	}
 	if p.register, err = p.service.openRelayedRegister(ctx, p.idempotency.Name, p.idempotency.Lifetime); err != nil {
 		return err
 	}

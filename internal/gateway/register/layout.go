@@ -63,6 +63,9 @@ func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response p
 	if f.Table.GetLayout() == nil {
 		f.Table.layoutExpectedAt.Store(new(time.Now()))
 	}
+	if response.ClusterVersion == cluster.Version2 {
+		f.Table.recordVersion2()
+	}
 	if response.ClusterVersion >= cluster.OldestWritableVersion && !f.isEnabled.Swap(true) {
 		f.Table.layoutOutdated.Notify()
 	}
@@ -101,6 +104,9 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 		if err == nil && !hasUpdate {
 			startRevision, hasUpdate = update.Revision, true
 		}
+		if update.HasVersion2Keys {
+			t.version2NoticedAt.Store(new(time.Now()))
+		}
 		isDirectoryBehind = err == nil && update.Revision < report.Revision
 		if t.SetLayout(update.Layout); hasUpdate { // the directory must learn of a restart no later than of a transfer
 			t.RecordStartRevision(startRevision)
@@ -111,7 +117,9 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 
 // GetReport returns the fields of a report that describe the table.
 func (t *Table) GetReport() protocol.RegisterReport {
-	return protocol.RegisterReport{LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
+	return protocol.RegisterReport{
+		LogID: t.logID.Load(), IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision(), HasVersion2Keys: t.hasRunVersion2Recently(),
+	}
 }
 
 func (f *LayoutFollower) transferIfDue(ctx context.Context) {

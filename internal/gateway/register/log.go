@@ -176,7 +176,7 @@ func (t *Table) writeBatch() (*logBatch, error) {
 	if !isSnapshot {
 		return batch, l.writeRecords(append(header, records...))
 	}
-	snapshot := slices.Concat(header, uncheckedPositions)
+	snapshot := t.appendVersion2Time(slices.Concat(header, uncheckedPositions))
 	if layout := t.GetLayout(); layout != nil {
 		snapshot = appendLayout(snapshot, layout)
 	}

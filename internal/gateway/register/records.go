@@ -24,7 +24,7 @@ const (
 	kindTransferredEntry
 	_ // only in logs of cluster version 3
 	kindUncheckedPositions
-	_ // only in logs of cluster version 3
+	kindVersion2Time
 )
 
 var (
@@ -111,6 +111,8 @@ func (t *Table) loadRecordLocked(record entry) {
 		for index := range t.uncheckedUnix {
 			t.uncheckedUnix[index].Store(int64(getField(index)))
 		}
+	case kind == kindVersion2Time && len(value) == 8:
+		t.version2Unix.Store(int64(getField(0)))
 	case kind == kindLayout:
 		if layout := new(metadata.RegisterLayout); codec.DecodeRecord(value, layout) == nil && len(layout.Epochs) > 0 {
 			t.storePlacementLocked(layout)

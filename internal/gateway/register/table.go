@@ -77,6 +77,10 @@ type Table struct {
 	continuousSinceEpoch atomic.Uint64
 	// layoutExpectedAt is the time of the last heartbeat before the first layout, or nil.
 	layoutExpectedAt atomic.Pointer[time.Time]
+	// version2Unix is the table's last time under cluster version 2, or zero.
+	version2Unix atomic.Int64
+	// version2NoticedAt is the time of the last protocol.RegisterLayoutUpdate with HasVersion2Keys, or nil.
+	version2NoticedAt atomic.Pointer[time.Time]
 
 	mutex   sync.Mutex
 	entries map[protocol.RegisterKey]*entry

@@ -1,10 +1,12 @@
-# A direct upgrade from cluster version 2 forgets half of the idempotency keys
+# A direct upgrade from cluster version 2 forgot half of the idempotency keys
 
-Status: open
+Status: fixed
 
 - **Found by** a model reading the journal.
-- **Symptom:** a keyed upload from the last 75 minutes before the upgrade is repeated after it, and gets a second ID. No object is lost.
-- **Cause:** version 2 kept a key in its gateway's site. It is now [looked up only in its home site](../../decisions/system/old-versions.md).
-- **Rejected:** refusing unknown keys for their lifetime after the upgrade, which would stop every upload of the Go client for that long. The other fix, a second lookup in the other site, is the mechanism that version 4 deleted; it has not been rebuilt.
-- **Workaround:** upgrade through version 3, as [the manual](../../../docs/operate/upgrades.md#from-cluster-version-1-or-2) says.
-- **Test:** `TestIdempotencyKeysSurviveADirectUpgradeFromVersion2` is expected to fail.
+- **Symptom:** a keyed upload from the last 75 minutes before the upgrade was repeated after it, and got a second ID. No object was lost.
+- **Cause:** version 2 kept a key in its gateway's site. It was then [looked up only in its home site](../../decisions/system/old-versions.md).
+- **Fix:** a node logs the time of its last heartbeat under version 2. For the lifetime of a key after it, the node tells its directory, which tells the site's other nodes, also new ones.
+  Their gateways read each key in the other site first, and copy its value to an empty home register. No process of version 2 is left to change that value.
+- **Rejected:** refusing unknown keys for their lifetime after the upgrade, which would stop keyed uploads for that long. A second lookup after every start of a gateway, as in version 3, would also slow clusters that never ran version 2.
+- **Cost:** for those 75 minutes, a keyed upload needs the key's holders in both sites, and more round trips. Two messages have a new field.
+- **Test:** `TestIdempotencyKeysSurviveADirectUpgradeFromVersion2`, `TestVersion2IsRememberedAcrossRestartsForTheLifetimeOfAKey` and `TestNodeThatMissedVersion2LearnsOfItsKeys`.

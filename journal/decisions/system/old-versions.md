@@ -14,6 +14,6 @@ Below version 3 a directory creates, seals and removes nothing, and gateways hav
 the sites be upgraded in turn. A new directory starts at version 3, not 4, because it may be a rebuild beside a site that can still roll back.
 
 The proposer's side of epoch 0 is deleted. Its log records still load and are transferred, so signed paths and tus uploads survive. A key of version 2 was kept in
-its gateway's site, and is now looked up only in its home site: after a direct upgrade, about half of the last 75 minutes' keys are unknown. Going through version 3 avoids that.
+its gateway's site, so for 75 minutes after a direct upgrade, gateways [copy it to its home site](../../bugs/upgrades/direct-upgrade-forgets-keys.md) when it is used.
 
 The version checks in `directory/state` stay, since stored Raft logs replay through them.
