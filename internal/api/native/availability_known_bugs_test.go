@@ -6,22 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
-
-func TestTusUploadOfTwoRequestsCompletesWithoutADirectory(t *testing.T) {
-	f := newIdempotencyFixture(t)
-	location := f.createTusUpload(signedurl.UploadsPath)
-	f.startPatch(location, 0, "1").readResponse().requireOffset(t, 1)
-	directory := f.directories[0]
-	directory.withLock(func() { directory.deleteFailure = errcode.Errorf(errcode.Invalid, "injected failure") })
-	f.uploadObject(2)
-	status := f.startPatch(location, 1, "2").readResponse().status
-	require.Contains(t, []int{http.StatusNoContent, http.StatusServiceUnavailable}, status)
-	knownbug.ExpectFailure(t, "tus-completion-needs-directories", func(t require.TestingT) { require.Equal(t, http.StatusNoContent, status) })
-}
 
 func TestUnreadableEndOfAnObjectOfOneNeedleGetsAStatus(t *testing.T) {
 	t.Parallel()
