@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,9 @@ func TestIdempotencyKeysSurviveADirectUpgradeFromVersion2(t *testing.T) {
 		return ids
 	}
 	expectedIDs := uploadWithKeys()
+	for _, node := range c.ListNodes() {
+		c.StopProcess(node.Name, syscall.SIGTERM) // version 2 logs a key only after a second, or when it stops
+	}
 	c.SwitchBuild(harness.ReleaseBuild, c.ListProcesses()...)
 	waitUntilCommitted(c, cluster.NewestVersion)
 	require.Equal(t, expectedIDs, uploadWithKeys())
