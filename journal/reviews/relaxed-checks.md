@@ -63,7 +63,7 @@ No seed or timeout of a process test or of the simulator has changed, nor has th
 | The lifetime simulation did not assert `erase_deadline` after the loss of two racks. | Restored, and [the scheduler is fixed](../decisions/directory/full-site.md#the-missed-erase-deadline). The targets for backlog and stripes are missed in that period, and not asserted. |
 | `TestUnsentRepliesToPeersAreBounded` used a pool of its own. | `TestEachKindOfPeerReadIsChargedToABoundedPoolOfItsOwn` checks the gateway's, which had no metrics. |
 | The seeded bug `revoked-id-stays-in-slot` | **Open:** 39 seeds did not find it; its test permits 200. `TestUnknownOutcomeIsRefusedAndItsObjectDeletedOnceTheHoldersAnswer` passed with it too, and now fails. |
-| The CPU's model of retries | **Open.** `TestBacklogOfRetriesKeepsGoodputAndDrains` allows 20 s to drain, not 10. Five retries, with 1 s to drain, are tested only on the limiter, which no longer admits to the CPU. |
+| The CPU's model of retries | **Narrowed.** `TestBacklogOfRetriesKeepsGoodputAndDrains` allows 20 s to drain, not 10. The drain takes 19 s, in which 92 to 99% of the core serves requests, so only a refusal of more of them could halve it. The test now asserts that goodput until second 18. Five retries, with 1 s to drain, are tested only on the limiter, which no longer admits to the CPU. |
 | `TestRestoreNamesAGatewayWhoseDeleteLogWasRolledBack` | **The behaviour is gone,** with the checkpoints. A restore gives no such warning, so the operator has to know of the old disk. |
 | `TestRestartedGatewayRevokesItsExpiredObject` | **The behaviour is gone,** with the file of unsettled uploads. The repeat gets the expired ID, as the failure model now says. |
 | Rolling upgrades, registers and restart checks under version 2; a 404 from version 1 | **The support is gone.** Both rolling tests start from version 3, with the same assertions. Data and backups of versions 1 and 2 are still tested; keys of version 2 only in unit tests. |

@@ -18,7 +18,7 @@ func (f *fixture) failMarkerAppend() {
 	f.fakeWriter.failingAppend.Store(f.fakeWriter.appendCount.Load() + 2)
 }
 
-func TestTusUploadCompletesWithoutADirectory(t *testing.T) {
+func TestTusUploadOfTwoRequestsCompletesWithoutADirectory(t *testing.T) {
 	const chunkIndex, markerIndex = 0, 2
 	f := newIdempotencyFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)

@@ -154,7 +154,8 @@ func TestBacklogOfRetriesKeepsGoodputAndDrains(t *testing.T) {
 		m.retryCount = 3
 		require.Greater(t, m.offerLoad(3, 15*time.Second).goodput, 0.89)
 		require.Greater(t, m.offerLoad(0.7, 10*time.Second).goodput, 0.9)
-		m.offerLoad(0.7, 10*time.Second)
+		require.Greater(t, m.offerLoad(0.7, 8*time.Second).goodput, 0.95, "only the capacity may delay the drain")
+		m.offerLoad(0.7, 2*time.Second)
 		require.Zero(t, m.offerLoad(0.7, time.Second).refusalCount)
 	})
 }

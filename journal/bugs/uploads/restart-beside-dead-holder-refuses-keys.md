@@ -6,7 +6,23 @@ Status: open
 
 **Cause.** The restarted holder may have an old log, and the other live one may have missed a value. [Their "empty" proves nothing](../../decisions/gateway/register-restarts.md) until the third answers or is removed.
 
-**Fix.** None; no fix was built. The holders alone cannot tell an unused key from a forgotten one, so answering needs other evidence. Each needle names its register, and a substitution already builds an index of those names. It would have to cover the volumes of every gateway of both sites from the last 75 minutes, after each such restart.
+**Why the earlier answer cannot return.** A is the restarted holder, B the other live one, and C the dead one. Take any key K, and two executions:
+
+| harmful | harmless |
+|---|---|
+| A's `data_dir` is copied. A and C accept K, which B misses, and the client gets its ID. C dies, and A restarts from the copy before it has reported its position. | K is never used. C dies, and A restarts from its own disk at the time of that copy. |
+
+A, B and both directories have the same state in both. Accepting K gives a second object in the first, which breaks the promise that keys survive one old `data_dir`. Version 3 accepted K in both.
+Position reports only shorten the interval that A may lack, and K can be any key, so no key becomes safe.
+
+**Fix.** None was built. A fix needs a further witness of K:
+
+| witness | why it was not built |
+|---|---|
+| a report of A's position, committed before each acknowledgement | Every keyed upload would need a directory. |
+| the needles, each of which names its register | This would work. A substitution's index reads only sealed volumes, and one purged needle makes it incomplete. Here it would have to read the open volumes of every gateway of both sites, after each such restart, while a node is down. |
+
+The refusal is retryable and stores nothing. It ends when C returns or is removed, and the Go client replaces a refused key of its own.
 
 **Cost.** None.
 

@@ -18,5 +18,5 @@ The record of unacknowledged needles already survives a crash, so the marker kee
 **Cost.** Such a completion waits about 6 s for the directories first. If its gateway stops before they return, `erasure-status` of that object says `pending` until 21 days after the seal of the marker's volume; the bytes leave as usual.
 Objects above 16 MiB, and several uploads to one signed path, need the directories as before.
 
-**Test.** `TestTusUploadCompletesWithoutADirectory` and `TestErasureWaitsForTheLinksOfAMarkedObject`. On real processes, completions succeeded with all members of either site killed.
+**Test.** `TestTusUploadOfTwoRequestsCompletesWithoutADirectory` and `TestErasureWaitsForTheLinksOfAMarkedObject`. On real processes, completions succeeded with all members of either site killed.
 The object of a gateway that kept running was then erased, and that of a killed one stayed `pending` while four nodes had its chunk.

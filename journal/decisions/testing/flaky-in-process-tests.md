@@ -32,3 +32,17 @@ The members still read the kernel's boot clock, so a slow run could count as a p
 
 The cost is that no timer fires during a sync or a computation, which the simulator and the process tests still cover. The race detector needs one thread for such tests, so `.ci/race` splits the package over five processes.
 `TestBlockedLeaderEndsItsTerm` stays on real time, because a goroutine that waits for a mutex stops the virtual clock.
+
+## Five failures without a known cause
+
+CI once refused each of these tests. The journal has no output of those failures, and no attempt has repeated one: a reviewing model ran them without the race detector at a load average above 140, and another with it, at a similar load.
+
+| test | passes without and with the race detector | what depends on timing, from reading it |
+|---|---|---|
+| `TestJobCombinesShortAndCorruptSources` | 150, 120 | It counts the bytes from the other site exactly, while repairs and hedges run on real time. |
+| `TestDecodeAvoidsAndRepairsACorruptFragment` | 150, 120 | It waits for the repair of a fragment, which follows only if the decode has read that one. |
+| `TestConcurrentPlayersThatSeekSpillAndLeaveGetTheRightBytes` | 20, 10 | 16 players share limited memory, and no read may be refused. Its offsets have no seed. |
+| `TestRefusalsDuringALinkCutArePacedAndKeepTheirConnection` | 20, 10 | It must send refusals faster than the gateway answers them at once. |
+| `TestSlowDownloadsLeaveMemoryToOthersAndReadEachByteOnce` | 20, 10 | It counts disk reads exactly. Its slow clients now read distinct clips instead of a shared one. |
+
+The last column is a guess at each cause. Whether the last three tests were changed for their failures is not recorded.
