@@ -12,9 +12,10 @@ import (
 func newSubstitutionCoordinator(l *leader) *substitution.Coordinator {
 	return &substitution.Coordinator{
 		Member: l.generations, Link: l.sender.Link, FollowVersion: l.upgrades.FollowPeer, StartOperation: l.StartOperation,
-		VersionLimit:  cluster.Version(l.options.Config.MaxClusterVersion),
-		LostRegisters: substitution.NewLostRegisters(l.term, l.generations),
-		DescribeSite:  func() protocol.SiteStatus { return l.describeSite(protocol.SiteStatusRequest{}) },
+		VersionLimit:          cluster.Version(l.options.Config.MaxClusterVersion),
+		ListUnreadableVolumes: l.listUnreadableVolumes,
+		LostRegisters:         substitution.NewLostRegisters(l.term, l.generations),
+		DescribeSite:          func() protocol.SiteStatus { return l.describeSite(protocol.SiteStatusRequest{}) },
 	}
 }
 
@@ -53,4 +54,18 @@ func (l *leader) checkDeleteFence(request protocol.DeleteNeedlesRequest) error {
 		return nil
 	}
 	return l.CheckFence()
+}
+
+func (l *leader) listUnreadableVolumes(ctx context.Context) (ids []cluster.VolumeID, _ error) {
+	audit, err := l.auditor.RunAudit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = audit.VisitUnderReplicated(ctx, 0, func(volume protocol.UnderReplicatedVolume) bool {
+		if volume.LacksNeedles() {
+			ids = append(ids, volume.Volume)
+		}
+		return true
+	})
+	return ids, err
 }

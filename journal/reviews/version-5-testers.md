@@ -28,10 +28,10 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 | erasure | Seen: a chunk of a finished tus upload, and objects of uploads that got 409 or 422, were live after a load. [One cause](../bugs/uploads/substitution-keeps-duplicate.md) of the 422 is fixed. |
 | substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
 | substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. |
-| gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. Conditions on native uploads are ignored. |
+| gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. |
 | gateway | A restarted gateway that cannot sync its tenants waits up to 1.5 s in each read of `default`. Seen: direct reads were redirected five times in a row. |
 | fleet | `drain --rack --wait` after a rebuild sees only the nodes that have registered. |
-| clients | rclone copies up to 4.656 GiB in one request, which exceeds `max_object_size`. `--fallback-url` is ignored with `--cluster`. |
+| clients | rclone copies up to 4.656 GiB in one request, which exceeds `max_object_size`. |
 | clients | Seen: without retries, `aws s3 mv` of version 2.36.47 exits with 0 and moves nothing if the connection of a long copy closes. |
 
 Never staged: the ledger's share for each tenant, the background comparison of names, pruning of the name logs, full disks under the delete and name logs, torn sectors, and power loss during a substitution.

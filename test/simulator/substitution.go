@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -96,6 +97,8 @@ func (s *substitution) requestSubstitution(isCheck bool) {
 	request := protocol.SubstituteSiteRequest{Members: mapMachines(s.listSiteMembers(s.standby[0]), (*machine).getRPCAddress), IsCheck: isCheck}
 	s.waitForCondition("substitute-site succeeds", func() error {
 		_, err := s.admin.SubstituteSite(context.Background(), s.site, request)
+		// switchUnderLoad cuts most stores from the directory. The operator knows that they return, and overrides no other refusal.
+		request.IsForced = request.IsForced || !isCheck && err != nil && strings.Contains(err.Error(), "--force gives up: site "+s.site.GetPeer().String()+" cannot read all of")
 		return err
 	})
 }

@@ -35,7 +35,9 @@ type Coordinator struct {
 	// StartOperation serves protocol.StartOperation.
 	StartOperation func(context.Context, protocol.StartOperationRequest) (protocol.Operation, error)
 	DescribeSite   func() protocol.SiteStatus
-	LostRegisters  *LostRegisters
+	// ListUnreadableVolumes returns those of which a fresh audit finds a needle without a source in this site.
+	ListUnreadableVolumes func(context.Context) ([]cluster.VolumeID, error)
+	LostRegisters         *LostRegisters
 
 	// Each remaining field belongs to one step.
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -22,7 +23,9 @@ const (
 	maxMemberCount                        = 16
 	maxConcurrentPings                    = 256
 	maxNodeWarnings                       = 10
-	maxHeartbeatAge                       = 10 * time.Second
+	// auditTimeout and the checks of the standby fit into the admin API's timeout.
+	auditTimeout    = 15 * time.Second
+	maxHeartbeatAge = 10 * time.Second
 )
 
 // SubstituteSite serves protocol.SubstituteSite. A repetition succeeds without a change.
@@ -51,7 +54,7 @@ func (c *Coordinator) SubstituteSite(ctx context.Context, request protocol.Subst
 	case err != nil:
 		return report, errcode.Errorf(errcode.Conflict, "the standby for site %s is not ready: %v", site, err)
 	}
-	losses, err := c.listLosses()
+	losses, err := c.listLosses(ctx)
 	if err == nil && len(losses) > 0 && !request.IsForced {
 		err = errcode.Errorf(errcode.Conflict, "site %s lacks data that site %s may have, which --force gives up: %s", c.Directory.Site, site, strings.Join(losses, "; "))
 	}
@@ -86,7 +89,7 @@ func (c *Coordinator) isCurrentPeer(standby protocol.StandbyDescription) bool {
 
 // listLosses describes what a fence of the other site would make unavailable. It reads the volumes' committed records,
 // because a new leader has no resync status yet.
-func (c *Coordinator) listLosses() (losses []string, _ error) {
+func (c *Coordinator) listLosses(ctx context.Context) (losses []string, _ error) {
 	if problem := c.getTableProblem(); problem != "" {
 		losses = append(losses, "S3 names may be lost: "+problem)
 	}
@@ -97,8 +100,24 @@ func (c *Coordinator) listLosses() (losses []string, _ error) {
 	if absent != nil {
 		losses = append(losses, fmt.Sprintf("site %s has yet to copy volumes from site %s, such as %s, which are unreadable after the switch until the old disks are reused",
 			c.Directory.Site, c.PeerDirectory.Site, absent.Volume.ID))
+	} else if problem := c.getAuditProblem(ctx); problem != "" {
+		losses = append(losses, problem)
 	}
 	return losses, err
+}
+
+// getAuditProblem returns "" if this site's stores confirm every needle. A failed audit is no error, so that --force overrides it.
+func (c *Coordinator) getAuditProblem(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	switch unreadable, err := c.ListUnreadableVolumes(ctx); {
+	case err != nil:
+		return fmt.Sprintf("the audit of site %s is incomplete: %v", c.Directory.Site, err)
+	case len(unreadable) > 0:
+		return fmt.Sprintf("site %s cannot read all of %s, such as %s: bring their nodes back, or keep the disks of site %s for reuse",
+			c.Directory.Site, english.Plural(len(unreadable), "volume", ""), unreadable[0], c.PeerDirectory.Site)
+	}
+	return ""
 }
 
 // getTableProblem returns "" if this site's name table has every acknowledged write.
