@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -47,11 +48,16 @@ func isSelected(selection admin.Selection, node admin.Node) bool {
 
 // listNodes returns all nodes of a site.
 func (s *adminSession) listNodes(ctx context.Context, site cluster.Site) ([]admin.Node, error) {
+	status, err := s.getSiteStatus(ctx, site)
+	return status.Nodes, err
+}
+
+func (s *adminSession) getSiteStatus(ctx context.Context, site cluster.Site) (admin.Site, error) {
 	status, err := s.client.GetStatus(ctx)
 	if problem := status.Sites[site].Error; problem != "" {
 		err = fmt.Errorf("site %s: %s", site, problem)
 	}
-	return status.Sites[site].Nodes, err
+	return status.Sites[site], err
 }
 
 const diskFlagUsage = "select one disk of the node, by its `path` or ID"
@@ -75,6 +81,9 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 				return fmt.Sprintf("%s holds %d copies (%s)", selection, progress.ShardCount, admin.FormatBytes(progress.StoredBytes)), nil
 			case progress.awaitsInventory:
 				return fmt.Sprintf("%s has not reported its copies yet", selection), nil
+			case len(progress.unregisteredNodes) > 0:
+				return fmt.Sprintf("%s may include nodes that have not registered with the rebuilt directory (%s): start them, or drain its nodes by name",
+					selection, strings.Join(progress.unregisteredNodes, ", ")), nil
 			default:
 				return session.describePendingRegisters(ctx, site, selection)
 			}
@@ -89,6 +98,8 @@ type drainProgress struct {
 	isDraining bool
 	// awaitsInventory is set while Usage may lack shards.
 	awaitsInventory bool
+	// unregisteredNodes is set only for a rack. The directory does not know their racks.
+	unregisteredNodes []string
 }
 
 // awaitsInventory is false for a disk that is down, which may never report.
@@ -100,9 +111,9 @@ func awaitsInventory(node admin.Node, disks ...admin.Disk) bool {
 
 func (s *adminSession) getDrainProgress(ctx context.Context, site cluster.Site, selection admin.Selection) (progress drainProgress, _ error) {
 	if selection.Rack != "" {
-		nodes, err := s.listNodes(ctx, site)
-		nodes = slices.DeleteFunc(nodes, func(node admin.Node) bool { return !isSelected(selection, node) })
-		progress.isDraining = len(nodes) > 0
+		status, err := s.getSiteStatus(ctx, site)
+		nodes := slices.DeleteFunc(status.Nodes, func(node admin.Node) bool { return !isSelected(selection, node) })
+		progress.isDraining, progress.unregisteredNodes = len(nodes) > 0, status.UnregisteredNodes
 		for _, node := range nodes {
 			progress.ShardCount += node.ShardCount
 			progress.StoredBytes += node.StoredBytes
@@ -113,11 +124,11 @@ func (s *adminSession) getDrainProgress(ctx context.Context, site cluster.Site, 
 	}
 	node, err := s.client.GetNode(ctx, site, selection.Name)
 	if err != nil || selection.Disk == "" {
-		return drainProgress{node.Usage, node.Draining, awaitsInventory(node, node.Disks...)}, err
+		return drainProgress{Usage: node.Usage, isDraining: node.Draining, awaitsInventory: awaitsInventory(node, node.Disks...)}, err
 	}
 	for _, disk := range node.Disks {
 		if disk.ID == selection.Disk || !disk.Missing && filepath.Clean(disk.Path) == filepath.Clean(selection.Disk) {
-			return drainProgress{disk.Usage, disk.Draining, awaitsInventory(node, disk)}, nil
+			return drainProgress{Usage: disk.Usage, isDraining: disk.Draining, awaitsInventory: awaitsInventory(node, disk)}, nil
 		}
 	}
 	return progress, fmt.Errorf("%s is not reported", selection)

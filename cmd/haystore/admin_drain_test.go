@@ -40,3 +40,22 @@ func TestDrainSucceedsOnlyOnceDrainingNodesHaveReportedNoShard(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, statusCount, 3)
 }
+
+func TestDrainOfARackWaitsForNodesThatARebuiltDirectoryLacks(t *testing.T) {
+	f := startClientFixture(t)
+	var statusCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var status admin.Status
+		site := &status.Sites[0]
+		site.Nodes = []admin.Node{{Name: "drained", Rack: "rack", Draining: true}}
+		if strings.HasSuffix(r.URL.Path, "/status") && statusCount.Add(1) > 2 {
+			site.Nodes = append(site.Nodes, admin.Node{Name: "late", Rack: "rack"})
+		} else {
+			site.UnregisteredNodes = []string{"late"}
+		}
+		_ = json.NewEncoder(w).Encode(status)
+	}))
+	defer server.Close()
+	_, _, err := f.runCommand("", "admin", "drain", "--rack", "rack", "--wait", "--only-site", "a", "--url", server.URL)
+	require.ErrorContains(t, err, "its directory was rebuilt")
+}
