@@ -34,3 +34,19 @@ func TestDefaultTenantsSettingsAreUnknownBeforeTheFirstSync(t *testing.T) {
 		require.NoError(t, f.AwaitFirstSync())
 	})
 }
+
+func TestReadsStopWaitingForTheFirstSyncAfterATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		require.ErrorIs(t, f.AwaitFirstSync(), ErrNoLease)
+		start := time.Now()
+		require.ErrorIs(t, f.AwaitFirstSync(), ErrNoLease)
+		require.Zero(t, time.Since(start))
+
+		time.Sleep(time.Minute)
+		f.own.records.Store(newRecords(0))
+		require.ErrorIs(t, f.AwaitFirstSync(), ErrNoLease)
+		time.Sleep(syncInterval)
+		require.NoError(t, f.AwaitFirstSync(), "a read that does not wait still requests a sync")
+	})
+}

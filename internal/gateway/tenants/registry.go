@@ -62,7 +62,9 @@ type Registry struct {
 	isPolling       atomic.Bool
 	isSyncRequested atomic.Bool
 	// predatesTenants is set while heartbeats have a cluster version without tenants.
-	predatesTenants        atomic.Bool
+	predatesTenants atomic.Bool
+	// hasFirstSyncFailed is set once a wait of AwaitFirstSync has ended without a lease.
+	hasFirstSyncFailed     atomic.Bool
 	syncSignal, saveSignal wakeup.Signal
 	// mergeMutex orders the changes of records and keys, and fileMutex the writes of the file.
 	mergeMutex, fileMutex sync.Mutex
@@ -156,12 +158,24 @@ func (r *Registry) mergeRecords(records metadata.TenancyRecords) (isChanged bool
 	return true
 }
 
-// AwaitFirstSync returns ErrNoLease if the default tenant's settings are still unknown after waitTimeout.
-func (r *Registry) AwaitFirstSync() (err error) {
-	if r.leaseEnd.Load() == nil && !r.predatesTenants.Load() {
-		_, err = r.lookUp(func() bool { return true })
+// AwaitFirstSync returns ErrNoLease if the default tenant's settings are still unknown after waitTimeout. After
+// that failure it no longer waits, so that an outage of the directories does not delay every read.
+func (r *Registry) AwaitFirstSync() error {
+	if r.leaseEnd.Load() != nil || r.predatesTenants.Load() {
+		return nil
 	}
+	if r.hasFirstSyncFailed.Load() {
+		r.requestSync()
+		return ErrNoLease
+	}
+	_, err := r.lookUp(func() bool { return true })
+	r.hasFirstSyncFailed.Store(err != nil)
 	return err
+}
+
+func (r *Registry) requestSync() {
+	r.isSyncRequested.Store(true)
+	r.syncSignal.Notify()
 }
 
 func (r *Registry) hasLease() bool {
@@ -175,8 +189,7 @@ func (r *Registry) lookUp(find func() (isFound bool)) (isFound bool, _ error) {
 		return true, nil
 	}
 	result := r.nextSync.Load()
-	r.isSyncRequested.Store(true)
-	r.syncSignal.Notify()
+	r.requestSync()
 	select {
 	case <-result.done:
 		if result.err == nil && r.hasLease() {

@@ -5,5 +5,5 @@ Status: fixed
 - **Found by:** a model testing tenants and access, from the code. A new gateway sent `gateway.max_age` although the tenant had a shorter lifetime.
 - **Cause:** the default tenant needs no lease, so an unknown setting counted as unset.
 - **Fix:** such a read requests the first sync and waits for it. If that fails, the response has `max-age=0`.
-- **Cost:** a read before the first sync waits up to 1.5 s.
+- **Cost:** the first reads wait up to 1.5 s, and [later ones do not](reads-wait-for-first-sync.md).
 - **Test:** `TestFirstReadHasTheMaxAgeOfTheDefaultTenant`, `TestDefaultTenantsSettingsAreUnknownBeforeTheFirstSync`.
