@@ -1,7 +1,9 @@
 package directory_test
 
 import (
+	"bytes"
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -53,6 +55,31 @@ func TestReportedAttemptIsLinkedAndDiscardedUnlessItMayBeAcknowledged(t *testing
 			require.Equal(t, []uint32{2}, asked.listDeletedAttempts(earlier.ID))
 			require.Equal(t, []cluster.VolumeID{earlier.ID}, mustCall(asked, protocol.ListConcurrentVolumes, successor.ID).Volumes)
 		}
+	})
+}
+
+// rollbackErrorCounter is a log's destination. It counts the lines that report a rollback of a writer's memory.
+type rollbackErrorCounter struct{ atomic.Int32 }
+
+func (c *rollbackErrorCounter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("resumed from a snapshot")) {
+		c.Add(1)
+	}
+	return len(line), nil
+}
+
+func TestCountThatOvertakesATombstoneIsNotLoggedAsARollback(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, peer := startUpgradedCluster(t, 1)
+		earlier, successor := site.nodes[0].openVolume(3, 3, 3, 3), site.nodes[0].openVolume(3, 3, 3, 3)
+		counts := []metadata.DurableCount{{Volume: earlier.ID, Salt: earlier.Salt, NeedleCount: 1}}
+		attempts := []protocol.LosingAttempt{newLosingAttempt(earlier, successor, 0, 0)}
+		for _, asked := range []*testSite{peer, site} {
+			mustCall(asked, protocol.ReportDurableCounts, counts)
+			require.Equal(t, []protocol.AttemptOutcome{protocol.AttemptKept}, mustCall(asked, protocol.DiscardAttempts, attempts))
+		}
+		require.Zero(t, peer.rollbackErrors.Load())
+		require.EqualValues(t, 1, site.rollbackErrors.Load())
 	})
 }
 

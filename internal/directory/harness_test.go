@@ -65,6 +65,7 @@ type testSite struct {
 	// relayAddresses reach the members from the other site.
 	addresses, relayAddresses []string
 	client                    *rpc.DirectoryClient
+	rollbackErrors            rollbackErrorCounter
 }
 
 type testMember struct {
@@ -176,7 +177,8 @@ func (s *testSite) bootstrapDirectory() {
 	for index, member := range s.members {
 		member.options = directory.Options{
 			Config: config, FileSystem: vfs.OS{}, DataDirectory: s.t.TempDir(), Name: config.MemberNames[index], Clock: virtualClock,
-			Endpoint: cluster.Endpoint{Site: s.site, Address: s.addresses[index]}, Members: s.addresses, Logger: slog.New(slog.DiscardHandler),
+			Endpoint: cluster.Endpoint{Site: s.site, Address: s.addresses[index]}, Members: s.addresses,
+			Logger: slog.New(slog.NewTextHandler(&s.rollbackErrors, &slog.HandlerOptions{Level: slog.LevelError})),
 		}
 		require.NoError(s.t, directory.Bootstrap(member.options))
 		s.startMember(member)

@@ -93,7 +93,10 @@ func (d *Discarder) discardInVolume(ctx context.Context, id cluster.VolumeID, re
 	for _, index := range indexes {
 		attempt := request[index].Attempt
 		if outcomes[index] = max(outcomes[index], checked[attempt]); outcomes[index] == protocol.AttemptKept {
-			d.Logger.Error("a needle that may be acknowledged is kept; its writer has resumed from a snapshot of its memory", "needle", attempt.Key, "node", record.Volume.Volume.WriterNode)
+			// In the other site the writer's count can overtake its tombstone, because pushes are concurrent.
+			if checked[attempt] == protocol.AttemptKept || id.GetIncarnation().GetSite() == d.State.GetMeta().Incarnation.GetSite() {
+				d.Logger.Error("a needle that may be acknowledged is kept; its writer has resumed from a snapshot of its memory", "needle", attempt.Key, "node", record.Volume.Volume.WriterNode)
+			}
 		} else if outcomes[index] == protocol.AttemptDiscarded && record.NeedsTombstone(request[index]) {
 			needles = append(needles, attempt.Key, attempt.Key.GetDiscardMark())
 		} else if record.IsAbsent {
