@@ -85,6 +85,11 @@ func (a *API) classifyError(op gateway.Operation, err error) *apiError {
 	switch common.Code {
 	case "overloaded", "throttled":
 		status, code = common.Status, codeSlowDown
+	case "link_down":
+		// The table's groups also withhold a confirmation while the link is up, as when no gateway can write its name log.
+		if _, isPending := errors.AsType[*names.PendingWriteError](err); isPending {
+			return newError(status, code, `the name table cannot make the change durable in both sites; see "haystore status"`)
+		}
 	case "forbidden":
 		status, code = common.Status, "AccessDenied"
 	case "quota_exceeded":
