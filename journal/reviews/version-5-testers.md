@@ -29,8 +29,9 @@ Three models tested `45d35b1d`, and eight others the fixes. Their finds are unde
 | substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
 | substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. |
 | gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. |
-| gateway | A restarted gateway that cannot sync its tenants waits up to 1.5 s in each read of `default`. Seen: direct reads were redirected five times in a row. |
-| fleet | `drain --rack --wait` after a rebuild sees only the nodes that have registered. |
+| gateway | Seen: direct reads were redirected five times in a row. |
+| erasure | `parseCopyIDs` is quadratic in a content group, which each failed PUT of the same content extends. |
+| fleet | `drain --rack --wait` waits for unregistered nodes; `safe-to-restart --rack` after a rebuild was not staged. |
 | clients | rclone copies up to 4.656 GiB in one request, which exceeds `max_object_size`. |
 | clients | Seen: without retries, `aws s3 mv` of version 2.36.47 exits with 0 and moves nothing if the connection of a long copy closes. |
 

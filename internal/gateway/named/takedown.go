@@ -95,7 +95,7 @@ func (t Trash) takeDownContent(ctx context.Context, outcome *protocol.ObjectOutc
 	for _, id := range object.IDs {
 		ids = append(ids, id.String())
 	}
-	parts, err := t.Service.TakeDownObjects(ctx, ids)
+	parts, err := t.TakeDownBoundObjects(ctx, ids)
 	if err != nil {
 		return nil, err
 	}

@@ -45,8 +45,8 @@ func inheritCopies(copies []objectid.ID, source, target cluster.NeedleKey) (inhe
 }
 
 // listLinkedCopies returns the linked copies of ids, such as the original of a recovered object. It
-// asks only this site's directory. After an error it returns part of them.
-func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID) (linked []objectid.ID, err error) {
+// asks only this site's directory. After an error it returns part of them. areBound means that a name has ids.
+func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID, areBound bool) (linked []objectid.ID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
 	sequencesByVolume := map[cluster.VolumeID][]uint32{}
@@ -63,6 +63,11 @@ func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID) (linke
 			if err != nil {
 				return err
 			}
+			if !areBound {
+				if located.CopyLinks, err = s.omitUnprovenRepeatLinks(ctx, ids, located.CopyLinks); err != nil {
+					return err
+				}
+			}
 			copies, err := parseCopyIDs(located.CopyLinks)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -74,4 +79,37 @@ func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID) (linke
 	}
 	err = calls.Wait()
 	return slices.DeleteFunc(linked, func(id objectid.ID) bool { return id.Needle.Volume == metadata.ChunkGroupVolume }), err
+}
+
+// omitUnprovenRepeatLinks drops the links to named objects from those named ids whose writes have no known outcome. The
+// table commits such a link before the write, so the key may still have the linked object.
+func (s *Service) omitUnprovenRepeatLinks(ctx context.Context, ids []verifiedID, links []metadata.CopyLink) ([]metadata.CopyLink, error) {
+	isRepeatLink := func(link metadata.CopyLink) bool {
+		copied, err := objectid.Parse(link.CopyID)
+		return err == nil && copied.IsNamed()
+	}
+	hasRepeatLink := map[cluster.NeedleKey]bool{}
+	for _, link := range links {
+		hasRepeatLink[link.Object] = hasRepeatLink[link.Object] || isRepeatLink(link)
+	}
+	var groups []cluster.NeedleKey
+	needlesByID := map[string]cluster.NeedleKey{}
+	for _, id := range ids {
+		if id.IsNamed() && hasRepeatLink[id.Needle] {
+			groups, needlesByID[id.FormatUnsigned()] = append(groups, getContentGroup(id.ID)), id.Needle
+		}
+	}
+	isUnacknowledged := map[cluster.NeedleKey]bool{}
+	for batch := range slices.Chunk(groups, protocol.MaxOutcomeBatch) {
+		members, err := callDirectory(ctx, s.Directory, protocol.ListGroupLinks, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range members {
+			if key, isRequested := needlesByID[member.CopyID]; isRequested {
+				isUnacknowledged[key] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(links, func(link metadata.CopyLink) bool { return isUnacknowledged[link.Object] && isRepeatLink(link) }), nil
 }

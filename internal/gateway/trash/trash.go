@@ -73,12 +73,21 @@ func (s *Service) verifyIDs(ctx context.Context, texts []string, unverifiedState
 
 // TakeDownObjects deletes objects in this site whatever the state of the other, and bars their recovery.
 func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
+	return s.takeDownIDs(ctx, texts, false)
+}
+
+// TakeDownBoundObjects is TakeDownObjects for the IDs of a name.
+func (s *Service) TakeDownBoundObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
+	return s.takeDownIDs(ctx, texts, true)
+}
+
+func (s *Service) takeDownIDs(ctx context.Context, texts []string, areBound bool) ([]protocol.ObjectOutcome, error) {
 	outcomes, verified, err := s.verifyIDs(ctx, texts, protocol.ObjectPending)
 	if len(verified) == 0 {
 		return outcomes, err
 	}
 	var ids []objectid.ID
-	copies, copiesErr := s.listLinkedCopies(ctx, verified) // a failure must not keep the objects readable
+	copies, copiesErr := s.listLinkedCopies(ctx, verified, areBound) // a failure must not keep the objects readable
 	for _, id := range verified {
 		ids = append(ids, id.ID)
 	}

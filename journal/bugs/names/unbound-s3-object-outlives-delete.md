@@ -9,6 +9,7 @@ Status: narrowed
 **Cause.** The gateway kept the object after any unknown outcome, and never asked again.
 
 **Fix.** The gateway commits a refusal under the write's ID, which returns the receipt if there is one, and discards the object unless the write had succeeded. That queue is in a file, so it outlasts a restart. The object still stays if the gateway dies during the request, or if a rollback has lost the receipts. `erasure-status` of equal content reports it.
+In two runs with rollbacks and rebuilds of a directory under load, all 15 objects without a key were of PUTs that got 503 during the fault. They make a tenant's usage exceed its listing.
 
 **What failed.** Repeating the write itself would have let it replace a newer object minutes later. A design that stores the write's ID in the needle, and lets the directory cancel it, was dropped because it can discard acknowledged objects:
 
