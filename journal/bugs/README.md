@@ -10,9 +10,7 @@ Models found, fixed and checked all of these.
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
-- [A direct upgrade from cluster version 2 forgets half of the idempotency keys](upgrades/direct-upgrade-forgets-keys.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
-- [A tus upload of several requests completes only while both directories have a majority](uploads/tus-completion-needs-directories.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503](transport/window-exceeds-slow-link.md)
@@ -23,6 +21,7 @@ Models found, fixed and checked all of these.
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
+- [A takedown of an S3 object without a key bars the recovery of the key's object](deletes/takedown-of-unbound-object-bars-recovery.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
 - [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
@@ -70,6 +69,7 @@ Models found, fixed and checked all of these.
 - [A revocation that only one site has exits with 0](access/partial-revocation-exits-zero.md)
 - [At the quota, a key that can only upload learns the size of an S3 object](access/quota-error-reveals-object-size.md)
 - [A quota refuses writes that do not raise the usage](access/quota-refuses-smaller-overwrite.md)
+- [Each read takes 3 s at a restarted gateway that reaches no directory](access/reads-wait-for-first-sync.md)
 - [A recount counts deleted objects, and says that it is accurate](access/recount-counts-deleted-objects.md)
 - [A recount never ends while a client makes tus uploads](access/recount-never-ends-under-tus-uploads.md)
 - [`recover --deleted-by` recovers another tenant's deletes](access/recover-selects-other-tenant.md)
@@ -142,6 +142,7 @@ Models found, fixed and checked all of these.
 - [After an election, the audit passes with both replicas on one machine](directory/election-hides-shared-machine.md)
 - [A new leader takes flash disks for hard disks](directory/election-moves-images-off-flash.md)
 - [`status` gave no warning about the name table if the leader's own table was empty](directory/empty-table-hides-warnings.md)
+- [A directory logs "resumed from a snapshot of its memory" without a snapshot](directory/false-report-of-memory-rollback.md)
 - [Before cluster version 4 is committed, `drain --force` is not forced](directory/forced-drain-is-unforced-before-commit.md)
 - [`drain --force` never moves the fragment of a degraded stripe](directory/forced-drain-waits-for-degraded-stripes.md)
 - [The manual promised a restart without confirmation for a minute, but a witness covers only 40 s](directory/member-witness-expires-early.md)
@@ -188,6 +189,7 @@ Models found, fixed and checked all of these.
 - [rclone could not overwrite a restored key whose object was gone](names/restored-key-cannot-be-repaired-by-rclone.md)
 - [A multipart completion acknowledged a deleted part](names/restored-upload-completes-with-deleted-part.md)
 - [After a rollback to cluster version 4's release, deleted S3 objects stayed on the disks](names/rollback-blocks-s3-garbage.md)
+- [S3 says that the other site is unreachable while no gateway can write its name log](names/s3-blames-link-for-full-logs.md)
 - [DeleteBucket never answered beside concurrent writes](names/s3-bucket-delete-never-returns.md)
 - [An interrupted DeleteBucket left parts that nobody could delete](names/s3-bucket-delete-orphans-parts.md)
 - [A stored Cache-Control let caches serve a deleted S3 object for a year](names/s3-cache-control-outlasts-delete.md)
@@ -208,10 +210,13 @@ Models found, fixed and checked all of these.
 - [`drain --wait` reports "holds no copies" when the directory is rebuilt](operations/drain-wait-succeeds-at-directory-rebuild.md)
 - [The drill passed a standby whose `directory.max_cluster_version` was too low](operations/drill-ignores-standby-version-limit.md)
 - [Starting a standby with a used generation stopped the live site's directory for good](operations/new-standby-replaces-live-substitute.md)
+- [`drain --rack --wait` reports "holds no copies" before all of the rack's nodes have registered](operations/rack-drain-misses-unregistered-node.md)
 - [A substitute whose directory was rebuilt quickly refused deletes](operations/rebuilt-substitute-stays-standby.md)
 - [A substitution with a used generation succeeded without a fence](operations/reissued-generation-skips-fence.md)
 - [`admin restart --all` waits without end in a site with uneven racks](operations/restart-waits-forever-for-uneven-racks.md)
+- [`substitute-site` fenced the only readable copy without `--force` if the survivor's holders were dead](operations/substitution-ignores-dead-holders.md)
 - [`directory backup --from-disk` exited with 0 although the log had lost its end](restore/backup-ignores-truncated-log.md)
+- [After a substitution, a backup could list the replaced site's nodes](restore/backup-lists-replaced-site.md)
 - [`directory backup --from-disk` omitted all names without a warning](restore/disk-backup-silently-omits-names.md)
 - [A backup that lacked names passed `verify` and `restore`](restore/incomplete-backup-passes-verify.md)
 - [An earlier release's `directory backup` replaced a backup by one without names, tenants and keys](restore/old-backup-command-omits-names.md)
@@ -243,12 +248,14 @@ Models found, fixed and checked all of these.
 - [An outage of 55 s opened a gap that needed an operator](time/short-outage-opens-time-gap.md)
 - [A used signed path took a second object after a time gap and a substitution](time/substitution-after-time-gap-reuses-signed-path.md)
 - [A gateway with a wrong clock gave its objects a wrong upload time for good](time/wrong-clock-stores-wrong-upload-time.md)
+- [A direct upgrade from cluster version 2 forgot half of the idempotency keys](upgrades/direct-upgrade-forgets-keys.md)
 - [A gateway of an older build stayed ready after the commit, and denied S3 keys](upgrades/old-gateway-stays-ready-after-commit.md)
 - [With frozen disks, an upload was refused after up to 34 s instead of 30](uploads/frozen-disks-delay-refusal.md)
 - [A tus completion with an unknown outcome kept its chunks](uploads/interrupted-tus-completion-keeps-chunks.md)
 - [The keyed repeat of a large upload timed out, and that of a deleted object was compared by a weak hash](uploads/large-keyed-repeat-times-out.md)
 - [One tenant's refused conditional PUTs stopped every upload at a gateway that reported ready](uploads/refused-puts-block-uploads.md)
 - [A substitute's live tus uploads got 404 from the survivor and from the replaced site](uploads/survivor-asks-replaced-registers.md)
+- [A tus upload of several requests completed only while both directories had a majority](uploads/tus-completion-needs-directories.md)
 - [A keyed or signed upload's duplicate outlasted the delete of an unreported winner](uploads/unreported-winner-keeps-duplicate.md)
 - [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
 - [One damaged header could hide the intact needles of a file without a superblock](store/damaged-header-decides-salt.md)
