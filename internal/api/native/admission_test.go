@@ -136,6 +136,7 @@ func TestRequestsBeyondTheRateOfTheirTokenGet429(t *testing.T) {
 func TestUploadsStopWaitingAtALinkCut(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{cutsLink: true, configure: func(config *gateway.Config) { config.MaxQueueDelay = units.Duration(time.Hour) }})
+	f.waitForLinkProbes()
 	const clipHeader = "Expect: 100-continue\r\nContent-Length: 4000000"
 	f.fakeWriter.clipQueueDelay.Store(int64(time.Hour))
 	require.Equal(t, http.StatusContinue, f.dialGateway().beginUpload(clipHeader).readResponse().status)

@@ -74,6 +74,7 @@ type fakeStore struct {
 	node                cluster.Node
 	stop                func()
 	pause               gate
+	pingCount           atomic.Int64
 
 	records            sync.Map // of cluster.NeedleKey to []byte
 	tombstones, badSet needleSet
@@ -142,6 +143,7 @@ func (s *fakeStore) flipByte(key cluster.NeedleKey, offset int) {
 func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 	rpc.Handle(server, protocol.CheckLease, func(context.Context, cluster.NeedleKey) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	rpc.Handle(server, protocol.Ping, func(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
+		s.pingCount.Add(1)
 		return protocol.Empty{}, s.pause.waitUntilOpen(ctx)
 	})
 	rpc.HandleRead(server, protocol.ReadNeedle, func(ctx context.Context, request protocol.ReadRequest) (buffer.Ref, bool, error) {

@@ -116,9 +116,11 @@ func TestCompletionHoldsNoReadMemoryWhileItWaitsForAppends(t *testing.T) {
 
 func TestLinkOutageEndsTheRegisterCallsOfAPatch(t *testing.T) {
 	f := newIdempotencyFixture(t)
+	location := f.createTusUpload(signedurl.UploadsPath)
 	f.cutsLink = true
 	f.restartWithOptions(nil)
-	last := f.beginPatch(f.createTusUpload(signedurl.UploadsPath), 0, 2, "").sendText("1")
+	f.waitForLinkProbes()
+	last := f.beginPatch(location, 0, 2, "").sendText("1")
 	waittest.WaitUntil(t, "the request has opened the upload", func() bool { return f.getUsed("spool") > 0 })
 	f.setRegisterFault(func(protocol.RegisterRequest, func() error) error {
 		f.remoteStore.pause.setClosed(true)

@@ -248,10 +248,17 @@ func TestSlowClientsTimeOut(t *testing.T) {
 	require.Zero(t, f.fakeWriter.appendCount.Load())
 }
 
+// waitForLinkProbes waits until the prober has its connection. A handshake that outlasts the first polls causes an outage.
+func (f *fixture) waitForLinkProbes() {
+	initialCount := f.remoteStore.pingCount.Load()
+	waittest.WaitUntil(f.t, "the other site answers probes", func() bool { return f.CheckLink() == nil && f.remoteStore.pingCount.Load() >= initialCount+2 })
+}
+
 // Promise P4.
 func TestLinkOutageRefusesChangesAndKeepsReads(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{cutsLink: true})
+	f.waitForLinkProbes()
 	stored := f.uploadObject(1000)
 	inProgress := f.dialGateway().beginUpload("Content-Length: 1000").sendText("12345")
 	betweenChunks := f.dialGateway().beginUpload("Transfer-Encoding: chunked").sendText("1\r\na")
