@@ -238,6 +238,7 @@ Models found, fixed and checked all of these.
 - [The README's test command failed where `/dev/shm` is large](testing/disk-check-test-renames-across-file-systems.md)
 - [No test of durability in CI met a real sync](testing/fault-tests-meet-no-real-sync.md)
 - [`TestIdleConnectionYieldsItsSlot` failed on a busy machine](testing/idle-connection-test-outlasts-deadline.md)
+- [Tests of a link cut began before the gateway's prober had connected](testing/link-tests-race-the-first-handshake.md)
 - [Tests on clusters began before the name table had started](testing/tests-start-before-the-name-table.md)
 - [After all wall clocks stepped forward, uploads were dated by the elapsed time](time/clock-step-backdates-uploads.md)
 - [Each restart of a site's directory during a cut lost up to 2 s of elapsed time](time/directory-restarts-delay-elapsed-time.md)

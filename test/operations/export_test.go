@@ -13,7 +13,7 @@ import (
 
 func TestPartitionsOfAnExportHaveExactlyTheLiveObjects(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{})
-	shell, outputDirectory := c.GetShell(), t.TempDir()
+	shell, outputDirectory := c.GetShell(), c.GetFilePath("export")
 	c.PopulateCluster(24)
 	for _, partition := range []string{"1/2", "2/2"} {
 		shell.RunCommand("admin", "export", outputDirectory, "--partition", partition)
