@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/mipic/haystore/internal/format/codec"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/state"
 )
 
 // The name logs keep the writes that an operator has given up. Later requests have not seen those, so a replay of them
@@ -14,7 +16,9 @@ import (
 
 const problemAcceptedLoss = "a loss of names was accepted after the backup, and the writes that it gave up cannot be told from the others"
 
-// acceptedLoss is a logged tombstone of protocol.LossAcceptanceKey.
+var acceptanceDigest = state.GetKeyDigest(protocol.TableRow{Key: []byte(protocol.LossAcceptanceKey)})
+
+// acceptedLoss is a tombstone of protocol.LossAcceptanceKey. That of a backup has only its version.
 type acceptedLoss struct {
 	protocol.LossAcceptance
 	version uint64
@@ -40,6 +44,8 @@ func (f *lossFilter) addBackupRows(rows []protocol.TableRow) {
 	for _, row := range rows {
 		if f.backupEndVersion = max(f.backupEndVersion, row.Version); string(row.Key) == protocol.RestoredVersionKey {
 			f.backupStartVersion = row.Version
+		} else if bytes.Equal(row.KeyDigest, acceptanceDigest) { // its gateways may be gone; a logged one replaces it
+			f.addLoss(&acceptedLoss{version: row.Version})
 		}
 	}
 }
@@ -55,12 +61,16 @@ func (f *lossFilter) addLoggedRows(rows []protocol.TableRow) error {
 				return err
 			}
 		}
-		if f.lossByVersion == nil {
-			f.lossByVersion = map[uint64]*acceptedLoss{}
-		}
-		f.lossByVersion[row.Version] = loss
+		f.addLoss(loss)
 	}
 	return nil
+}
+
+func (f *lossFilter) addLoss(loss *acceptedLoss) {
+	if f.lossByVersion == nil {
+		f.lossByVersion = map[uint64]*acceptedLoss{}
+	}
+	f.lossByVersion[loss.version] = loss
 }
 
 // resolveLosses follows a pass over all rows, and reports whether omitAbandonedRows may omit any from now on.

@@ -139,3 +139,25 @@ func TestLossFilterKeepsTheWritesBetweenConcurrentAcceptances(t *testing.T) {
 	require.Equal(t, []protocol.TableRow{{Version: 10}, {Version: 21}}, filter.omitAbandonedRows([]protocol.TableRow{{Version: 10}, {Version: 11}, {Version: 21}}))
 	require.False(t, filter.isExact())
 }
+
+func TestRestoreOmitsTheWritesOfAnAcceptedLossThatOnlyTheBackupHas(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, gateways, client, bucket := startLoggingPair(t)
+		ctx := t.Context()
+		albums, err := client.CreateBucket(ctx, names.Bucket{Name: "albums"})
+		require.NoError(t, err)
+		snapshots := p.snapshotDisks()
+		require.NoError(t, errors.Join(client.PutObject(ctx, bucket, names.Object{Name: "deleted"}, names.Condition{}), client.DeleteBucket(ctx, albums)))
+		client = p.rollBackAndAcceptLoss(snapshots, bucket, func() { time.Sleep(3 * time.Second) })
+		file := p.saveBackup()
+		require.NoError(t, client.PutObject(ctx, albums, names.Object{Name: "created", ETag: "new"}, names.Condition{}))
+		for _, gateway := range gateways {
+			gateway.omitsAcceptances.Store(true)
+		}
+
+		client, totals := p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(file)})
+		require.Empty(t, totals.NameLogProblems)
+		require.Empty(t, listETags(t, client, bucket))
+		require.Equal(t, map[string]string{"created": "new"}, listETags(t, client, albums))
+	})
+}

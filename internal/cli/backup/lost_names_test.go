@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -27,6 +28,8 @@ type loggingGateway struct {
 	isDown atomic.Bool
 	// nameLogStartUnix replaces that of its pages.
 	nameLogStartUnix atomic.Int64
+	// omitsAcceptances makes its pages those of a gateway that did not get the rows of accepted losses.
+	omitsAcceptances atomic.Bool
 }
 
 func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *loggingGateway {
@@ -51,6 +54,9 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 			}
 			page, err := log.ReadRestorePage(request)
 			page.NameLogStartUnix = g.nameLogStartUnix.Load()
+			if g.omitsAcceptances.Load() {
+				page.NameRows = slices.DeleteFunc(page.NameRows, func(row protocol.TableRow) bool { return string(row.Key) == protocol.LossAcceptanceKey })
+			}
 			return page, err
 		})
 	})
