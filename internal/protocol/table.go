@@ -195,7 +195,8 @@ type WriteOutcome struct {
 	// FailedCondition is the one-based index of the first false condition.
 	FailedCondition int  `cbor:"1,keyasint,omitempty"`
 	IsTableFull     bool `cbor:"2,keyasint,omitempty"`
-	// RepeatLinks link the write's objects to those of equal content that it has replaced.
+	// RepeatLinks link the write's objects to those of equal content that it has replaced, and the content groups to the
+	// unbound objects under its DeletePrefix.
 	RepeatLinks []metadata.CopyLink `cbor:"3,keyasint,omitempty" since:"5"`
 }
 

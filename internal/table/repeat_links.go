@@ -39,6 +39,17 @@ func listRepeatLinks(texts, replacedTexts []string) (links []metadata.CopyLink) 
 	return links
 }
 
+// listUnusedPartLinks records the unbound parts of an ended multipart upload in their content groups. A repeat of that
+// upload replaces none of their rows.
+func listUnusedPartLinks(texts []string, isBound map[string]bool) (links []metadata.CopyLink) {
+	for _, text := range texts {
+		if id, err := objectid.Parse(text); err == nil && !isBound[text] {
+			links = append(links, metadata.CopyLink{Object: metadata.NewGroupKey(metadata.ContentGroupVolume, id.Checksum), CopyID: id.FormatUnsigned()})
+		}
+	}
+	return links
+}
+
 // parseContent returns a size of zero if an ID is malformed.
 func parseContent(texts []string) (ids []objectid.ID, size int64) {
 	for _, text := range texts {

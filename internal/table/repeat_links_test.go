@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -131,5 +132,57 @@ func TestEqualContentIsLinkedWhateverItsParts(t *testing.T) {
 			expected = append(expected, newLink(ids[index], ids[replacedIndex]))
 		}
 		require.Equal(t, expected, f.listLinks())
+	})
+}
+
+// listContentGroup returns the IDs that the erasure of an object with checksum checks in site b.
+func (f *fixture) listContentGroup(checksum uint32) (ids []string) {
+	time.Sleep(time.Second) // the directories synchronize
+	group := metadata.NewGroupKey(metadata.ContentGroupVolume, checksum)
+	links, err := rpc.CallDirectory(f.t.Context(), f.directories[cluster.SiteB], protocol.ListGroupLinks, []cluster.NeedleKey{group})
+	require.NoError(f.t, err)
+	for _, link := range links {
+		ids = append(ids, link.CopyID)
+	}
+	return ids
+}
+
+// startUpload returns the ID of an upload of "key" that has ids as its parts.
+func (f *fixture) startUpload(ids ...objectid.ID) string {
+	upload, err := f.clients[0].CreateUpload(f.t.Context(), f.bucket, "key", nil)
+	require.NoError(f.t, err)
+	for index, id := range ids {
+		require.NoError(f.t, f.clients[0].PutPart(f.t.Context(), f.bucket, "key", upload.ID, names.Part{Number: index + 1, ID: id}))
+	}
+	return upload.ID
+}
+
+func TestOnlyAbortedAndUnusedPartsAreRecordedInTheirContentGroups(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		aborted, used, unused := newContentID(0, 7), newContentID(1, 7), newContentID(2, 7)
+		require.NoError(t, f.clients[0].AbortUpload(t.Context(), f.bucket, "key", f.startUpload(aborted)))
+		parts := []names.Part{{Number: 1, ID: used}}
+		require.NoError(t, f.clients[0].CompleteUpload(t.Context(), f.bucket, f.startUpload(used, unused), names.Object{Name: "key"}, parts, names.Condition{}))
+		require.Equal(t, []string{aborted.FormatUnsigned(), unused.FormatUnsigned()}, f.listContentGroup(7))
+	})
+}
+
+func TestAbortedUploadIsFoundFromARepeatWithOtherPartSizes(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		var ids []objectid.ID
+		for index, content := range []string{"ab", "c", "abc"} {
+			id := newContentID(index, needle.UpdateChecksum(0, []byte(content)))
+			id.Size = int64(len(content))
+			ids = append(ids, id)
+		}
+		require.NoError(t, f.clients[0].AbortUpload(t.Context(), f.bucket, "key", f.startUpload(ids[:2]...)))
+		require.NoError(t, f.putID(f.clients[0], ids[2], names.Condition{}))
+		foundIDs := f.listContentGroup(ids[2].Checksum)
+		for _, link := range f.listLinks() {
+			foundIDs = append(foundIDs, link.CopyID)
+		}
+		knownbug.ExpectFailure(t, "erased-despite-interrupted-multipart-upload", func(t require.TestingT) {
+			require.Contains(t, foundIDs, ids[0].FormatUnsigned())
+		})
 	})
 }

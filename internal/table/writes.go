@@ -110,7 +110,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 	if write.Outcome.FailedCondition, err = findFailedCondition(view, request.Conditions); err != nil || write.Outcome.FailedCondition != 0 {
 		return write, err
 	}
-	var replacedIDs []string
+	var replacedIDs, partIDs []string
 	isBound := map[string]bool{}
 	replaceRow := func(previous, next protocol.TableRow) {
 		if previous.Version != 0 || !next.IsDeleted {
@@ -128,6 +128,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		}
 		for _, previous := range rows {
 			replaceRow(previous, protocol.TableRow{Key: previous.Key, IsDeleted: true})
+			partIDs = append(partIDs, previous.ObjectIDs...)
 		}
 	}
 	for _, row := range request.Rows {
@@ -141,6 +142,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			isBound[id] = true
 		}
 	}
+	write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, listUnusedPartLinks(partIDs, isBound)...)
 	// An overwrite adds to the garbage queue. An exclusive write is part of the deletion of a bucket.
 	isGrowing := write.AddedRowCount > 0 || write.AddedRowCount == 0 && len(isBound) > 0
 	if isGrowing && !request.IsExclusive && (l.isFull() || l.isPeerFull.Load()) {

@@ -1,6 +1,7 @@
 package interfaces
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -9,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // checkS3DeletedContent binds a name to a deleted object, as a restore with incomplete name logs does.
@@ -27,9 +29,13 @@ func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 	// rclone sends HEAD before an overwrite or a delete.
 	_, err = f.sites[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket, Key: new("key")}, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 	require.ErrorContains(t, err, "StatusCode: 404")
-	listed, err := f.sites[1].ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket})
-	require.NoError(t, err)
-	require.Empty(t, listed.Contents)
+	harness.WaitUntil(t, "the listing omits the key", func() error { // a follower of the directory may lag
+		listed, err := f.sites[1].ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket})
+		if err == nil && len(listed.Contents) > 0 {
+			return fmt.Errorf("the listing has %d keys", len(listed.Contents))
+		}
+		return err
+	})
 	f.putText("key", "repaired")
 	require.Equal(t, "repaired", f.getText("key"))
 }

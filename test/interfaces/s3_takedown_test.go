@@ -79,12 +79,48 @@ func checkS3TakedownBatch(t *testing.T, f *s3Fixture) {
 	require.NoError(t, err)
 	_, err = f.cluster.GetShell().TryCommand("admin", "takedown", name, "s3://takedown-batch/")
 	require.ErrorContains(t, err, "expected s3://BUCKET/KEY")
-	harness.WaitUntil(t, "the repeat of the failed batch prints the ID", func() error {
-		if output, err := f.cluster.GetShell().TryCommand("admin", "takedown", name); !strings.Contains(output, object.IDs[0].String()) {
-			return fmt.Errorf("output is %q: %w", output, err)
+	_, kept, err := f.cluster.NewNameClient(cluster.SiteB).GetObject(t.Context(), *f.bucket, "key")
+	require.NoError(t, err, "the failed batch has deleted the key")
+	require.Equal(t, object.IDs, kept.IDs)
+	f.takeDownKey(name, object.IDs[0].String())
+}
+
+// takeDownKey repeats the takedown of name until the key is deleted. The last row must have expectedIDs, unless the
+// response of the run that deleted the key was lost.
+func (f *s3Fixture) takeDownKey(name string, expectedIDs ...string) {
+	var output string
+	harness.WaitUntil(f.t, "the key is deleted", func() (err error) {
+		if output, err = f.cluster.GetShell().TryCommand("admin", "takedown", name); strings.Contains(output, name+",never_issued,") {
+			return nil
 		}
-		return nil
+		return err
 	})
+	if !strings.Contains(output, name+",never_issued,") {
+		require.Contains(f.t, output, name+",deleted,"+strings.Join(expectedIDs, " ")+"\n")
+	}
+}
+
+func checkS3TakedownOfOpenUploads(t *testing.T, f *s3Fixture) {
+	table := f.cluster.NewNameClient(cluster.SiteB)
+	bucket, err := table.GetBucket(t.Context(), *f.bucket)
+	require.NoError(t, err)
+	startUpload := func(key string) (path, partID string) {
+		upload, err := f.sites[0].CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: &key})
+		require.NoError(t, err)
+		path = "/" + key + "?uploadId=" + *upload.UploadId
+		f.sendSigned("PUT", path+"&partNumber=1", "text").requireResult(200, "")
+		parts, _, err := table.ListParts(t.Context(), bucket, key, *upload.UploadId, 0, 1)
+		require.NoError(t, err)
+		return path, parts[0].ID.String()
+	}
+	path, partID := startUpload("key")
+	otherPath, _ := startUpload("key2")
+	f.putText("key", "text")
+	_, object, err := table.GetObject(t.Context(), *f.bucket, "key")
+	require.NoError(t, err)
+	f.takeDownKey("s3://takedown-uploads/key", object.IDs[0].String(), partID)
+	f.sendSigned("GET", path, "").requireResult(404, "NoSuchUpload")
+	require.Contains(t, f.sendSigned("GET", otherPath, "").body, "<PartNumber>1</PartNumber>")
 }
 
 func checkS3DeletedPart(t *testing.T, f *s3Fixture) {

@@ -75,7 +75,8 @@ func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.
 type takenDownRow struct {
 	bucket names.Bucket
 	object names.Object
-	ids    []string
+	// ids include the parts of uploadIDs, which are the name's open multipart uploads.
+	ids, uploadIDs []string
 }
 
 // takeDownContent takes the name in outcome.ID. It returns nil, and completes outcome, unless its row is to be deleted.
@@ -91,26 +92,70 @@ func (t Trash) takeDownContent(ctx context.Context, outcome *protocol.ObjectOutc
 	} else if err != nil {
 		return nil, err
 	}
-	var ids []string
-	for _, id := range object.IDs {
-		ids = append(ids, id.String())
-	}
-	parts, err := t.TakeDownBoundObjects(ctx, ids)
-	if err != nil {
+	row := &takenDownRow{bucket: bucket, object: object}
+	if isDeleted, err := t.takeDownParts(ctx, row, object.IDs, outcome); err != nil || !isDeleted {
 		return nil, err
+	}
+	if isDeleted, err := t.takeDownUploads(ctx, row, outcome); err != nil || !isDeleted {
+		return nil, err
+	}
+	return row, nil
+}
+
+// takeDownParts adds ids to row. It sets outcome.Detail unless both sites have deleted them.
+func (t Trash) takeDownParts(ctx context.Context, row *takenDownRow, ids []objectid.ID, outcome *protocol.ObjectOutcome) (isDeleted bool, _ error) {
+	var texts []string
+	for _, id := range ids {
+		texts = append(texts, id.String())
+	}
+	parts, err := t.TakeDownBoundObjects(ctx, texts)
+	if err != nil {
+		return false, err
 	}
 	for _, part := range parts {
 		if part.State != protocol.ObjectDeleted {
 			outcome.Detail = part.Detail
-			return nil, nil
+			return false, nil
 		}
 	}
-	return &takenDownRow{bucket, object, ids}, nil
+	row.ids = append(row.ids, texts...)
+	return true, nil
+}
+
+// takeDownUploads is takeDownParts for the open multipart uploads of row's name, which may be attempts of its content.
+func (t Trash) takeDownUploads(ctx context.Context, row *takenDownRow, outcome *protocol.ObjectOutcome) (isDeleted bool, _ error) {
+	name := row.object.Name
+	for query := (names.ListQuery{Prefix: name, Limit: 1}); ; {
+		page, err := t.Names.ListUploads(ctx, row.bucket, query)
+		if err != nil || len(page.Items) == 0 || page.Items[0].Name != name { // longer names follow name
+			return err == nil, err
+		}
+		query.After, query.AfterUploadID = name, page.Items[0].ID
+		parts, _, err := t.Names.ListParts(ctx, row.bucket, name, query.AfterUploadID, 0, names.MaxPartNumber)
+		if err != nil && !errors.Is(err, names.ErrUploadNotFound) {
+			return false, err
+		}
+		var ids []objectid.ID
+		for _, part := range parts {
+			if part.ID != (objectid.ID{}) {
+				ids = append(ids, part.ID)
+			}
+		}
+		if isDeleted, err := t.takeDownParts(ctx, row, ids, outcome); err != nil || !isDeleted {
+			return false, err
+		}
+		row.uploadIDs = append(row.uploadIDs, query.AfterUploadID)
+	}
 }
 
 // deleteRow returns the fields of a protocol.ObjectOutcome.
 func (t Trash) deleteRow(ctx context.Context, row takenDownRow) (state, detail string) {
 	err := t.Names.RunWrite(ctx, func(ctx context.Context) error {
+		for _, uploadID := range row.uploadIDs {
+			if err := t.Names.AbortUpload(ctx, row.bucket, row.object.Name, uploadID); err != nil && !errors.Is(err, names.ErrUploadNotFound) {
+				return err
+			}
+		}
 		return t.Names.DeleteObject(ctx, row.bucket, row.object.Name, names.NewUnchangedCondition(row.object))
 	})
 	if err == nil || errors.Is(err, names.ErrObjectNotFound) {

@@ -100,7 +100,7 @@ func (s *Service) reportCandidate(owner, candidate verifiedID) error {
 		owner.markPending("its resumable upload left a chunk in volume %s: wait for its discard or expiry", candidate.Needle.Volume)
 	case state == protocol.ObjectLive && candidate.IsNamed():
 		signed, err := s.Objects.SignRecordedID(candidate.FormatUnsigned())
-		owner.markPending("object %s has the same size and checksum, and is from an S3 upload whose outcome is unknown. If an S3 key should keep "+
+		owner.markPending("object %s has the same size and checksum, and is from an S3 upload whose outcome is unknown, or is a discarded part. If an S3 key should keep "+
 			"that content, run \"admin confirm-in-use %[1]s\". Otherwise delete the keys that have it, and take that ID down", signed)
 		return err
 	case state == protocol.ObjectLive:
