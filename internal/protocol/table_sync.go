@@ -13,12 +13,15 @@ var (
 	LookupTableRows = NewDirectoryMethod[TableLookup, TableLookupResponse]("LookupTableRows", AllowRemoteDirectory|LeaderOnly)
 	// ScanTable returns the rows from a position on, for a backup. The first position is empty.
 	ScanTable = NewDirectoryMethod[[]byte, TableBackupPage]("ScanTable", AllowLocalDirectory|LeaderOnly)
-	// AwaitTableConfirmation returns once the peer has the writes that a member's read may have seen, or the link is down.
-	// It needs cluster version 5.
+	// AwaitTableConfirmation returns once the peer has the writes that a member's read may have seen, or the link is down
+	// without an election in the peer. It needs cluster version 5.
 	AwaitTableConfirmation = NewDirectoryMethod[RecentRead, Empty]("AwaitTableConfirmation", AllowLocalDirectory|LeaderOnly)
 	// AttestTable presents a member's mark to its leader. It returns true if the member has to discard its state.
 	AttestTable = NewDirectoryMethod[TableAttestation, bool]("AttestTable", AllowLocalDirectory|LeaderOnly)
 )
+
+// PingTableMember succeeds if the process runs a member of the name table. It needs cluster version 5.
+var PingTableMember = NewDirectoryMethod[Empty, Empty]("PingTableMember", AllowRemoteDirectory)
 
 // RecentRead has seen the outbox entries below OutboxEnd, but only their rows whose keys start with one of Prefixes.
 type RecentRead struct {

@@ -16,7 +16,8 @@ import (
 )
 
 // A write is in its home group before it is in the peer. A read that has seen it waits for the peer's confirmation, so
-// that no later read in the other site misses it. The wait ends when the link is down, since reads have to outlast that.
+// that no later read in the other site misses it. The wait outlasts an election in the peer. It ends when the link
+// is down otherwise, since reads have to outlast that.
 
 // trackConfirmedVersion derives member.confirmedVersion from the trimming of the outbox.
 func (m *member) trackConfirmedVersion(ctx context.Context) {
@@ -70,7 +71,7 @@ func (m *member) confirmRead(ctx context.Context, recent protocol.RecentRead) (e
 // awaitConfirmation serves protocol.AwaitTableConfirmation.
 func (l *leader) awaitConfirmation(ctx context.Context, recent protocol.RecentRead) (none protocol.Empty, _ error) {
 	link := l.stream.GetStatus()
-	if !link.IsUp() || link.ConfirmedEnd >= recent.OutboxEnd {
+	if !link.IsUp() && !l.isPeerElecting() || link.ConfirmedEnd >= recent.OutboxEnd {
 		return none, nil
 	}
 	isConfirmed := false
@@ -84,8 +85,12 @@ func (l *leader) awaitConfirmation(ctx context.Context, recent protocol.RecentRe
 	if err != nil || isConfirmed {
 		return none, err
 	}
-	if err = l.stream.AwaitConfirmedEnd(ctx, recent.OutboxEnd); errcode.GetCode(err) == errcode.LinkDown {
-		return none, nil
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, mergePollInterval) {
+		if err := l.stream.AwaitConfirmedEnd(ctx, recent.OutboxEnd); errcode.GetCode(err) != errcode.LinkDown {
+			return none, err
+		} else if !l.isPeerElecting() {
+			return none, nil
+		}
 	}
-	return none, err
+	return none, context.Cause(ctx)
 }

@@ -36,6 +36,8 @@ type leader struct {
 	isCaughtUp atomic.Bool
 	// isPeerFull is from the other site's last response.
 	isPeerFull atomic.Bool
+	// peerMajorityAnsweredAt is when a majority of the peer's members last answered a round of pings, or nil.
+	peerMajorityAnsweredAt atomic.Pointer[time.Time]
 	// hasAwaitedNodes is set once the running nodes have had the time to present their marks.
 	hasAwaitedNodes atomic.Bool
 	// awaitsConfirmation is set while the group needs the other site or an operator.
@@ -68,6 +70,7 @@ func (m *member) leadEpoch(term context.Context, isRolledBack bool) bool {
 	defer m.leader.Store(nil)
 	var loops sync.WaitGroup
 	loops.Go(func() { l.stream.RunSessions(l.lifetime, l.runSession) })
+	loops.Go(l.runPeerPings)
 	loops.Go(l.runMerge)
 	loops.Go(l.runVerification)
 	loops.Go(l.runMaintenance)

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus/sitestream"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/tabletest"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -36,11 +37,8 @@ func TestEveryMemberWithholdsOnlyUnconfirmedWritesUntilTheLinkIsDown(t *testing.
 		for _, key := range []string{"confirmed", "deleted", "replaced"} {
 			f.writeInSiteA(base, newBinding(key, newPartID(1)))
 		}
-		var stops, requests sync.WaitGroup
-		for _, member := range f.Members[cluster.SiteB] {
-			stops.Go(member.Stop)
-		}
-		stops.Wait()
+		var requests sync.WaitGroup
+		f.stopConcurrently(f.Members[cluster.SiteB])
 		write := newBinding("replaced", newContentID(2, 2))
 		write.Rows = append(write.Rows, protocol.TableRow{Key: []byte("deleted"), IsDeleted: true})
 		requests.Go(func() { f.writeInSiteA(base, write) })
@@ -62,6 +60,59 @@ func TestEveryMemberWithholdsOnlyUnconfirmedWritesUntilTheLinkIsDown(t *testing.
 		}
 		requests.Wait()
 	})
+}
+
+// startUnconfirmedOverwrite replaces the ID of "key" in site a after stopMembers, and returns its reader for each site.
+func (f *fixture) startUnconfirmedOverwrite(stopMembers func()) (readIDs func(cluster.Site) ([]string, error)) {
+	base := f.writeInSiteA(protocol.WriteBase{}, protocol.TableWrite{})
+	f.writeInSiteA(base, newBinding("key", newContentID(1, 1)))
+	stopMembers()
+	go f.writeInSiteA(base, newBinding("key", newContentID(2, 2)))
+	time.Sleep(100 * time.Millisecond)
+	return func(site cluster.Site) ([]string, error) {
+		response, err := rpc.CallDirectory(f.t.Context(), f.directories[site], protocol.ReadTable, protocol.TableRead{Ranges: protocol.AllHashRanges, Keys: [][]byte{[]byte("key")}})
+		if err != nil {
+			return nil, err
+		}
+		return response.Rows[0].ObjectIDs, nil
+	}
+}
+
+func TestReadIsWithheldWhileTheOtherSiteElectsALeader(t *testing.T) {
+	runWithPair(t, 3, func(t *testing.T, f *fixture) {
+		// The members answer again before sitestream.LinkTimeout, and usually confirm the write only after it.
+		readIDs := f.startUnconfirmedOverwrite(func() { f.stopConcurrently(f.Members[cluster.SiteB]) })
+		time.Sleep(800 * time.Millisecond)
+		f.StartSite(cluster.SiteB)
+		firstIDs, err := readIDs(cluster.SiteA)
+		require.NoError(t, err)
+		require.Equal(t, []string{newContentID(2, 2).String()}, firstIDs)
+		f.StopSite(cluster.SiteA)
+		_, err = rpc.CallDirectory(t.Context(), f.directories[cluster.SiteB], protocol.ConfirmDisks, protocol.Empty{})
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		secondIDs, err := readIDs(cluster.SiteB)
+		require.NoError(t, err)
+		require.Equal(t, firstIDs, secondIDs)
+	})
+}
+
+func TestReadIsNotWithheldForAMinorityOfTheOtherSite(t *testing.T) {
+	runWithPair(t, 3, func(t *testing.T, f *fixture) {
+		readIDs := f.startUnconfirmedOverwrite(func() { f.stopConcurrently(f.Members[cluster.SiteB][1:]) })
+		startedAt := time.Now()
+		_, err := readIDs(cluster.SiteA)
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(startedAt), sitestream.LinkTimeout)
+	})
+}
+
+func (f *fixture) stopConcurrently(members []*tabletest.Member) {
+	var stops sync.WaitGroup
+	for _, member := range members {
+		stops.Go(member.Stop)
+	}
+	stops.Wait()
 }
 
 func TestReadDoesNotMissWhatAnEarlierReadReturned(t *testing.T) {

@@ -124,6 +124,7 @@ func (t *Table) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(t, server, protocol.ScanTable, (*leader).scanRows)
 	handleAsLeader(t, server, protocol.AcceptNameLoss, (*leader).acceptLoss)
 	handleAsLeader(t, server, protocol.AwaitTableConfirmation, (*leader).awaitConfirmation)
+	rpc.Handle(server, protocol.PingTableMember, t.answerPing)
 	handleAsLeader(t, server, protocol.AttestTable, (*leader).checkAttestation)
 }
 

@@ -8,7 +8,7 @@ Status: narrowed
 
 **Cause.** A write is visible in its home group from its commit on, before the peer has it.
 
-**Fix.** A read that has seen an unconfirmed row or tombstone waits for the peer's confirmation. A member asks its leader if the row is newer than the trimmed outbox, and for each listing. The wait ends when the link is down, so the bug remains during a cut.
+**Fix.** A read that has seen an unconfirmed row or tombstone waits for the peer's confirmation. A member asks its leader if the row is newer than the trimmed outbox, and for each listing. The wait ends when the link is down, unless [the peer is electing a leader](s3-read-regresses-during-election.md). So the bug remains during a cut, or a longer outage of one group.
 
 **Why it remains.** Take the last message of a write between the sites. Its sender cannot tell whether a cut has dropped it, and must answer alike in both cases. If both sites answer in both cases, they agree on the value that they would have given without that message, and by induction on the old value. But the write can be acknowledged. So some cut makes one site refuse the key, and that site cannot tell the cut from the loss of the other.
 
