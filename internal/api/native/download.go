@@ -19,6 +19,7 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 		return err
 	}
 	conn := httpserver.GetConn(request)
+	startedAt := g.Clock.Now()
 	authorizedUnix := g.Clock.GetWallTime().Unix()
 	id, cacheControl, err := g.authorizeRead(request, idText)
 	if err != nil {
@@ -50,7 +51,7 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 		return err
 	}
 	if status == fasthttp.StatusOK { // a player asks for a range, and often leaves before its end
-		err = download.PreloadSegments()
+		err = download.PreloadSegments(g.preloadTimeout - g.Clock.Now().Sub(startedAt))
 	}
 	if err == nil {
 		cacheControl, err = g.renewCacheControl(request, grant)

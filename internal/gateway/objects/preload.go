@@ -1,19 +1,27 @@
 package objects
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 // PreloadSegments verifies the remaining segments of an object of one needle, so that a failure precedes the response's
-// status. It takes only spare memory, and leaves the segments for which there is none to ReadPieces.
-func (d *Download) PreloadSegments() (err error) {
+// status. It takes only spare memory, and ends after timeout. It leaves the other segments to ReadPieces.
+func (d *Download) PreloadSegments(timeout time.Duration) (err error) {
+	if d.id.IsManifest || d.currentRange.End >= d.unread.End || timeout <= 0 {
+		return nil
+	}
 	defer panics.Recover("request", &err)
-	for offset := d.currentRange.End; !d.id.IsManifest && offset < d.unread.End; {
-		loaded, err := d.service.openSharedSegment(d.ctx, d.planSegment(offset), spareMemoryOnly)
-		if errors.Is(err, limiter.ErrOverloaded) {
+	ctx, cancel := context.WithCancel(d.ctx) // without a deadline, which calls would pass on to the stores
+	defer cancel()
+	defer time.AfterFunc(timeout, cancel).Stop()
+	for offset := d.currentRange.End; offset < d.unread.End && ctx.Err() == nil; {
+		loaded, err := d.service.openSharedSegment(ctx, d.planSegment(offset), spareMemoryOnly)
+		if errors.Is(err, limiter.ErrOverloaded) || err != nil && ctx.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err
