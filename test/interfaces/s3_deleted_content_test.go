@@ -2,6 +2,7 @@ package interfaces
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -38,4 +39,13 @@ func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 	})
 	f.putText("key", "repaired")
 	require.Equal(t, "repaired", f.getText("key"))
+
+	require.NoError(t, table.PutObject(t.Context(), bucket, object, names.Condition{}))
+	createKey := func(text string) error {
+		_, err := f.sites[1].PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: new("key"), Body: strings.NewReader(text), IfNoneMatch: new("*")})
+		return err
+	}
+	require.NoError(t, createKey("created"))
+	require.ErrorContains(t, createKey("refused"), "StatusCode: 412")
+	require.Equal(t, "created", f.getText("key"))
 }

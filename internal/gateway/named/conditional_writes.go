@@ -1,0 +1,44 @@
+package named
+
+import (
+	"context"
+	"errors"
+
+	"github.com/mipic/haystore/internal/gateway/names"
+)
+
+// PutObject is that of names.Table, except that a name whose content is deleted satisfies condition.IfAbsent.
+func (s *Service) PutObject(ctx context.Context, bucket names.Bucket, object names.Object, condition names.Condition) error {
+	return s.writeName(ctx, bucket.Name, object.Name, condition, func(condition names.Condition) error {
+		return s.Table.PutObject(ctx, bucket, object, condition)
+	})
+}
+
+// CompleteUpload is that of names.Table, with the exception of PutObject.
+func (s *Service) CompleteUpload(ctx context.Context, bucket names.Bucket, uploadID string, object names.Object, parts []names.Part, condition names.Condition) error {
+	return s.writeName(ctx, bucket.Name, object.Name, condition, func(condition names.Condition) error {
+		return s.Table.CompleteUpload(ctx, bucket, uploadID, object, parts, condition)
+	})
+}
+
+// writeName repeats a write that failed condition.IfAbsent if a read of name gives names.ErrObjectNotFound. The repeat
+// replaces only the row that was read, so one of several concurrent writes succeeds. If the read fails, the refusal stands.
+func (s *Service) writeName(ctx context.Context, bucketName, name string, condition names.Condition, write func(names.Condition) error) error {
+	writeErr := write(condition)
+	if !condition.IfAbsent || !errors.Is(writeErr, names.ErrPreconditionFailed) {
+		return writeErr
+	}
+	_, current, err := s.GetObject(ctx, bucketName, name)
+	if err == nil {
+		if !errors.Is(s.CheckContent(ctx, bucketName, current), names.ErrObjectNotFound) {
+			return writeErr
+		}
+		if err = write(names.NewUnchangedCondition(current)); !errors.Is(err, names.ErrObjectNotFound) {
+			return err
+		}
+	}
+	if errors.Is(err, names.ErrObjectNotFound) { // the row was deleted after the first attempt
+		return write(condition)
+	}
+	return writeErr
+}
