@@ -52,14 +52,15 @@ func TestRecoverySelectsADeleteThatItsGatewayCouldNotLog(t *testing.T) {
 
 func TestCopyLinkOutlastsADirectoryOutageAndTheLossOfItsGateway(t *testing.T) {
 	c, gateway := startTrashCluster(t)
-	uploadResumably(c, gateway.URL) // opens the volumes
-	c.KillProcesses(c.Sites[0].Directory...)
+	uploadResumably(c, gateway.URL) // opens a volume for the object and its marker
 	content, data := newResumableContent(c)
-	getID := c.UploadWithRefusedLastChunk(gateway.URL, data)
+	getID := c.UploadWithFault(gateway.URL, data, func() { c.KillProcesses(c.Sites[0].Directory...) })
+	c.KillProcesses(gateway) // before it can commit the links
+	require.NoError(t, os.RemoveAll(filepath.Join(gateway.DataDirectory, "gateway/chunks")))
 	c.StartProcesses(c.Sites[0].Directory...)
-	upload := history.Event{ID: getID(), Content: content}
-	restartWithout(c, gateway, "gateway/chunks")
-	purgeNamedVolumes(t, c, upload)
+	c.StartProcesses(gateway)
+	c.WaitUntilRecovered()
+	purgeNamedVolumes(t, c, history.Event{ID: getID(), Content: content})
 }
 
 func TestRestoreKeepsCopyLinksThatAreNewerThanItsBackup(t *testing.T) {

@@ -1,6 +1,9 @@
 package trash
 
 import (
+	"context"
+	"slices"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -27,14 +30,22 @@ func listUnlinkedMarkerGroups(owners []verifiedID, links []metadata.CopyLink) ma
 	return groups
 }
 
-// checkMarkers makes owner pending if members has a marker. It discards that, so that the directories remove its record
-// 21 days after its volume's seal. The volumes of the chunks have expired by then.
-func (s *Service) checkMarkers(owner verifiedID, members []objectid.ID) {
-	for _, member := range members {
-		if member.Size == 0 { // the group may also be that of some content
-			owner.markPending("its resumable upload completed without a directory, and its chunks are not linked yet: try again. "+
-				"If that gateway has stopped since, wait until 21 days after the seal of volume %s", member.Needle.Volume)
-			s.Objects.Deletion.DiscardNeedles(member.Needle)
-		}
+// checkMarkers makes owner pending if members, those of group, has a marker. It commits the marker's links, since their
+// gateway may have stopped. The directories remove the record of a deleted marker 21 days after its volume's seal. The
+// volumes of the chunks have expired by then.
+func (s *Service) checkMarkers(ctx context.Context, owner verifiedID, group cluster.NeedleKey, members []objectid.ID) {
+	markers := slices.DeleteFunc(slices.Clone(members), func(id objectid.ID) bool { return getContentGroup(id) == group || id.Tenant != owner.Tenant })
+	if len(markers) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	const detail = "its resumable upload completed without a directory, and its chunks are not linked yet: "
+	if isCommitted, err := s.Objects.CommitMarkedLinks(ctx, group, markers); err != nil {
+		owner.markPending(detail+"%v", err)
+	} else if isCommitted {
+		owner.markPending("the chunks of its resumable upload were linked during this check: try again")
+	} else {
+		owner.markPending(detail+"try again. If that gateway has stopped since, wait until 21 days after the seal of volume %s", markers[0].Needle.Volume)
 	}
 }

@@ -2,6 +2,7 @@ package trash
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -58,6 +59,7 @@ func TestErasureWaitsForTheLinksOfAMarkedObject(t *testing.T) {
 			s := &Service{Objects: &objects.Service{}, Directory: directory, PeerDirectory: directory}
 			s.Objects.Deletion = deletion.NewBatcher(directory, nil, slog.Default())
 			s.VerifyID = func([]byte, <-chan struct{}) (objectid.ID, *routes.Key, error) { return test.checked, nil, nil }
+			s.Objects.FindKey = func(cluster.VolumeID) (*routes.Key, error) { return nil, errors.New("injected failure") }
 			outcomes, err := s.CheckPurge(t.Context(), []string{test.checked.String()})
 			require.NoError(t, err)
 			discarded, err := s.Objects.Deletion.ListOrphanVolumes(t.Context(), protocol.Empty{})
@@ -66,7 +68,8 @@ func TestErasureWaitsForTheLinksOfAMarkedObject(t *testing.T) {
 				require.Equal(t, protocol.ObjectErased, outcomes[0].State)
 			} else {
 				require.Contains(t, outcomes[0].Detail, "chunks are not linked yet")
-				require.Equal(t, []cluster.VolumeID{marker.Needle.Volume}, discarded.Volumes)
+				require.Equal(t, protocol.ObjectPending, outcomes[0].State)
+				require.Empty(t, discarded.Volumes, "an unread marker may have the only copy of the links")
 			}
 		})
 	}

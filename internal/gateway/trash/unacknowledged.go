@@ -69,7 +69,7 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 			matches = append(matches, members[group]...)
 		}
 		for _, group := range markerGroups[owner.Needle] {
-			s.checkMarkers(owner, members[group])
+			s.checkMarkers(ctx, owner, group, members[group])
 		}
 		for _, id := range matches {
 			candidates, owners = append(candidates, verifiedID{id, &protocol.ObjectOutcome{}}), append(owners, owner)

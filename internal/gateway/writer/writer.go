@@ -130,6 +130,12 @@ func (w *Writer) getPool(contentLength int) *volumePool {
 	return w.images
 }
 
+// OpenImageVolumes opens volumes for images without a TTL in the background, and restarts their idle timeout.
+func (w *Writer) OpenImageVolumes() {
+	w.images.markUsed(time.Now())
+	w.images.needsMaintenance.Notify()
+}
+
 // CountFailedVolumes returns how many volumes a failed or stalled store has ended.
 func (w *Writer) CountFailedVolumes() uint64 { return w.failedVolumeCount.Load() }
 

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The completion linked its chunks to the object in both directories before it returned the ID. Without the links, `erasure-status` could say `erased` while a chunk has the bytes.
 
-**Fix.** If the links fail, the gateway stores [an empty marker](../../../docs/design/upload-outcomes.md#a-tus-completion-without-a-directory), which needs no directory, and commits the links later.
+**Fix.** If the links fail, the gateway stores [a marker](../../../docs/design/upload-outcomes.md#a-tus-completion-without-a-directory), which needs no directory, and commits the links later.
 The record of unacknowledged needles already survives a crash, so the marker keeps the erasure `pending` with no new format.
 
 | rejected | reason |
@@ -15,8 +15,7 @@ The record of unacknowledged needles already survives a crash, so the marker kee
 | a marker that expires with the chunks | Its expiry needs a volume of its own, and so a directory. |
 | a marker in a group of chunks | The directories never remove that record, so the erasure would stay `pending` for good. |
 
-**Cost.** Such a completion waits about 6 s for the directories first. If its gateway stops before they return, `erasure-status` of that object says `pending` until 21 days after the seal of the marker's volume; the bytes leave as usual.
+**Cost.** Such a completion waits about 6 s for the directories first.
 Objects above 16 MiB, and several uploads to one signed path, need the directories as before.
 
 **Test.** `TestTusUploadOfTwoRequestsCompletesWithoutADirectory` and `TestErasureWaitsForTheLinksOfAMarkedObject`. On real processes, completions succeeded with all members of either site killed.
-The object of a gateway that kept running was then erased, and that of a killed one stayed `pending` while four nodes had its chunk.
