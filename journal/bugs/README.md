@@ -21,6 +21,7 @@ Models found, fixed and checked all of these.
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
+- [`erased` ignores some earlier attempts of a multipart upload](deletes/erased-despite-interrupted-multipart-upload.md)
 - [A takedown of an S3 object without a key bars the recovery of the key's object](deletes/takedown-of-unbound-object-bars-recovery.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
 - [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
@@ -33,6 +34,7 @@ Models found, fixed and checked all of these.
 - [A rebuilt survivor takes its state from the replaced site](operations/rebuilt-survivor-imports-replaced-site.md)
 - [Live objects answered 404 after both directories had lost their key](restore/bootstrap-denies-ids-of-stopped-holders.md)
 - [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
+- [A tus completion needs the directories if its gateway has no open volume for small objects without a TTL](uploads/tus-marker-needs-default-volume.md)
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
 - [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
@@ -157,6 +159,7 @@ Models found, fixed and checked all of these.
 - [The gateway that had acknowledged a delete sent its read to a holder that served it](gateway/direct-read-follows-own-delete.md)
 - [A download continued after its object had expired](gateway/download-continues-after-expiry.md)
 - [An HTTP/1.0 upload on a reused connection got 404](gateway/http10-keep-alive-upload-gets-404.md)
+- [A clip on slow disks got 503 behind a load balancer](gateway/preload-exceeds-balancer-timeout.md)
 - [Browsers could not read S3's errors for an expired URL, a quota or a link cut](gateway/s3-errors-lack-cors-headers.md)
 - [ListParts sent a paginator back to the first part](gateway/s3-list-parts-pagination-never-ends.md)
 - [`aws s3 sync --exact-timestamps` downloaded everything in every run](gateway/s3-listing-time-differs-from-head.md)
@@ -171,6 +174,7 @@ Models found, fixed and checked all of these.
 - [A native upload ignored its conditions](gateway/upload-ignores-conditions.md)
 - [A viral clip with a stored header cost the stores 12 times its bytes](gateway/viral-clip-with-headers-evicts-cache.md)
 - [Unacknowledged writes on returning disks destroyed acknowledged objects](names/abandoned-write-destroys-s3-object.md)
+- [A key that was neither found nor listed refused `If-None-Match: *`](names/absent-key-refuses-create-only-put.md)
 - [After `accept-name-loss`, the rollback of one site stopped S3 writes again](names/accepted-loss-returns-after-rollback.md)
 - [The return of current disks did not end a loss of names](names/current-disks-do-not-end-name-loss.md)
 - [A file from another cluster stopped S3 in both sites](names/foreign-name-version-stops-s3.md)
@@ -180,6 +184,7 @@ Models found, fixed and checked all of these.
 - [A multipart completion acknowledged bytes that only one site had](names/multipart-completes-without-substitute.md)
 - [Reads of names waited 5 s for their 503 during a restore](names/name-reads-wait-during-restore.md)
 - [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
+- [A restore replayed an accepted loss after the removal of two gateways](names/removed-gateways-hide-accepted-loss.md)
 - [An S3 write can run twice if its home group is rebuilt during the call](names/repeated-call-runs-name-write-twice.md)
 - [A restore silently lost the S3 writes that only removed gateways had logged](names/replay-misses-removed-gateways.md)
 - [A restore replayed S3 writes that `accept-name-loss` had given up](names/replay-revives-abandoned-history.md)
@@ -196,6 +201,7 @@ Models found, fixed and checked all of these.
 - [A copy of a taken-down S3 key got 503 for ever](names/s3-copy-of-taken-down-key-gets-503.md)
 - [Each overwrite took permanent space in the name table](names/s3-overwrites-grow-name-table.md)
 - [S3 overwrites pushed native deletes out of the delete history](names/s3-overwrites-trim-delete-history.md)
+- [An S3 read returned an older value during an election in one site](names/s3-read-regresses-during-election.md)
 - [Concurrent copies of an S3 key to itself got 412 although `If-Match` was true](names/s3-self-copy-fails-true-if-match.md)
 - [A copy of an S3 key to itself brought the deleted key back](names/s3-self-copy-undoes-delete.md)
 - [A taken-down S3 key answered 304, so caches kept it](names/s3-takedown-answers-304.md)
@@ -236,6 +242,7 @@ Models found, fixed and checked all of these.
 - [A purge of small objects exceeded `memory_limit`](store/purge-of-small-objects-exceeds-memory.md)
 - [Stale parity could not be purged if the missed purge exceeded one batch](store/stale-parity-is-not-purged.md)
 - [The README's test command failed where `/dev/shm` is large](testing/disk-check-test-renames-across-file-systems.md)
+- [A test of `admin export` waited for every other writer of the machine](testing/export-test-syncs-the-shared-disk.md)
 - [No test of durability in CI met a real sync](testing/fault-tests-meet-no-real-sync.md)
 - [`TestIdleConnectionYieldsItsSlot` failed on a busy machine](testing/idle-connection-test-outlasts-deadline.md)
 - [Tests of a link cut began before the gateway's prober had connected](testing/link-tests-race-the-first-handshake.md)
@@ -257,6 +264,7 @@ Models found, fixed and checked all of these.
 - [One tenant's refused conditional PUTs stopped every upload at a gateway that reported ready](uploads/refused-puts-block-uploads.md)
 - [A substitute's live tus uploads got 404 from the survivor and from the replaced site](uploads/survivor-asks-replaced-registers.md)
 - [A tus upload of several requests completed only while both directories had a majority](uploads/tus-completion-needs-directories.md)
+- [A gateway that stopped after a tus completion without a directory lost the links to its chunks](uploads/tus-links-lost-with-gateway.md)
 - [A keyed or signed upload's duplicate outlasted the delete of an unreported winner](uploads/unreported-winner-keeps-duplicate.md)
 - [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
 - [One damaged header could hide the intact needles of a file without a superblock](store/damaged-header-decides-salt.md)
