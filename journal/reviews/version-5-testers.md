@@ -38,6 +38,8 @@ Three models tested `45d35b1d`, three `006f01aa`, and thirteen others the fixes.
 | erasure | Seen: a chunk of a finished tus upload, and objects of uploads that got 409 or 422, were live after a load. [One cause](../bugs/uploads/substitution-keeps-duplicate.md) of the 422 is fixed. |
 | substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
 | substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. |
+| substitution | The audit of `substitute-site` has 15 s, so a large fleet may always need `--force`. |
+| names | `If-Match` with the old ETag probably succeeds on a key whose content is deleted. |
 | gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. |
 | gateway | Seen: direct reads were redirected five times in a row. |
 | erasure | `parseCopyIDs` is quadratic in a content group, which each failed PUT of the same content extends. |
