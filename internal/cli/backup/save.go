@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -70,9 +71,7 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 	if err != nil {
 		return totals, err
 	}
-	peerCtx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	peerSite, err := rpc.CallDirectory(peerCtx, peer, protocol.GetSiteStatus, request)
+	peerSite, err := fetchPeerStatus(ctx, own, peer, ownSite.Versions.Committed, request)
 	if err != nil {
 		header.UnlistedSite = new(ownSite.Directory.Site.GetPeer())
 	}
@@ -91,6 +90,23 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 		return err
 	})
 	return totals, err
+}
+
+// fetchPeerStatus asks the generation of the other site that own's leader accepts. The saved members and a follower may
+// lack a substitution, which is possible from cluster.Version4 on.
+func fetchPeerStatus(ctx context.Context, own, peer *rpc.DirectoryClient, version cluster.Version, request protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	if version >= cluster.Version4 {
+		members, err := rpc.Call(ctx, own.Client, own.GetLastLeader(), protocol.GetMembers, protocol.Empty{})
+		if err != nil {
+			return protocol.SiteStatus{}, err
+		}
+		if peer.Client.GetCredentials().RaisePeerGeneration(members.PeerGeneration) {
+			peer.SetAddresses(slices.Concat(members.Sites[peer.Site], peer.ListAddresses()))
+		}
+	}
+	return rpc.CallDirectory(ctx, peer, protocol.GetSiteStatus, request)
 }
 
 // copyScan writes all pages of a full scan.

@@ -66,6 +66,12 @@ func (d *DirectoryClient) SetAddresses(addresses []string) {
 // ListMembers returns at least one member. The caller must not modify the result.
 func (d *DirectoryClient) ListMembers() []cluster.Endpoint { return d.members.Load().endpoints }
 
+// GetLastLeader returns the member that last served a LeaderOnly call, or any member before the first one.
+func (d *DirectoryClient) GetLastLeader() cluster.Endpoint {
+	members := d.members.Load()
+	return members.endpoints[members.leader.Load()]
+}
+
 // ListAddresses returns the addresses of ListMembers.
 func (d *DirectoryClient) ListAddresses() (addresses []string) {
 	for _, member := range d.ListMembers() {
