@@ -81,8 +81,8 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 				return fmt.Sprintf("%s holds %d copies (%s)", selection, progress.ShardCount, admin.FormatBytes(progress.StoredBytes)), nil
 			case progress.awaitsInventory:
 				return fmt.Sprintf("%s has not reported its copies yet", selection), nil
-			case len(progress.unregisteredNodes) > 0:
-				return fmt.Sprintf("%s may include nodes that have not registered with the rebuilt directory (%s): start them, or drain its nodes by name",
+			case len(progress.unregisteredNodes) > 0 && !session.isAuditClean(ctx, site):
+				return fmt.Sprintf("%s may include nodes that have not registered with the rebuilt directory (%s): start them, or wait until \"admin audit\" passes",
 					selection, strings.Join(progress.unregisteredNodes, ", ")), nil
 			default:
 				return session.describePendingRegisters(ctx, site, selection)
@@ -90,6 +90,12 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 		})
 		return session.reportResult(err, "%s holds no copies", selection)
 	})
+}
+
+// isAuditClean reports whether the registered nodes of site have every copy, so that no other node holds a required one.
+func (s *adminSession) isAuditClean(ctx context.Context, site cluster.Site) bool {
+	page, err := s.client.GetAuditPage(ctx, site, "")
+	return err == nil && len(page.Volumes) == 0
 }
 
 // drainProgress is what the directory knows of the selected disks.
@@ -137,6 +143,9 @@ func (s *adminSession) getDrainProgress(ctx context.Context, site cluster.Site, 
 func (s *adminSession) describePendingRegisters(ctx context.Context, site cluster.Site, selection admin.Selection) (string, error) {
 	nodes, err := s.listNodes(ctx, site)
 	for _, node := range nodes {
+		if selection.Rack != "" && isSelected(selection, node) && !node.Draining { // it has registered since getDrainProgress, and the audit may count its copies
+			return fmt.Sprintf("%s is not draining", node.Name), nil
+		}
 		if isSelected(selection, node) && node.HasRegistersToTransfer {
 			return fmt.Sprintf("%s is transferring its registers", node.Name), nil
 		}

@@ -45,6 +45,10 @@ func TestDrainOfARackWaitsForNodesThatARebuiltDirectoryLacks(t *testing.T) {
 	f := startClientFixture(t)
 	var statusCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/audit") {
+			_ = json.NewEncoder(w).Encode(admin.AuditPage{Volumes: []admin.UnderReplicatedVolume{{}}})
+			return
+		}
 		var status admin.Status
 		site := &status.Sites[0]
 		site.Nodes = []admin.Node{{Name: "drained", Rack: "rack", Draining: true}}
@@ -54,6 +58,50 @@ func TestDrainOfARackWaitsForNodesThatARebuiltDirectoryLacks(t *testing.T) {
 			site.UnregisteredNodes = []string{"late"}
 		}
 		_ = json.NewEncoder(w).Encode(status)
+	}))
+	defer server.Close()
+	_, _, err := f.runCommand("", "admin", "drain", "--rack", "rack", "--wait", "--only-site", "a", "--url", server.URL)
+	require.ErrorContains(t, err, "its directory was rebuilt")
+}
+
+func TestDrainOfARackIgnoresUnregisteredNodesOnceTheAuditPasses(t *testing.T) {
+	f := startClientFixture(t)
+	var auditCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/audit") {
+			site := admin.Site{Nodes: []admin.Node{{Name: "drained", Rack: "rack", Draining: true}}, UnregisteredNodes: []string{"removed"}}
+			_ = json.NewEncoder(w).Encode(admin.Status{Sites: [2]admin.Site{site}})
+			return
+		}
+		var page admin.AuditPage
+		switch auditCount.Add(1) {
+		case 1:
+			page.Volumes = []admin.UnderReplicatedVolume{{}}
+		case 2:
+			w.WriteHeader(http.StatusConflict)
+		}
+		_ = json.NewEncoder(w).Encode(page)
+	}))
+	defer server.Close()
+	_, _, err := f.runCommand("", "admin", "drain", "--rack", "rack", "--wait", "--only-site", "a", "--url", server.URL)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, auditCount.Load(), "an audit that fails or lists a volume must not end the wait")
+}
+
+func TestDrainOfARackFailsIfItsNodeRegistersDuringTheAudit(t *testing.T) {
+	f := startClientFixture(t)
+	var isRegistered atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/audit") {
+			isRegistered.Store(true)
+			_ = json.NewEncoder(w).Encode(admin.AuditPage{})
+			return
+		}
+		site := admin.Site{Nodes: []admin.Node{{Name: "drained", Rack: "rack", Draining: true}}, UnregisteredNodes: []string{"late"}}
+		if isRegistered.Load() {
+			site.Nodes, site.UnregisteredNodes = append(site.Nodes, admin.Node{Name: "late", Rack: "rack"}), nil
+		}
+		_ = json.NewEncoder(w).Encode(admin.Status{Sites: [2]admin.Site{site}})
 	}))
 	defer server.Close()
 	_, _, err := f.runCommand("", "admin", "drain", "--rack", "rack", "--wait", "--only-site", "a", "--url", server.URL)
