@@ -46,3 +46,12 @@ CI once refused each of these tests. The journal has no output of those failures
 | `TestSlowDownloadsLeaveMemoryToOthersAndReadEachByteOnce` | 20, 10 | It counts disk reads exactly. Its slow clients now read distinct clips instead of a shared one. |
 
 The last column is a guess at each cause. Whether the last three tests were changed for their failures is not recorded.
+
+## Two timeouts under the race detector
+
+Each of these tests timed out once at a load average above 100, and the output was not kept. Neither failed again, so neither was changed.
+
+| test | nearest limit | passes at a load average above 400 | passes on a shared core |
+|---|---|---|---|
+| `TestUploadMemoryIsBoundedWithoutASpool` | The gateway ends its stalled upload after 20 s. | 38, in 4 to 10 s | 8 at once, in 18 s |
+| `TestLargestRecordDecodesWithinTheLeastMemory` | Each decode has 5 s. | 26, in 3 to 9 s | 10, five at once, in up to 26 s |
