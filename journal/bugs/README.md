@@ -217,6 +217,7 @@ Models found, fixed and checked all of these.
 - [The drill passed a standby whose `directory.max_cluster_version` was too low](operations/drill-ignores-standby-version-limit.md)
 - [Starting a standby with a used generation stopped the live site's directory for good](operations/new-standby-replaces-live-substitute.md)
 - [`drain --rack --wait` reports "holds no copies" before all of the rack's nodes have registered](operations/rack-drain-misses-unregistered-node.md)
+- [After a rebuild, `drain --rack --wait` waits without end for a node that was removed earlier](operations/rack-drain-waits-for-removed-node.md)
 - [A substitute whose directory was rebuilt quickly refused deletes](operations/rebuilt-substitute-stays-standby.md)
 - [A substitution with a used generation succeeded without a fence](operations/reissued-generation-skips-fence.md)
 - [`admin restart --all` waits without end in a site with uneven racks](operations/restart-waits-forever-for-uneven-racks.md)

@@ -13,3 +13,6 @@ Status: fixed
 **Cost.** The repeat of an acknowledged upload after its expiry gets 410 instead of the first ID. The history checker accepts that only once the group's first attempt is a `ttl` old.
 
 **Test.** `TestRepeatOfAFailedUploadGetsNoExpiredID`, `TestLateRepeatOfAnAcknowledgedUploadIsRefused`, `TestLateRepeatIsRefusedIfTheFirstGatewayHasStopped`, `TestRepeatRevokesAnExpiredObjectThatItsPrepareMissed`, `TestTusUploadNeverReportsAnExpiredObject`.
+
+The finder's script for tus expects a 503 while a directory is paused, which [no longer comes](../uploads/tus-completion-needs-directories.md).
+With a TTL of 4 s instead of 8, the object expires during that completion, and the last `PATCH` got 410 in three of three runs.
