@@ -85,17 +85,19 @@ func checkS3TakedownBatch(t *testing.T, f *s3Fixture) {
 	f.takeDownKey(name, object.IDs[0].String())
 }
 
-// takeDownKey repeats the takedown of name until the key is deleted. The last row must have expectedIDs, unless the
-// response of the run that deleted the key was lost.
+// takeDownKey repeats the takedown of name until the key is deleted. The last row must have expectedIDs, unless an
+// earlier run failed, which may have deleted the key.
 func (f *s3Fixture) takeDownKey(name string, expectedIDs ...string) {
 	var output string
+	var hasFailed bool
 	harness.WaitUntil(f.t, "the key is deleted", func() (err error) {
 		if output, err = f.cluster.GetShell().TryCommand("admin", "takedown", name); strings.Contains(output, name+",never_issued,") {
 			return nil
 		}
+		hasFailed = hasFailed || err != nil
 		return err
 	})
-	if !strings.Contains(output, name+",never_issued,") {
+	if !hasFailed || !strings.Contains(output, name+",never_issued,") {
 		require.Contains(f.t, output, name+",deleted,"+strings.Join(expectedIDs, " ")+"\n")
 	}
 }

@@ -116,11 +116,23 @@ func (c *Client) ConfirmDestruction(ctx context.Context, site cluster.Site, node
 // each object's most advanced state. The detail of a pending one includes the error of a site that did not answer.
 func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []protocol.ObjectOutcome, failure error) {
 	for _, group := range c.groups {
-		answer, err := c.takeDownInGroup(ctx, group, ids)
+		var sentIDs []string
+		var sentIndexes []int
+		for index, id := range ids {
+			// Another site would resolve the name anew, possibly to an object that was written since.
+			if outcomes == nil || !protocol.IsObjectName(id) || !hasDeletedContent(outcomes[index]) {
+				sentIDs, sentIndexes = append(sentIDs, id), append(sentIndexes, index)
+			}
+		}
+		if outcomes != nil && len(sentIDs) == 0 {
+			break
+		}
+		answer, err := c.takeDownInGroup(ctx, group, sentIDs)
 		if failure = errors.Join(failure, err); outcomes == nil {
 			outcomes = answer
 		}
-		for index, outcome := range answer {
+		for answerIndex, outcome := range answer {
+			index := sentIndexes[answerIndex]
 			if outcome.State == protocol.ObjectDeleted || outcomes[index].State == protocol.ObjectNeverIssued {
 				outcomes[index] = outcome
 			} else if outcome.State == protocol.ObjectPending && outcomes[index].State == outcome.State && outcomes[index].Detail != outcome.Detail {
@@ -137,6 +149,11 @@ func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []
 		}
 	}
 	return outcomes, nil
+}
+
+// hasDeletedContent reports whether both sites have deleted the content of a name, whose IDs are then in outcome.Detail.
+func hasDeletedContent(outcome protocol.ObjectOutcome) bool {
+	return outcome.State == protocol.ObjectDeleted || strings.HasPrefix(outcome.Detail, protocol.DeletedContentPrefix)
 }
 
 // mergePendingDetails keeps any detail but the usual one of a cut, since it may have the IDs of an S3 key.

@@ -77,6 +77,8 @@ type takenDownRow struct {
 	object names.Object
 	// ids include the parts of uploadIDs, which are the name's open multipart uploads.
 	ids, uploadIDs []string
+	// hasMoreUploads keeps the name for a repeat. One page of uploads per request fits rowDeletionTimeout.
+	hasMoreUploads bool
 }
 
 // takeDownContent takes the name in outcome.ID. It returns nil, and completes outcome, unless its row is to be deleted.
@@ -125,43 +127,72 @@ func (t Trash) takeDownParts(ctx context.Context, row *takenDownRow, ids []objec
 // takeDownUploads is takeDownParts for the open multipart uploads of row's name, which may be attempts of its content.
 func (t Trash) takeDownUploads(ctx context.Context, row *takenDownRow, outcome *protocol.ObjectOutcome) (isDeleted bool, _ error) {
 	name := row.object.Name
-	for query := (names.ListQuery{Prefix: name, Limit: 1}); ; {
-		page, err := t.Names.ListUploads(ctx, row.bucket, query)
-		if err != nil || len(page.Items) == 0 || page.Items[0].Name != name { // longer names follow name
-			return err == nil, err
+	page, err := t.Names.ListUploads(ctx, row.bucket, names.ListQuery{Prefix: name, Limit: names.MaxPageSize})
+	if err != nil {
+		return false, err
+	}
+	for _, upload := range page.Items {
+		if upload.Name == name { // longer names follow name
+			row.uploadIDs = append(row.uploadIDs, upload.ID)
 		}
-		query.After, query.AfterUploadID = name, page.Items[0].ID
-		parts, _, err := t.Names.ListParts(ctx, row.bucket, name, query.AfterUploadID, 0, names.MaxPartNumber)
-		if err != nil && !errors.Is(err, names.ErrUploadNotFound) {
-			return false, err
-		}
-		var ids []objectid.ID
+	}
+	row.hasMoreUploads = page.IsTruncated && len(row.uploadIDs) == len(page.Items)
+	idsByUpload := make([][]objectid.ID, len(row.uploadIDs))
+	err = visitUploads(row.uploadIDs, func(index int, uploadID string) error {
+		parts, _, err := t.Names.ListParts(ctx, row.bucket, name, uploadID, 0, names.MaxPartNumber)
 		for _, part := range parts {
 			if part.ID != (objectid.ID{}) {
-				ids = append(ids, part.ID)
+				idsByUpload[index] = append(idsByUpload[index], part.ID)
 			}
 		}
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	for ids := range slices.Chunk(slices.Concat(idsByUpload...), names.MaxPartNumber) {
 		if isDeleted, err := t.takeDownParts(ctx, row, ids, outcome); err != nil || !isDeleted {
 			return false, err
 		}
-		row.uploadIDs = append(row.uploadIDs, query.AfterUploadID)
 	}
+	return true, nil
+}
+
+// visitUploads calls visit concurrently, and ignores names.ErrUploadNotFound.
+func visitUploads(uploadIDs []string, visit func(index int, uploadID string) error) error {
+	calls, failed := errgroup.WithContext(context.Background())
+	calls.SetLimit(maxConcurrentTakedowns)
+	for index, uploadID := range uploadIDs {
+		if failed.Err() != nil {
+			break
+		}
+		calls.Go(func() error {
+			if err := visit(index, uploadID); !errors.Is(err, names.ErrUploadNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }
 
 // deleteRow returns the fields of a protocol.ObjectOutcome.
 func (t Trash) deleteRow(ctx context.Context, row takenDownRow) (state, detail string) {
 	err := t.Names.RunWrite(ctx, func(ctx context.Context) error {
-		for _, uploadID := range row.uploadIDs {
-			if err := t.Names.AbortUpload(ctx, row.bucket, row.object.Name, uploadID); err != nil && !errors.Is(err, names.ErrUploadNotFound) {
-				return err
-			}
+		err := visitUploads(row.uploadIDs, func(_ int, uploadID string) error {
+			return t.Names.AbortUpload(ctx, row.bucket, row.object.Name, uploadID)
+		})
+		if err != nil {
+			return err
+		} else if row.hasMoreUploads {
+			return fmt.Errorf("a run aborts at most %d open multipart uploads, so try again", len(row.uploadIDs))
 		}
 		return t.Names.DeleteObject(ctx, row.bucket, row.object.Name, names.NewUnchangedCondition(row.object))
 	})
 	if err == nil || errors.Is(err, names.ErrObjectNotFound) {
 		return protocol.ObjectDeleted, strings.Join(row.ids, " ")
 	}
-	return protocol.ObjectPending, fmt.Sprintf("the content %s is deleted, but the key may remain: %v", strings.Join(row.ids, " "), err)
+	return protocol.ObjectPending, fmt.Sprintf("%s%s is deleted, but the key may remain: %v", protocol.DeletedContentPrefix, strings.Join(row.ids, " "), err)
 }
 
 // classifyDeletedContent returns names.ErrObjectNotFound if the name still has id, or else ErrContentDeleted. A name
