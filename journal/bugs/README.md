@@ -10,6 +10,7 @@ Models found, fixed and checked all of these.
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
+- [A relay that drops large packets still delays some uploads beyond 3 s](transport/relay-with-small-mtu-delays-uploads.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
@@ -210,6 +211,8 @@ Models found, fixed and checked all of these.
 - [A member whose name table did not open retried for ever](names/table-open-failure-never-rejoins.md)
 - [One unreadable sector of a name table stopped half of all S3 writes](names/table-read-error-stops-s3-writes.md)
 - [A takedown of many S3 keys reported deleted keys as `never_issued`, and lost their IDs](names/takedown-of-many-keys-loses-ids.md)
+- [A takedown by name printed only the IDs of an object that was written during it](names/takedown-prints-only-the-replacement.md)
+- [A takedown of a key with many open multipart uploads never ended](names/takedown-stalls-on-open-uploads.md)
 - [Names reverted without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [`accept-loss` gave up an open volume whose replicas the other site recorded](operations/accept-loss-ignores-open-replicas-of-peer.md)
 - [`admin audit` asked a replaced site, and passed although the substitute was empty](operations/audit-asks-replaced-site.md)

@@ -34,12 +34,13 @@ Three models tested `45d35b1d`, three `006f01aa`, and thirteen others the fixes.
 | restore | Seen: a backup from before an earlier restore was refused for a missing key, perhaps that of an empty volume. One from soon after a substitution needs `--accept-incomplete` without cause, as does one of a new cluster that loses a site before its tables have merged. |
 | restore | A gateway that joined since the backup and was then disabled, or that died before a rebuild, may go unreported. |
 | erasure | Seen: `purge-reserve` shrinks while a disk stays full. `ReplicateLoser` shares a gateway's limit of 20,000 withdrawn objects. |
-| names | If the response to a takedown of S3 keys is lost, its repeat says `never_issued`, without the IDs for `erase`. One undeletable ID fails its whole batch of garbage. |
+| names | If the response to a takedown of S3 keys is lost, its repeat says `never_issued`, without the IDs for `erase`. An overwrite during a cut could lose them too. One undeletable ID fails its whole batch of garbage. |
 | erasure | Seen: a chunk of a finished tus upload, and objects of uploads that got 409 or 422, were live after a load. [One cause](../bugs/uploads/substitution-keeps-duplicate.md) of the 422 is fixed. |
 | substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
 | substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. |
 | substitution | The audit of `substitute-site` has 15 s, so a large fleet may always need `--force`. |
 | names | `If-Match` with the old ETag probably succeeds on a key whose content is deleted. |
+| names | Seen: with stalled disks on all of the other site's members, reads of keys that are being written wait up to 10 s, and once others exceeded 3 s. |
 | gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. |
 | gateway | Seen: direct reads were redirected five times in a row. |
 | erasure | `parseCopyIDs` is quadratic in a content group, which each failed PUT of the same content extends. |
