@@ -27,6 +27,8 @@ type purgeReserve struct {
 	mutex sync.Mutex
 	// allocatedBytes counts only what this process has allocated.
 	allocatedBytes int64
+	// wasReleased lets the file regain its blocks from the reserve of diskSpace, because a purge has needed it.
+	wasReleased bool
 }
 
 // RunPurgeReserves maintains each disk's purge reserve until ctx ends. Before cluster version 5, its file would fail an older build's audit.
@@ -56,7 +58,7 @@ func (d *Disk) GrowPurgeReserve() error {
 	if d.IsFlash || largestBytes == 0 || sizeBytes <= d.purgeReserve.allocatedBytes || d.checkWritable() != nil {
 		return nil
 	}
-	return d.runWithSpace(sizeBytes-d.purgeReserve.allocatedBytes, false, func() error { return d.allocatePurgeReserveLocked(sizeBytes) })
+	return d.runWithSpace(sizeBytes-d.purgeReserve.allocatedBytes, d.purgeReserve.wasReleased, func() error { return d.allocatePurgeReserveLocked(sizeBytes) })
 }
 
 func (d *Disk) allocatePurgeReserveLocked(sizeBytes int64) error {
@@ -83,7 +85,7 @@ func (d *Disk) runWithPurgeReserve(purge func() error) error {
 	defer d.purgeReserve.mutex.Unlock()
 	path := filepath.Join(d.Path, purgeReserveFileName)
 	if sizeBytes, err := d.FS.GetSize(path); err == nil && d.FS.Remove(path) == nil {
-		d.purgeReserve.allocatedBytes = 0
+		d.purgeReserve.allocatedBytes, d.purgeReserve.wasReleased = 0, true
 		defer func() {
 			// A longer index file, or another writer, may have taken some of the blocks.
 			for sizeBytes >= vfs.DirectAlignment && isOutOfSpace(d.allocatePurgeReserveLocked(sizeBytes)) {

@@ -243,6 +243,7 @@ Models found, fixed and checked all of these.
 - [The audit counted stale parity while a data fragment lagged](store/audit-counts-stale-parity.md)
 - [Stale parity was not rewritten after `admin compact`](store/compacted-stripe-keeps-stale-parity.md)
 - [A purge in place failed on a file system without a free block](store/purge-fails-on-full-file-system.md)
+- [The purge reserve shrank for good on a disk that stayed full](store/purge-reserve-shrinks.md)
 - [A purge of small objects exceeded `memory_limit`](store/purge-of-small-objects-exceeds-memory.md)
 - [Stale parity could not be purged if the missed purge exceeded one batch](store/stale-parity-is-not-purged.md)
 - [The README's test command failed where `/dev/shm` is large](testing/disk-check-test-renames-across-file-systems.md)

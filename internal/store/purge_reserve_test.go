@@ -1,0 +1,39 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+func TestPurgeReserveRegainsItsSizeOnAFullDisk(t *testing.T) {
+	f := newFixture(t, "/disk")
+	f.memory.SetCapacity(8 << 20)
+	f.options.Config.ReserveFraction = 0.25
+	f.startStore()
+	f.createWriteReplica(1, 1)
+	disk := f.ListDisks()[0]
+	growReserve := func() (sizeBytes int64) {
+		disk.refreshSpace()
+		_ = disk.GrowPurgeReserve() // the size shows a lack of space
+		sizeBytes, err := f.memory.GetSize("/disk/" + purgeReserveFileName)
+		require.NoError(t, err)
+		return sizeBytes
+	}
+	expectedBytes := growReserve()
+
+	require.NoError(t, disk.runWithPurgeReserve(func() error { // another program takes half of the released blocks
+		usage, err := f.memory.GetUsage("/disk")
+		require.NoError(t, err)
+		filler, err := f.memory.Open("/filler", vfs.Create)
+		require.NoError(t, err)
+		return errors.Join(filler.Allocate(0, usage.AvailableBytes-expectedBytes/2), filler.Close())
+	}))
+	require.Less(t, growReserve(), expectedBytes)
+
+	f.memory.SetCapacity(8<<20 + expectedBytes) // still within the reserve of diskSpace
+	require.Equal(t, expectedBytes, growReserve())
+}
