@@ -41,6 +41,9 @@ func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o.kinds = isolatedRestartKind
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
+	o.kinds = returningDisksKind
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	o.kinds = nameFaultKinds
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))

@@ -10,7 +10,7 @@ Status: narrowed
 
 **Fix.** Every 3 s a writer reports its volumes' counts of durable needles, which both directories keep as minimum lengths. A needle below that length is missing, and raises the alarm.
 
-**What remains.** The needles since the last report, as in [the related bug](../operations/audit-passes-after-given-up-replica.md).
+**What remains.** The needles since the last report, which is [the open bug of a lost tail](../operations/audit-passes-after-given-up-replica.md), with its known issue and test.
 
 **Tests.** `TestLengthCoversTheReportedNeedlesThatAllWriteReplicasLost`, `TestDurableCountIsReportedUntilTheDirectoryHasIt`, `TestNeedleBelowTheMinimumLengthIsNeverDismissed`.
 
