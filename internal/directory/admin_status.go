@@ -47,10 +47,16 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 		memberWarnings := make(chan []protocol.Warning, 1)
 		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()
 		tableWarnings := make(chan []protocol.Warning, 1)
-		go func(own protocol.MemberStatus) { tableWarnings <- l.fetchTableWarnings(ctx, own) }(status.Directory)
+		var table *protocol.TableStatus
+		go func(own protocol.MemberStatus) {
+			var warnings []protocol.Warning
+			table, warnings = l.fetchTableStatus(ctx, own)
+			tableWarnings <- warnings
+		}(status.Directory)
 		l.fillAuditStatus(ctx, &status)
 		status.Warnings = append(status.Warnings, l.substitution.ListWarnings()...)
 		status.Warnings = append(status.Warnings, <-tableWarnings...)
+		status.Directory.Table = table
 		status.Warnings = append(append(status.Warnings, l.time.ListWarnings()...), <-memberWarnings...)
 		err := l.fillInheritedOperations(&status)
 		if err == nil {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -18,24 +19,31 @@ func isTableInUse(table *protocol.TableStatus) bool {
 	return table != nil && (table.RowCount > 0 || table.HasLostNames)
 }
 
-// fetchTableWarnings asks the other members if the leader's table is empty, as it is while it catches up or has stopped.
-func (l *leader) fetchTableWarnings(ctx context.Context, own protocol.MemberStatus) []protocol.Warning {
+// fetchTableStatus returns the status of the site's group, and its warnings. It asks the other members if the leader's
+// table is empty, as it is while it catches up or has stopped.
+func (l *leader) fetchTableStatus(ctx context.Context, own protocol.MemberStatus) (*protocol.TableStatus, []protocol.Warning) {
 	if isTableInUse(own.Table) {
-		return listTableWarnings(own)
+		return own.Table, listTableWarnings(own)
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberWarningTimeout)
 	defer cancel()
-	return listWarningsOfEmptyTable(own, callVoters(ctx, l, protocol.GetMemberStatus, protocol.Empty{}))
+	others := callVoters(ctx, l, protocol.GetMemberStatus, protocol.Empty{})
+	return cmp.Or(selectTableSource(own, others), &own).Table, listWarningsOfEmptyTable(own, others)
 }
 
-// listWarningsOfEmptyTable returns none if the tables of others are empty too, because nothing else depends on them.
-func listWarningsOfEmptyTable(own protocol.MemberStatus, others map[string]protocol.MemberStatus) (warnings []protocol.Warning) {
-	var source *protocol.MemberStatus
+// selectTableSource returns one of others whose table is in use, if possible its leader, or nil.
+func selectTableSource(own protocol.MemberStatus, others map[string]protocol.MemberStatus) (source *protocol.MemberStatus) {
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		if other := others[name]; isTableInUse(other.Table) && (source == nil || other.Table.Leader == name) {
 			source = &protocol.MemberStatus{Name: name, Members: own.Members, Table: other.Table}
 		}
 	}
+	return source
+}
+
+// listWarningsOfEmptyTable returns none if the tables of others are empty too, because nothing else depends on them.
+func listWarningsOfEmptyTable(own protocol.MemberStatus, others map[string]protocol.MemberStatus) (warnings []protocol.Warning) {
+	source := selectTableSource(own, others)
 	// A member that has stopped reports no limit, and cannot tell whether it has rows.
 	if table := own.Table; table != nil && table.Problem != "" && (source != nil || table.MaxBytes == 0 && len(table.Members) == 0) {
 		warnings = append(warnings, protocol.Warning{Node: own.Name, Text: table.Problem})

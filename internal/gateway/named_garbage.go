@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/mipic/haystore/internal/api/auth"
@@ -13,12 +12,12 @@ import (
 const garbageTokenName = "name-table"
 
 // deleteGarbage deletes objects whose names have been replaced or deleted.
-func (s *Service) deleteGarbage(ctx context.Context, ids []objectid.ID) error {
+func (s *Service) deleteGarbage(ctx context.Context, ids []objectid.ID) []error {
 	request := trash.DeleteRequest{Grant: auth.Grant{Name: garbageTokenName, Scopes: auth.ScopeAdmin}, IsUnbound: true}
 	for _, id := range ids {
 		request.IDs = append(request.IDs, id.String())
 	}
-	return cmp.Or(s.Trash.DeleteObjects(ctx, request)...)
+	return s.Trash.DeleteObjects(ctx, request)
 }
 
 // discardUnboundObject deletes an object whose name the table has refused.

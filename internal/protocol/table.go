@@ -100,7 +100,7 @@ type TableScan struct {
 	Delimiter     []byte `cbor:"Delimiter,omitempty"`
 	SuffixLength  uint8  `cbor:"SuffixLength,omitempty"`
 	OmitObjectIDs bool   `cbor:"OmitObjectIDs,omitempty"`
-	// OmitTakenDown omits the rows whose first object is taken down in the member's site.
+	// OmitTakenDown omits the rows that have an object which is deleted in the member's site.
 	OmitTakenDown bool `cbor:"OmitTakenDown,omitempty"`
 }
 
@@ -135,6 +135,8 @@ type TableReadResponse struct {
 	Rows []TableRow `cbor:"Rows"`
 	// HasMore is set if the scan has further results. It then has returned at least one.
 	HasMore bool `cbor:"HasMore,omitempty"`
+	// DeletedID, unless empty, is among the several ObjectIDs of a key's row, and is deleted in the member's site.
+	DeletedID string `cbor:"DeletedID,omitempty"`
 }
 
 // ConditionKind selects the test of a TableCondition.
@@ -156,6 +158,8 @@ type TableCondition struct {
 	Kind ConditionKind `cbor:"Kind"`
 	Key  []byte        `cbor:"Key"`
 	Tag  string        `cbor:"Tag,omitempty"`
+	// Version, unless zero, must also equal that of the row. Builds of cluster version 4 ignore it.
+	Version uint64 `cbor:"Version,omitempty"`
 }
 
 // WriteID identifies a write and its repetitions. The group refuses one whose receipt it may have lost or trimmed.

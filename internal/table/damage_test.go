@@ -59,6 +59,39 @@ func TestMemberThatCannotOpenItsTableRejoinsIfTheOthersFormAQuorum(t *testing.T)
 	})
 }
 
+func TestSiteStatusDescribesTheGroupIfOnlyTheLeadersTableHasStopped(t *testing.T) {
+	runWithPair(t, 3, func(t *testing.T, f *fixture) {
+		f.StopSite(cluster.SiteA)
+		var failingMember atomic.Pointer[tabletest.Member]
+		for _, member := range f.Members[cluster.SiteA] {
+			member.WrapDisk = func(disk vfs.FS) vfs.FS {
+				return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if strings.Contains(op.Path, "/table") && failingMember.Load() == member {
+						return syscall.EIO
+					}
+					return nil
+				}))
+			}
+		}
+		failingMember.Store(f.Members[cluster.SiteA][0])
+		f.StartSite(cluster.SiteA)
+		for f.getStatus(cluster.SiteA).Directory.Leader != failingMember.Load().Name {
+			leaderName := f.getStatus(cluster.SiteA).Directory.Leader
+			leader := f.Members[cluster.SiteA][slices.IndexFunc(f.Members[cluster.SiteA], func(member *tabletest.Member) bool { return member.Name == leaderName })]
+			leader.Stop()
+			time.Sleep(10 * time.Second)
+			leader.Start()
+			time.Sleep(10 * time.Second)
+		}
+		time.Sleep(10 * time.Second)
+		require.Contains(t, failingMember.Load().Table.GetStatus().Problem, "has stopped")
+		status := f.getStatus(cluster.SiteA)
+		require.Empty(t, status.Directory.Table.Problem)
+		require.EqualValues(t, 1, status.Directory.Table.RowCount)
+		require.Contains(t, fmt.Sprint(status.Warnings), "has stopped")
+	})
+}
+
 func TestLeaderThatCannotReadItsTableRejoins(t *testing.T) {
 	runWithPair(t, 3, func(t *testing.T, f *fixture) {
 		f.writeNames(7)

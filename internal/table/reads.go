@@ -3,7 +3,9 @@ package table
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
@@ -52,6 +54,9 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	if err == nil && len(recent.Prefixes) > 0 {
 		err = m.confirmRead(ctx, recent)
 	}
+	if err == nil {
+		response.DeletedID, err = m.findDeletedPart(ctx, response.Rows[:len(request.Keys)])
+	}
 	return response, err
 }
 
@@ -62,15 +67,41 @@ func (t *Table) newRowFilter(scan protocol.TableScan) state.RowFilter {
 	}
 	isTakenDown := t.options.Directory.NewTakedownFilter()
 	return func(row protocol.TableRow) (bool, error) {
-		if len(row.ObjectIDs) == 0 {
-			return false, nil
-		}
-		id, err := objectid.Parse(row.ObjectIDs[0])
-		if err != nil {
-			return false, nil // the row stays listed, so that a client can delete it
-		}
-		return isTakenDown(id.Needle)
+		deletedID, err := findDeletedID(row, isTakenDown)
+		return deletedID != "", err
 	}
+}
+
+// findDeletedID returns "" if no object of row is deleted.
+func findDeletedID(row protocol.TableRow, isDeleted func(cluster.NeedleKey) (bool, error)) (string, error) {
+	for _, text := range row.ObjectIDs {
+		id, err := objectid.Parse(text)
+		if err != nil {
+			continue // the row stays listed, so that a client can delete it
+		}
+		if hasTombstone, err := isDeleted(id.Needle); err != nil {
+			return "", err
+		} else if hasTombstone {
+			return text, nil
+		}
+	}
+	return "", nil
+}
+
+// findDeletedPart returns a protocol.TableReadResponse.DeletedID. The gateway itself probes only a row's first object.
+func (m *member) findDeletedPart(ctx context.Context, rows []protocol.TableRow) (string, error) {
+	index := slices.IndexFunc(rows, func(row protocol.TableRow) bool { return len(row.ObjectIDs) > 1 })
+	if index < 0 {
+		return "", nil
+	}
+	if err := m.options.Directory.GetGroup().AwaitReadBarrier(ctx); err != nil {
+		return "", err
+	}
+	if err := m.limits.activeLookups.Acquire(ctx, 1); err != nil {
+		return "", err
+	}
+	defer m.limits.activeLookups.Release(1)
+	return findDeletedID(rows[index], m.options.Directory.NewTakedownFilter())
 }
 
 // viewCurrentState calls read with a state that has every write of request.Ranges that was acknowledged before the call.
@@ -88,6 +119,11 @@ func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRea
 	defer pending.Release(1)
 	if err := m.group.AwaitReadBarrier(ctx); err != nil {
 		return err
+	}
+	if request.Scan != nil && request.Scan.OmitTakenDown { // the directory's member may lag behind an acknowledged takedown
+		if err := m.options.Directory.GetGroup().AwaitReadBarrier(ctx); err != nil {
+			return err
+		}
 	}
 	if err := active.Acquire(ctx, 1); err != nil {
 		return err

@@ -260,9 +260,16 @@ func newPartID(sequence int) objectid.ID {
 
 // collectGarbage runs a collector in site a, and returns the IDs that it has passed to a delete with the result deleteErr.
 func (f *fixture) collectGarbage(deleteErr error) (deletedIDs []objectid.ID) {
-	collector := names.NewCollector(f.clients[cluster.SiteA], func(_ context.Context, ids []objectid.ID) error {
-		deletedIDs = append(deletedIDs, ids...)
-		return deleteErr
+	return f.runCollector(func(objectid.ID) error { return deleteErr })
+}
+
+// runCollector is collectGarbage with a result for each ID.
+func (f *fixture) runCollector(deleteObject func(objectid.ID) error) (deletedIDs []objectid.ID) {
+	collector := names.NewCollector(f.clients[cluster.SiteA], func(_ context.Context, ids []objectid.ID) (results []error) {
+		for _, id := range ids {
+			deletedIDs, results = append(deletedIDs, id), append(results, deleteObject(id))
+		}
+		return results
 	}, slog.New(slog.DiscardHandler))
 	collector.HandleHeartbeat(protocol.HeartbeatResponse{HasGarbage: true})
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
@@ -314,6 +321,42 @@ func TestGarbageIsDueAfterItsDelayInBothSitesAndStaysUntilItIsDeleted(t *testing
 		time.Sleep(time.Minute)
 		require.Empty(t, f.collectGarbage(nil))
 		assert.EqualValues(t, 2, f.getStatus(cluster.SiteB).Directory.Table.RowCount)
+	})
+}
+
+func TestUndeletableIDKeepsOnlyItsOwnRowOfGarbage(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		base, ids := f.restartWithGarbageDelay(0), make([]objectid.ID, 1200) // two calls of the delete
+		for index := range ids {
+			ids[index] = newPartID(index)
+		}
+		malformed := protocol.TableWrite{Rows: []protocol.TableRow{{Key: []byte("key"), ObjectIDs: []string{"malformed"}}}}
+		for _, write := range []protocol.TableWrite{malformed, newBinding("key", ids[0]), newBinding("key", ids[1:1199]...), newBinding("key", ids[1199]), newBinding("key")} {
+			f.writeInSiteA(base, write)
+		}
+		deleteObject := func(id objectid.ID) error {
+			if id == ids[0] || id == ids[1199] {
+				return errors.New("injected failure")
+			}
+			return nil
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, ids, f.runCollector(deleteObject))
+		time.Sleep(time.Minute)
+		require.Equal(t, []objectid.ID{ids[0], ids[1199]}, f.runCollector(deleteObject))
+	})
+}
+
+func TestUnchangedConditionDetectsAnOverwriteOfAnEmptyObject(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		putMetadata := func(text string, condition names.Condition) error {
+			return f.clients[0].PutObject(t.Context(), f.bucket, names.Object{Name: "key", ETag: "empty", Attributes: []byte(text)}, condition)
+		}
+		require.NoError(t, putMetadata("first", names.Condition{}))
+		_, source, err := f.clients[1].GetObject(t.Context(), f.bucket.Name, "key")
+		require.NoError(t, err)
+		require.NoError(t, putMetadata("second", names.NewUnchangedCondition(source)))
+		require.ErrorIs(t, putMetadata("first", names.NewUnchangedCondition(source)), names.ErrPreconditionFailed)
 	})
 }
 

@@ -1,14 +1,21 @@
 package table_test
 
 import (
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/tabletest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -43,5 +50,52 @@ func TestListingOmitsTakenDownNamesAndTheirCommonPrefixes(t *testing.T) {
 		require.Equal(t, []string{"marked", "b/"}, listNames(names.ListQuery{Delimiter: "/", Limit: 10}))
 		require.Equal(t, []string{"b/visible"}, listNames(names.ListQuery{Limit: 1}))
 		require.Len(t, listNames(names.ListQuery{Limit: 10, IncludesTakenDown: true}), 6)
+	})
+}
+
+func TestEveryMemberSeesTheTakedownOfALaterPart(t *testing.T) {
+	runWithPair(t, 3, func(t *testing.T, f *fixture) {
+		f.StopSite(cluster.SiteA)
+		var slowMember atomic.Pointer[tabletest.Member]
+		for _, member := range f.Members[cluster.SiteA] {
+			member.WrapDisk = func(disk vfs.FS) vfs.FS {
+				return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileSyncData && !strings.Contains(op.Path, "/table/") && slowMember.Load() == member {
+						time.Sleep(200 * time.Millisecond) // only its copy of the directory lags
+					}
+					return nil
+				}))
+			}
+		}
+		f.StartSite(cluster.SiteA)
+		f.AwaitService()
+		directory, leaderName := f.directories[cluster.SiteA], f.getStatus(cluster.SiteA).Directory.Leader
+		index := slices.IndexFunc(f.Members[cluster.SiteA], func(member *tabletest.Member) bool { return member.Name != leaderName })
+		follower := names.Pair{Ranges: protocol.AllHashRanges, Members: f.directories}
+		follower.Members[cluster.SiteA] = rpc.NewDirectoryClient(directory.Client, cluster.SiteA, []string{f.Members[cluster.SiteA][index].Address})
+		client := names.NewClientForPairs(cluster.SiteA, []names.Pair{follower})
+		takeDownLastPart := func(ids ...objectid.ID) {
+			slowMember.Store(nil)
+			time.Sleep(time.Second)
+			require.NoError(t, f.clients[0].PutObject(t.Context(), f.bucket, names.Object{Name: "key", IDs: ids}, names.Condition{}))
+			_, object, err := client.GetObject(t.Context(), f.bucket.Name, "key")
+			require.NoError(t, err)
+			require.Zero(t, object.DeletedID)
+			slowMember.Store(f.Members[cluster.SiteA][index])
+			_, err = rpc.CallDirectory(t.Context(), directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{ids[len(ids)-1].Needle}})
+			require.NoError(t, err)
+		}
+
+		takeDownLastPart(newContentID(0, 0), newContentID(1, 1))
+		page, err := client.ListObjects(t.Context(), f.bucket, names.ListQuery{Limit: 1})
+		require.NoError(t, err)
+		require.Empty(t, page.Items)
+
+		takeDownLastPart(newContentID(2, 2), newContentID(3, 3))
+		_, object, err := client.GetObject(t.Context(), f.bucket.Name, "key")
+		require.NoError(t, err)
+		require.Equal(t, newContentID(3, 3), object.DeletedID)
+		slowMember.Store(nil)
+		time.Sleep(time.Second)
 	})
 }

@@ -186,7 +186,7 @@ func findFailedCondition(view state.View, conditions []protocol.TableCondition) 
 		default:
 			return 0, errcode.Errorf(errcode.Invalid, "condition %d has the unknown kind %d", index, condition.Kind)
 		}
-		if !isTrue {
+		if !isTrue || condition.Version != 0 && condition.Version != row.Version {
 			return index + 1, nil
 		}
 	}

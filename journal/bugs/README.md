@@ -117,6 +117,7 @@ Models found, fixed and checked all of these.
 - [A takedown skipped a list's `BUCKET/KEY` rows if the key had a space](clients/takedown-list-skips-paths-with-spaces.md)
 - [A takedown skipped the rows of an S3 listing above its list's first ID](clients/takedown-list-skips-s3-listing-rows.md)
 - [A takedown skipped the S3 rows of its list, and exited with 0](clients/takedown-list-skips-s3-names.md)
+- [The erasure check took quadratic time in the size of a content group](deletes/content-group-is-parsed-in-quadratic-time.md)
 - [An `erase` that named many objects of one chain of links followed the chain for each of them](deletes/erase-of-repeated-puts-exceeds-delete-rate.md)
 - [`admin erase` destroyed the trash of another object with the same content](deletes/erase-purges-equal-trash.md)
 - [`admin erase` of a large object destroyed the trash of version 1 volumes](deletes/erase-purges-version-1-trash.md)
@@ -177,8 +178,12 @@ Models found, fixed and checked all of these.
 - [Unacknowledged writes on returning disks destroyed acknowledged objects](names/abandoned-write-destroys-s3-object.md)
 - [A key that was neither found nor listed refused `If-None-Match: *`](names/absent-key-refuses-create-only-put.md)
 - [After `accept-name-loss`, the rollback of one site stopped S3 writes again](names/accepted-loss-returns-after-rollback.md)
+- [DeleteBucket took 36 s for 200 keys whose takedown was pending](names/bucket-deletion-is-slow-after-takedowns.md)
 - [The return of current disks did not end a loss of names](names/current-disks-do-not-end-name-loss.md)
+- [A copy of an empty S3 object to itself undid a change of its metadata](names/empty-self-copy-undoes-metadata.md)
 - [A file from another cluster stopped S3 in both sites](names/foreign-name-version-stops-s3.md)
+- [`If-Match` succeeded on an S3 key whose content was deleted](names/if-match-accepts-deleted-content.md)
+- [An S3 key was listed and partly served after the takedown of a later part](names/key-outlives-later-part.md)
 - [A leader's wrong clock kept deleted S3 objects on the disks](names/leader-clock-step-blocks-s3-garbage.md)
 - [A killed directory leader failed S3 writes](names/leader-crash-fails-s3-writes.md)
 - [A listing showed an S3 key whose takedown was pending](names/listing-shows-taken-down-key.md)
@@ -207,12 +212,14 @@ Models found, fixed and checked all of these.
 - [A copy of an S3 key to itself brought the deleted key back](names/s3-self-copy-undoes-delete.md)
 - [A taken-down S3 key answered 304, so caches kept it](names/s3-takedown-answers-304.md)
 - [Rollbacks of one site after the other were reported as a loss of names](names/sequential-rollbacks-stop-names.md)
+- [`status` showed names as `UNAVAILABLE` although only the leader's table had stopped](names/status-takes-one-table-for-the-group.md)
 - [A fatal error of the name table ended the directory's process](names/table-failure-ends-directory.md)
 - [A member whose name table did not open retried for ever](names/table-open-failure-never-rejoins.md)
 - [One unreadable sector of a name table stopped half of all S3 writes](names/table-read-error-stops-s3-writes.md)
 - [A takedown of many S3 keys reported deleted keys as `never_issued`, and lost their IDs](names/takedown-of-many-keys-loses-ids.md)
 - [A takedown by name printed only the IDs of an object that was written during it](names/takedown-prints-only-the-replacement.md)
 - [A takedown of a key with many open multipart uploads never ended](names/takedown-stalls-on-open-uploads.md)
+- [One undeletable ID kept up to 1,000 rows of garbage in the queue](names/undeletable-id-blocks-garbage.md)
 - [Names reverted without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [`accept-loss` gave up an open volume whose replicas the other site recorded](operations/accept-loss-ignores-open-replicas-of-peer.md)
 - [`admin audit` asked a replaced site, and passed although the substitute was empty](operations/audit-asks-replaced-site.md)
@@ -263,6 +270,7 @@ Models found, fixed and checked all of these.
 - [A gateway with a wrong clock gave its objects a wrong upload time for good](time/wrong-clock-stores-wrong-upload-time.md)
 - [A direct upgrade from cluster version 2 forgot half of the idempotency keys](upgrades/direct-upgrade-forgets-keys.md)
 - [A gateway of an older build stayed ready after the commit, and denied S3 keys](upgrades/old-gateway-stays-ready-after-commit.md)
+- [The other site's duplicates could fill a gateway's queue of withdrawn objects](uploads/adopted-losers-displace-withdrawn-objects.md)
 - [With frozen disks, an upload was refused after up to 34 s instead of 30](uploads/frozen-disks-delay-refusal.md)
 - [A tus completion with an unknown outcome kept its chunks](uploads/interrupted-tus-completion-keeps-chunks.md)
 - [The keyed repeat of a large upload timed out, and that of a deleted object was compared by a weak hash](uploads/large-keyed-repeat-times-out.md)

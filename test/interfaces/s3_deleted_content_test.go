@@ -37,6 +37,13 @@ func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 		}
 		return err
 	})
+	for _, etag := range []string{object.ETag, "other", "*"} {
+		f.sendSigned("PUT", "/key", "refused", "If-Match", etag).requireResult(404, "NoSuchKey")
+		f.sendSigned("DELETE", "/key", "", "If-Match", etag).requireResult(404, "NoSuchKey")
+	}
+	for _, query := range []string{"?tagging", "?acl"} {
+		f.sendSigned("GET", "/key"+query, "").requireResult(404, "NoSuchKey")
+	}
 	f.putText("key", "repaired")
 	require.Equal(t, "repaired", f.getText("key"))
 
@@ -48,4 +55,12 @@ func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 	require.NoError(t, createKey("created"))
 	require.ErrorContains(t, createKey("refused"), "StatusCode: 412")
 	require.Equal(t, "created", f.getText("key"))
+
+	_, object, err = table.GetObject(t.Context(), *f.bucket, "key")
+	require.NoError(t, err)
+	object.IDs, object.Size = append(object.IDs, deletedID), object.Size+deletedID.Size
+	require.NoError(t, table.PutObject(t.Context(), bucket, object, names.Condition{}))
+	for _, method := range []string{"HEAD", "GET"} {
+		require.Equal(t, 404, f.sendSigned(method, "/key", "").status, "only the second part is deleted")
+	}
 }

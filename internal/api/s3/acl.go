@@ -68,7 +68,7 @@ func (r *request) getBucketACL() error {
 }
 
 func (r *request) getObjectACL() error {
-	if _, err := r.loadObject(); err != nil {
+	if err := r.checkObjectExists(); err != nil {
 		return err
 	}
 	return r.respondACL()

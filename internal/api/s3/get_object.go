@@ -28,6 +28,15 @@ func (r *request) loadObject() (names.Object, error) {
 	return object, cmp.Or(r.authorizeBucket(bucket, func() bool { return r.route.mayBePublic && r.settings.isKeyPublic(r.key) }), err)
 }
 
+// checkObjectExists is loadObject for an answer that has nothing of the row.
+func (r *request) checkObjectExists() error {
+	object, err := r.loadObject()
+	if err != nil {
+		return err
+	}
+	return r.named.CheckContent(r.ctx, r.bucketName, object)
+}
+
 // getObject serves GetObject and HeadObject.
 func (r *request) getObject() error {
 	err := r.sendCurrentObject()
@@ -176,7 +185,7 @@ func listPartRanges(object names.Object) (ranges []objects.Range) {
 
 // getObjectTagging returns no tags, since none can be set. The AWS CLI asks before a multipart copy.
 func (r *request) getObjectTagging() error {
-	if _, err := r.loadObject(); err != nil {
+	if err := r.checkObjectExists(); err != nil {
 		return err
 	}
 	return r.respondXML("Tagging", struct{ TagSet struct{} }{})

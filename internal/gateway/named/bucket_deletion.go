@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
@@ -21,10 +23,18 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket names.Bucket) error {
 		if err != nil || len(page.Items) == 0 {
 			return cmp.Or(err, names.ErrBucketNotEmpty) // the last name was deleted after the attempt
 		}
+		deletes, deleteCtx := errgroup.WithContext(ctx)
+		deletes.SetLimit(maxConcurrentTakedowns)
 		for _, listed := range page.Items {
-			if err := s.deleteTakenDownName(ctx, bucket, listed.Name); err != nil && !errors.Is(err, names.ErrObjectNotFound) {
-				return err
-			}
+			deletes.Go(func() error {
+				if err := s.deleteTakenDownName(deleteCtx, bucket, listed.Name); !errors.Is(err, names.ErrObjectNotFound) {
+					return err
+				}
+				return nil
+			})
+		}
+		if err := deletes.Wait(); err != nil {
+			return err
 		}
 	}
 }
@@ -38,7 +48,7 @@ func (s *Service) deleteTakenDownName(ctx context.Context, bucket names.Bucket, 
 	if err := s.CheckContent(ctx, bucket.Name, object); !errors.Is(err, names.ErrObjectNotFound) {
 		return cmp.Or(err, names.ErrBucketNotEmpty)
 	}
-	if err := s.DeleteObject(ctx, bucket, name, names.NewUnchangedCondition(object)); !errors.Is(err, names.ErrPreconditionFailed) {
+	if err := s.Table.DeleteObject(ctx, bucket, name, names.NewUnchangedCondition(object)); !errors.Is(err, names.ErrPreconditionFailed) {
 		return err
 	}
 	return names.ErrBucketNotEmpty

@@ -7,7 +7,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
-// PutObject is that of names.Table, except that a name whose content is deleted satisfies condition.IfAbsent.
+// PutObject is that of names.Table, except that condition takes a name whose content is deleted as absent.
 func (s *Service) PutObject(ctx context.Context, bucket names.Bucket, object names.Object, condition names.Condition) error {
 	return s.writeName(ctx, bucket.Name, object.Name, condition, func(condition names.Condition) error {
 		return s.Table.PutObject(ctx, bucket, object, condition)
@@ -21,9 +21,40 @@ func (s *Service) CompleteUpload(ctx context.Context, bucket names.Bucket, uploa
 	})
 }
 
+// DeleteObject is that of names.Table, with the exception of PutObject.
+func (s *Service) DeleteObject(ctx context.Context, bucket names.Bucket, name string, condition names.Condition) error {
+	return s.writeName(ctx, bucket.Name, name, condition, func(condition names.Condition) error {
+		return s.Table.DeleteObject(ctx, bucket, name, condition)
+	})
+}
+
+// refuseDeletedContent returns names.ErrObjectNotFound if name has a row whose content is deleted. It leaves an absent row
+// to the table, whose refusal waits for both sites.
+func (s *Service) refuseDeletedContent(ctx context.Context, bucketName, name string) error {
+	_, current, err := s.GetObject(ctx, bucketName, name)
+	if err == nil {
+		if err = s.CheckContent(ctx, bucketName, current); errors.Is(err, names.ErrObjectNotFound) {
+			return err
+		}
+	}
+	if err == nil || isRefusal(err) {
+		return nil
+	}
+	return names.NewUnsentWriteError(err)
+}
+
 // writeName repeats a write that failed condition.IfAbsent if a read of name gives names.ErrObjectNotFound. The repeat
 // replaces only the row that was read, so one of several concurrent writes succeeds. If the read fails, the refusal stands.
 func (s *Service) writeName(ctx context.Context, bucketName, name string, condition names.Condition, write func(names.Condition) error) error {
+	if condition.RequiresObject() {
+		err := s.refuseDeletedContent(ctx, bucketName, name)
+		if errors.Is(err, ErrContentDeleted) {
+			err = s.refuseDeletedContent(ctx, bucketName, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	writeErr := write(condition)
 	if !condition.IfAbsent || !errors.Is(writeErr, names.ErrPreconditionFailed) {
 		return writeErr

@@ -29,6 +29,9 @@ type Download struct {
 
 // OpenContent reads and verifies the start of the selected bytes. The caller must close the download.
 func (s *Service) OpenContent(ctx context.Context, bucketName string, object names.Object, selected objects.Range) (*Download, error) {
+	if object.DeletedID != (objectid.ID{}) {
+		return nil, s.classifyDeletedContent(ctx, bucketName, object.Name, object.DeletedID)
+	}
 	d := &Download{service: s, ctx: ctx, bucketName: bucketName, name: object.Name, unopenedIDs: object.IDs, unopenedRange: selected}
 	if selected.Start < selected.End {
 		if err := d.openNextPart(); err != nil {
@@ -38,11 +41,14 @@ func (s *Service) OpenContent(ctx context.Context, bucketName string, object nam
 	return d, nil
 }
 
-// CheckContent fails as a download would if the object is deleted. Every answer that reads no content needs it, because
+// CheckContent fails as a download would if the object or one of its parts is deleted. Every answer that reads no content needs it, because
 // a takedown deletes the content before the name.
 func (s *Service) CheckContent(ctx context.Context, bucketName string, object names.Object) error {
 	if len(object.IDs) == 0 {
 		return nil
+	}
+	if object.DeletedID != (objectid.ID{}) {
+		return s.classifyDeletedContent(ctx, bucketName, object.Name, object.DeletedID)
 	}
 	err := s.Objects.CheckObject(ctx, object.IDs[0])
 	if errors.Is(err, errcode.ErrDeleted) {

@@ -187,7 +187,7 @@ func (t Trash) deleteRow(ctx context.Context, row takenDownRow) (state, detail s
 		} else if row.hasMoreUploads {
 			return fmt.Errorf("a run aborts at most %d open multipart uploads, so try again", len(row.uploadIDs))
 		}
-		return t.Names.DeleteObject(ctx, row.bucket, row.object.Name, names.NewUnchangedCondition(row.object))
+		return t.Names.Table.DeleteObject(ctx, row.bucket, row.object.Name, names.NewUnchangedCondition(row.object))
 	})
 	if err == nil || errors.Is(err, names.ErrObjectNotFound) {
 		return protocol.ObjectDeleted, strings.Join(row.ids, " ")

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -21,13 +22,13 @@ const (
 type Collector struct {
 	table         *Client
 	directory     *rpc.DirectoryClient
-	deleteObjects func(context.Context, []objectid.ID) error
+	deleteObjects func(context.Context, []objectid.ID) []error
 	logger        *slog.Logger
 	signal        wakeup.Signal
 }
 
-// NewCollector takes a client of one pair. deleteObjects returns nil once both sites have the tombstones.
-func NewCollector(table *Client, deleteObjects func(context.Context, []objectid.ID) error, logger *slog.Logger) *Collector {
+// NewCollector takes a client of one pair. deleteObjects returns a result for each ID, which is nil once both sites have the tombstone.
+func NewCollector(table *Client, deleteObjects func(context.Context, []objectid.ID) []error, logger *slog.Logger) *Collector {
 	return &Collector{table: table, directory: table.pairs[0].groups[table.site].members, deleteObjects: deleteObjects, logger: logger, signal: wakeup.NewSignal()}
 }
 
@@ -51,6 +52,7 @@ func (c *Collector) Run(ctx context.Context) {
 	}
 }
 
+// collectBatch leaves only the rows that have failed in the queue.
 func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
 	defer cancel()
@@ -58,23 +60,30 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 	if err != nil || len(rows) == 0 {
 		return 0, err
 	}
-	var keys [][]byte
 	var ids []objectid.ID
-	for _, row := range rows {
+	var rowIndexes []int // of each of ids
+	failures := make([]error, len(rows))
+	for index, row := range rows {
 		rowIDs, err := parseObjectIDs(row)
 		if err == nil && row.Tag != "" {
 			err = c.table.abortOrphanedUploads(ctx, row.Tag)
 		}
-		if err != nil {
-			return 0, err
-		}
-		keys, ids = append(keys, row.Key), append(ids, rowIDs...)
+		failures[index], ids, rowIndexes = err, append(ids, rowIDs...), append(rowIndexes, slices.Repeat([]int{index}, len(rowIDs))...)
 	}
 	for batch := range slices.Chunk(ids, maxIDsPerDelete) {
-		if err := c.deleteObjects(ctx, batch); err != nil {
-			return 0, err
+		for offset, err := range c.deleteObjects(ctx, batch) {
+			failures[rowIndexes[offset]] = cmp.Or(failures[rowIndexes[offset]], err)
+		}
+		rowIndexes = rowIndexes[len(batch):]
+	}
+	var keys [][]byte
+	for index, row := range rows {
+		if failures[index] == nil {
+			keys = append(keys, row.Key)
 		}
 	}
-	_, err = rpc.CallDirectory(ctx, c.directory, protocol.FinishGarbage, keys)
-	return len(rows), err
+	if len(keys) > 0 {
+		_, err = rpc.CallDirectory(ctx, c.directory, protocol.FinishGarbage, keys)
+	}
+	return len(rows), cmp.Or(err, cmp.Or(failures...))
 }

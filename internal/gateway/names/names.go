@@ -61,6 +61,9 @@ type Object struct {
 	Attributes []byte
 	// ModifiedAt is stored in milliseconds. It orders nothing.
 	ModifiedAt time.Time
+	// GetObject sets DeletedID if there are several IDs and one of them is deleted, and Version if there is none.
+	DeletedID objectid.ID
+	Version   uint64
 }
 
 // Condition restricts a write. The zero value always holds.
@@ -73,6 +76,8 @@ type Condition struct {
 	IfETag string
 	// IfID, unless zero, gives ErrPreconditionFailed if Object.IDs lacks it.
 	IfID objectid.ID
+	// IfVersion, unless zero, implies IfPresent, and gives ErrPreconditionFailed if Object.Version differs.
+	IfVersion uint64
 }
 
 // Upload is a multipart upload in progress.

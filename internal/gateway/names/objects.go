@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,16 +34,20 @@ func (t *transaction) addCondition(condition protocol.TableCondition, failure er
 }
 
 // NewUnchangedCondition holds while the name has object. An overwrite with the same content has its ETag, but other IDs.
+// An empty object has only its Version.
 func NewUnchangedCondition(object Object) Condition {
-	condition := Condition{IfETag: object.ETag}
+	condition := Condition{IfETag: object.ETag, IfVersion: object.Version}
 	if len(object.IDs) > 0 {
 		condition.IfID = object.IDs[0]
 	}
 	return condition
 }
 
+// RequiresObject reports whether the condition gives ErrObjectNotFound for an absent name.
+func (c Condition) RequiresObject() bool { return c.IfPresent || c.IfETag != "" || c.IfVersion != 0 }
+
 func (t *transaction) addObjectCondition(key []byte, condition Condition) {
-	if condition.IfPresent || condition.IfETag != "" {
+	if condition.RequiresObject() {
 		t.addCondition(protocol.TableCondition{Kind: protocol.RowExists, Key: key}, ErrObjectNotFound)
 	}
 	if condition.IfETag != "" {
@@ -50,6 +55,9 @@ func (t *transaction) addObjectCondition(key []byte, condition Condition) {
 	}
 	if condition.IfID != (objectid.ID{}) {
 		t.addCondition(protocol.TableCondition{Kind: protocol.HasObjectID, Key: key, Tag: condition.IfID.String()}, ErrPreconditionFailed)
+	}
+	if condition.IfVersion != 0 {
+		t.addCondition(protocol.TableCondition{Kind: protocol.RowExists, Key: key, Version: condition.IfVersion}, ErrPreconditionFailed)
 	}
 	if condition.IfAbsent {
 		t.addCondition(protocol.TableCondition{Kind: protocol.RowIsAbsent, Key: key}, ErrPreconditionFailed)
@@ -70,17 +78,18 @@ func (c *Client) commitTransaction(ctx context.Context, bucket Bucket, t *transa
 			return t.failures[failedCondition-1]
 		}
 		if bucket, err = c.advanceGeneration(ctx, bucket); err != nil {
-			return &PendingWriteError{cause: err} // hides the pending write of the bucket's row: t itself was refused
+			return NewUnsentWriteError(err) // hides the pending write of the bucket's row: t itself was refused
 		}
 	}
 }
 
 // GetObject implements Table.
 func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error) {
-	rows, err := c.readTwoRows(ctx, makeBucketKey(bucketName), makeObjectKey(bucketName, name))
+	response, err := c.readTwoRows(ctx, makeBucketKey(bucketName), makeObjectKey(bucketName, name))
 	if err != nil {
 		return Bucket{}, Object{}, err
 	}
+	rows := response.Rows
 	bucket, err := decodeBucket(bucketName, rows[0])
 	if err != nil || rows[1].Version == 0 {
 		return bucket, Object{}, cmp.Or(err, ErrObjectNotFound)
@@ -89,25 +98,30 @@ func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket
 	if err == nil && bucketID != bucket.ID {
 		return Bucket{}, Object{}, errBucketReplaced
 	}
+	if len(object.IDs) == 0 {
+		object.Version = rows[1].Version
+	} else if index := slices.Index(rows[1].ObjectIDs, response.DeletedID); index >= 0 {
+		object.DeletedID = object.IDs[index]
+	}
 	return bucket, object, err
 }
 
 // readTwoRows takes keys that determine their own hashes.
-func (c *Client) readTwoRows(ctx context.Context, first, second []byte) ([]protocol.TableRow, error) {
+func (c *Client) readTwoRows(ctx context.Context, first, second []byte) (protocol.TableReadResponse, error) {
 	keys := [][]byte{first, second}
 	if pair := c.findPair(protocol.HashTableKey(first)); pair.ranges.ContainsHash(protocol.HashTableKey(second)) {
-		response, err := c.readPair(ctx, pair, protocol.TableRead{Keys: keys})
-		return response.Rows, err
+		return c.readPair(ctx, pair, protocol.TableRead{Keys: keys})
 	}
-	rows := make([]protocol.TableRow, len(keys))
+	var responses [2]protocol.TableReadResponse
 	var reads errgroup.Group
 	for index, key := range keys {
 		reads.Go(func() (err error) {
-			rows[index], err = c.readRow(ctx, protocol.HashTableKey(key), key)
+			responses[index], err = c.readPair(ctx, c.findPair(protocol.HashTableKey(key)), protocol.TableRead{Keys: [][]byte{key}})
 			return err
 		})
 	}
-	return rows, reads.Wait()
+	err := reads.Wait()
+	return protocol.TableReadResponse{Rows: slices.Concat(responses[0].Rows, responses[1].Rows), DeletedID: responses[1].DeletedID}, err
 }
 
 func checkObject(object Object) error {

@@ -19,6 +19,9 @@ type PendingWrite struct {
 	Hash protocol.TableHash
 }
 
+// NewUnsentWriteError describes a write that has had no effect and never will, so that CancelWrite reports none.
+func NewUnsentWriteError(cause error) error { return &PendingWriteError{cause: cause} }
+
 func (e *PendingWriteError) Error() string { return e.cause.Error() }
 
 func (e *PendingWriteError) Unwrap() error { return e.cause }

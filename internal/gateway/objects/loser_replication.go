@@ -40,6 +40,6 @@ func (s *UploadReconciler) AdoptLoser(_ context.Context, loser protocol.LosingOb
 	if _, err := objectid.Parse(loser.ID); err != nil {
 		return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "request has the ID %q: %v", loser.ID, err)
 	}
-	s.withdrawObject(&proposedObject{id: loser.ID, needles: loser.Discards, unlinkedWinner: loser.Winner})
+	s.withdrawObject(&proposedObject{id: loser.ID, needles: loser.Discards, unlinkedWinner: loser.Winner, isAdopted: true})
 	return protocol.Empty{}, nil
 }

@@ -46,6 +46,8 @@ type proposedObject struct {
 	holders *protocol.RegisterHolders
 	// unlinkedWinner is the record's object of the same content, until the directories have linked the two.
 	unlinkedWinner *cluster.NeedleKey
+	// isAdopted is set if a gateway of the other site has stored it.
+	isAdopted bool
 }
 
 // hasOutlastedRecord reports whether the idempotency record may have chosen a winner since the append, and then expired.
@@ -65,11 +67,13 @@ type UploadReconciler struct {
 
 	mutex     sync.Mutex
 	withdrawn []*proposedObject
+	// countByAdoption limits the two kinds separately, because a few gateways adopt the losers of a whole site.
+	countByAdoption map[bool]int
 }
 
 func newUploadReconciler(service *Service) *UploadReconciler {
 	s := &UploadReconciler{
-		service: service, queued: wakeup.NewSignal(),
+		service: service, queued: wakeup.NewSignal(), countByAdoption: map[bool]int{},
 		keptObjects: promauto.With(service.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "haystore_gateway_unreferenced_objects_total", Help: "Objects that were kept although their IDs may have reached no client.",
 		}),
@@ -106,11 +110,12 @@ func (s *UploadReconciler) linkToWinner(ctx context.Context, object *proposedObj
 func (s *UploadReconciler) withdrawObject(object *proposedObject) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.withdrawn) >= maxWithdrawnCount {
+	if s.countByAdoption[object.isAdopted] >= maxWithdrawnCount {
 		s.reportKeptObject(object, errors.New("too many withdrawn objects"))
 		return
 	}
 	s.withdrawn = append(s.withdrawn, object)
+	s.countByAdoption[object.isAdopted]++
 	s.queued.Notify()
 }
 
@@ -155,6 +160,7 @@ func (s *UploadReconciler) settleObject(ctx context.Context, object *proposedObj
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.withdrawn = slices.DeleteFunc(s.withdrawn, func(other *proposedObject) bool { return other == object })
+	s.countByAdoption[object.isAdopted]--
 	return nil
 }
 

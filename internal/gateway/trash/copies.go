@@ -18,13 +18,14 @@ import (
 
 // parseCopyIDs returns the distinct copies that links name.
 func parseCopyIDs(links []metadata.CopyLink) (copies []objectid.ID, _ error) {
+	isListed := map[objectid.ID]bool{}
 	for _, link := range links {
 		id, err := objectid.Parse(link.CopyID)
 		if err != nil {
 			return nil, err
 		}
-		if !slices.Contains(copies, id) {
-			copies = append(copies, id)
+		if !isListed[id] {
+			copies, isListed[id] = append(copies, id), true
 		}
 	}
 	return copies, nil
