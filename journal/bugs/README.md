@@ -107,6 +107,7 @@ Models found, fixed and checked all of these.
 - [A mass delete delayed later purges of the CDN by minutes](clients/purge-script-lags-mass-delete.md)
 - [One dead gateway stopped all purges of the CDN](clients/purge-script-needs-first-gateway.md)
 - [Eleven silent gateways in a row kept the purge script from the feed](clients/purge-script-stalls-on-silent-gateways.md)
+- [rclone could not copy or move an S3 object between 4 and 4.656 GiB](clients/rclone-copy-exceeds-object-size.md)
 - [A resumed listing gained a column if the first tenant was created meanwhile](clients/resumed-list-changes-columns.md)
 - [`Head` and `CheckExistence` ignored the Go client's retry budget](clients/retry-budget-ignores-head.md)
 - [The export to S3 altered objects with `Content-Encoding: gzip`](clients/s3-export-decodes-gzip.md)

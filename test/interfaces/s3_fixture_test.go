@@ -32,8 +32,10 @@ type s3Fixture struct {
 	bucket  *string
 }
 
+const s3MaxObjectSize = 24 << 20
+
 func TestS3API(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{})
+	c := harness.StartCluster(t, harness.Options{Settings: []string{fmt.Sprintf("gateway.max_object_size=%dMiB", s3MaxObjectSize>>20)}})
 	base := s3Fixture{cluster: c, key: aws.Credentials{AccessKeyID: c.GetDescription().S3AccessKey, SecretAccessKey: c.GetDescription().S3SecretKey}}
 	for site := range base.sites {
 		base.urls[site] = c.Sites[site].Nodes[0].URL
@@ -49,7 +51,7 @@ func TestS3API(t *testing.T) {
 		{"outside-clients", checkS3OutsideClients}, {"haproxy", checkS3Balancer}, {"nginx", checkS3Balancer}, {"native", checkS3ObjectsAreUnlisted},
 		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"deleted-content", checkS3DeletedContent},
 		{"taken-down-bucket", checkS3TakenDownBucket}, {"takedown-batch", checkS3TakedownBatch}, {"takedown-uploads", checkS3TakedownOfOpenUploads},
-		{"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
+		{"large-copy", checkS3LargeCopy}, {"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
 			f := base

@@ -191,6 +191,27 @@ func checkS3Multipart(t *testing.T, f *s3Fixture) {
 	require.Equal(t, content[firstSize-3:firstSize+3], f.getText(*key))
 }
 
+// Clients copy up to 5 GiB in one request, whatever max_object_size is.
+func checkS3LargeCopy(t *testing.T, f *s3Fixture) {
+	half, key := string(generateS3Content(s3MaxObjectSize/2+1)), new("source")
+	upload, err := f.sites[0].CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: key})
+	require.NoError(t, err)
+	var parts []types.CompletedPart
+	for _, number := range []int32{1, 2} {
+		response := f.sendSigned("PUT", fmt.Sprint("/source?uploadId=", *upload.UploadId, "&partNumber=", number), half).requireResult(200, "")
+		parts = append(parts, types.CompletedPart{PartNumber: &number, ETag: new(response.header.Get("ETag"))})
+	}
+	_, err = f.sites[0].CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: f.bucket, Key: key, UploadId: upload.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	})
+	require.NoError(t, err)
+	_, err = f.sites[0].CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new("large-copy/source")})
+	require.NoError(t, err)
+	require.True(t, half+half == f.getText("copy"))
+	_, err = f.sites[0].PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: key, Body: strings.NewReader(half + half)})
+	require.ErrorContains(t, err, "EntityTooLarge")
+}
+
 func checkS3ObjectsAreUnlisted(t *testing.T, f *s3Fixture) {
 	const namedSize = 777
 	f.putText("key", strings.Repeat("x", namedSize))

@@ -26,8 +26,6 @@ type preparedUpload struct {
 	object *names.Object
 }
 
-func (r *request) getPutLimit() int64 { return min(int64(r.server.Config.MaxObjectSize), maxPutBytes) }
-
 // prepareUpload sets upload for PutObject or UploadPart. It may be repeated after a success.
 func (r *request) prepareUpload() error {
 	if r.upload.bind != nil {
@@ -37,7 +35,7 @@ func (r *request) prepareUpload() error {
 		r.http.SetConnectionClose() // a body may follow
 		return newError(fasthttp.StatusLengthRequired, "MissingContentLength", "an upload needs Content-Length or chunked transfer encoding")
 	}
-	content, err := r.openPayload(r.getPutLimit())
+	content, err := r.openPayload(min(int64(r.server.Config.MaxObjectSize), maxPutBytes))
 	if err = cmp.Or(err, frontend.CheckBodyIsWhole(&r.http.Request.Header)); err != nil {
 		return err
 	}
@@ -85,7 +83,7 @@ func (r *request) storeBody() error {
 
 // commitUpload returns once the prepared content and its row are durable in both sites.
 func (r *request) commitUpload() error {
-	if err := cmp.Or(checkSize(r.upload.size, r.getPutLimit()), r.checkQuota(r.upload.size), r.server.CheckLink()); err != nil {
+	if err := cmp.Or(checkSize(r.upload.size, maxPutBytes), r.checkQuota(r.upload.size), r.server.CheckLink()); err != nil {
 		return err
 	}
 	upload, err := r.server.AdmitUpload(r.http, r.credential.Grant, r.upload.size)
