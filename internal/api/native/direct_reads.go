@@ -15,6 +15,8 @@ const (
 	gatewayLookupPath = objectsPath + "/{id}/gateway"
 	// headerGateway has a node's name, in the answer to a balancer's lookup and in the read that follows it.
 	headerGateway = "Haystore-Gateway"
+	// redirectedParameter marks the target of a redirect. Gateways whose maps differ would otherwise redirect a read to each other.
+	redirectedParameter = "redirected"
 )
 
 // serveGatewayLookup calls no other process, so that a balancer can use a short timeout.
@@ -42,12 +44,13 @@ func (g *Gateway) rerouteRead(request *fasthttp.RequestCtx, id objectid.ID, byte
 	switch location, isLocal := g.Direct.FindHolders(id); {
 	case isLocal && !g.Direct.AdmitRead(id.Needle, byteCount):
 		respondUncacheable(request, locations.StatusHot)
-	case !isLocal && followsRedirect && len(location.Holders) > 0:
+	case !isLocal && followsRedirect && len(location.Holders) > 0 && !request.QueryArgs().Has(redirectedParameter):
 		grant := g.getAdmissionGrant(request) // a holder can apply a rate or a priority only if it gets the token
 		redirect := locations.Redirect{Response: describeLocation(location, id), NeedsToken: g.isObjectPrivate(id) || grant.Rate > 0 || grant.IsBatch}
 		encoded, _ := json.Marshal(redirect) // cannot fail for this type
 		respondUncacheable(request, fasthttp.StatusTemporaryRedirect)
 		request.Response.Header.SetBytesV(locations.HeaderLocations, encoded)
+		request.QueryArgs().Set(redirectedParameter, "1")
 		request.Response.Header.Set(fasthttp.HeaderLocation, redirect.URLs[rand.IntN(len(redirect.URLs))]+string(request.URI().RequestURI()))
 	default:
 		return false

@@ -3,6 +3,7 @@ package native
 import (
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,12 +21,24 @@ func TestRedirectNamesTheHolderOfTheFragment(t *testing.T) {
 	}
 	received := f.sendWithToken(http.MethodGet, path+".jpg?width=1", nil, locations.HeaderRouting, locations.RoutingDirect)
 	require.Equal(t, http.StatusTemporaryRedirect, received.status)
-	require.Equal(t, "http://a-1"+path+".jpg?width=1", received.header.Get("Location"))
+	require.Equal(t, "http://a-1"+path+".jpg?width=1&redirected=1", received.header.Get("Location"))
 	require.Equal(t, "no-store", received.header.Get("Cache-Control"))
 	require.JSONEq(t, `{"urls": ["http://a-1"], "sequence_end": 1000, "needs_token": true}`, received.header.Get(locations.HeaderLocations))
 
 	require.Equal(t, "a-1", f.sendWithToken(http.MethodGet, path+".jpg/gateway", nil).header.Get(headerGateway))
 	require.Equal(t, http.StatusOK, f.sendWithToken(http.MethodGet, path, nil, headerGateway, f.Node.Name).status)
+}
+
+func TestRedirectedReadIsNotRedirectedAgain(t *testing.T) {
+	f := newFixture(t, fixtureOptions{})
+	f.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	stored := f.uploadObject(1)
+	target, err := url.Parse(f.getObject(stored, locations.HeaderRouting, locations.RoutingDirect).header.Get("Location"))
+	require.NoError(t, err)
+	// This gateway stands for a target whose own map names other holders.
+	received := f.sendRequest(http.MethodGet, target.RequestURI(), nil, locations.HeaderRouting, locations.RoutingDirect)
+	require.Equal(t, http.StatusOK, received.status)
+	require.EqualValues(t, stored.content, received.body)
 }
 
 func TestHolderRefusesAViralObjectOnlyIfTheRequestPermitsIt(t *testing.T) {
