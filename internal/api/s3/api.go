@@ -26,7 +26,9 @@ type API struct {
 	fallback frontend.API
 	// The pools are separate, so that anonymous listings cannot block writes.
 	readMemory, writeMemory *memory.Pool
-	corsLookups             *semaphore.Weighted
+	// bodyMemory holds the XML bodies that arrive while the spool is unavailable.
+	bodyMemory  *memory.Pool
+	corsLookups *semaphore.Weighted
 }
 
 // New returns the API.
@@ -37,6 +39,7 @@ func New(server *frontend.Server, fallback frontend.API) *API {
 	return &API{
 		server: server, named: server.NewNamedService(), fallback: fallback, corsLookups: semaphore.NewWeighted(maxCORSLookups),
 		readMemory: addPool("s3_read_memory", int64(server.Config.ReadMemory/2)), writeMemory: addPool("s3_write_memory", int64(server.Config.UploadMemory/2)),
+		bodyMemory: addPool("s3_body_memory", int64(server.Config.UploadMemory/4)),
 	}
 }
 

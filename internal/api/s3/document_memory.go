@@ -1,16 +1,19 @@
 package s3
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/spool"
+	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // A request holds memory for its documents only while the gateway works on them. The bytes that wait for a slow client
-// are in the spool.
+// are in the spool, or in a bodyBuffer.
 const (
 	// maxUnchargedBytes is comparable to a connection's buffers. It covers the response to any write of one object.
 	maxUnchargedBytes = 16 << 10
@@ -19,6 +22,8 @@ const (
 	// decodedElementBytes covers what an element, of at least minElementBytes, adds to a decoded document.
 	decodedElementBytes, minElementBytes = 128, len("<a/>")
 )
+
+var errBodyMemoryExhausted = fmt.Errorf("the spool is unavailable, and resource s3_body_memory is %w", limiter.ErrOverloaded)
 
 func (r *request) getMemoryPool() *memory.Pool {
 	if r.operation.IsWrite() {
@@ -41,13 +46,19 @@ func (r *request) receiveDocument(body io.Reader, capacity int) ([]byte, error) 
 	if capacity <= maxUnchargedBytes {
 		return io.ReadAll(body)
 	}
-	// Without a spool, the body arrives in the reserved memory.
 	if file, err := r.server.Objects.Spool.CreateFile(capacity + 1); err == nil { // the further byte lets body reach its end
 		defer file.Close()
 		if err := file.FillFrom(body); err != nil {
 			return nil, err
 		}
 		body, capacity = io.MultiReader(file, body), file.GetSize()
+	} else {
+		received := bodyBuffer{pool: r.bodyMemory, capacity: capacity}
+		defer received.grant.Release()
+		if _, err := io.Copy(&received, body); err != nil {
+			return nil, err
+		}
+		body, capacity = bytes.NewReader(received.content), len(received.content)
 	}
 	byteCount := 4*capacity + decodedElementBytes*min(capacity/minElementBytes, maxElementCount)
 	if r.hasParameter("uploadId") {
@@ -57,6 +68,29 @@ func (r *request) receiveDocument(body io.Reader, capacity int) ([]byte, error) 
 		return nil, err
 	}
 	return io.ReadAll(body)
+}
+
+// bodyBuffer replaces a full or hung spool. It is charged as the bytes arrive, so a stalled client holds at most twice
+// what it has sent. It never waits, since the holders of the pool would wait for each other.
+type bodyBuffer struct {
+	pool     *memory.Pool
+	capacity int
+	content  []byte
+	grant    memory.Grant
+}
+
+func (b *bodyBuffer) Write(data []byte) (int, error) {
+	if size := len(b.content) + len(data); size > cap(b.content) {
+		grant, isGranted := b.pool.TryAcquire(max(size, min(2*cap(b.content), b.capacity)), 0)
+		if !isGranted {
+			return 0, errBodyMemoryExhausted
+		}
+		b.content = append(make([]byte, 0, grant.GetSize()), b.content...)
+		b.grant.Release()
+		b.grant = grant
+	}
+	b.content = append(b.content, data...)
+	return len(data), nil
 }
 
 // documentBody is an httpserver.Body that moves to the spool if its client is slow while memory is short.
