@@ -160,6 +160,7 @@ Models found, fixed and checked all of these.
 - [`status` says 0% full for disks that are 95% full](directory/used-share-ignores-open-volumes.md)
 - [A DELETE ignored `If-Unmodified-Since`, and deleted](gateway/delete-ignores-unmodified-since.md)
 - [The gateway that had acknowledged a delete sent its read to a holder that served it](gateway/direct-read-follows-own-delete.md)
+- [Two gateways redirected a direct read to each other](gateway/direct-reads-redirect-in-a-loop.md)
 - [A download continued after its object had expired](gateway/download-continues-after-expiry.md)
 - [An HTTP/1.0 upload on a reused connection got 404](gateway/http10-keep-alive-upload-gets-404.md)
 - [A clip on slow disks got 503 behind a load balancer](gateway/preload-exceeds-balancer-timeout.md)
@@ -168,6 +169,7 @@ Models found, fixed and checked all of these.
 - [`aws s3 sync --exact-timestamps` downloaded everything in every run](gateway/s3-listing-time-differs-from-head.md)
 - [A copy that took over 30 s never succeeded through nginx](gateway/s3-long-copy-times-out.md)
 - [Slow S3 clients failed other tenants' listings and deletes](gateway/s3-paused-listings-block-other-tenants.md)
+- [Without a spool, two slow XML bodies failed other tenants' large deletes](gateway/s3-stalled-xml-without-spool-blocks-deletes.md)
 - [The JavaScript SDK's presigned uploads always failed](gateway/s3-presigned-put-checks-empty-checksum.md)
 - [A public S3 object answered 404 to a request with a bearer token](gateway/s3-public-read-denied-with-bearer.md)
 - [Public and presigned S3 reads answered 403 to CloudFront](gateway/s3-public-read-refuses-cdn-header.md)
