@@ -48,6 +48,15 @@ func (d *Directory) GetIncarnations() (own, peer cluster.Incarnation) {
 	return meta.Incarnation, meta.Peer
 }
 
+// IsFirstIncarnation implements table.Directory. Each rebuild, restore, substitution and detected rollback adds a key.
+func (d *Directory) IsFirstIncarnation() bool {
+	meta, err := d.state.GetUsableMeta()
+	return err == nil && len(meta.Keys) == 2 && len(meta.LostKeys) == 0
+}
+
+// IsVerified implements table.Directory.
+func (d *Directory) IsVerified() bool { return d.state.CanVouch() }
+
 // GetClusterVersion returns the committed one.
 func (d *Directory) GetClusterVersion() cluster.Version { return d.state.GetMeta().ClusterVersion }
 

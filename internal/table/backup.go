@@ -24,7 +24,15 @@ func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.Tabl
 		page, err = readBackupPage(view, start)
 		return err
 	})
+	page.IsIncomplete = page.IsIncomplete && !l.hasNeverStoredNames()
 	return page, err
+}
+
+// hasNeverStoredNames reports whether this is the cluster's first pair of groups, and has acknowledged no write.
+func (l *leader) hasNeverStoredNames() bool {
+	meta := l.machine.GetMeta()
+	return meta.IsNew && max(meta.RowVersion, meta.RequiredVersion, l.requiredVersion.Load()) == 0 &&
+		l.hasAwaitedNodes.Load() && l.options.Directory.IsFirstIncarnation()
 }
 
 func readBackupPage(view state.View, start []byte) (page protocol.TableBackupPage, _ error) {

@@ -48,6 +48,10 @@ type Directory interface {
 	GetGroup() *consensus.Group
 	// GetIncarnations returns those of this site's directory and of the other site's.
 	GetIncarnations() (own, peer cluster.Incarnation)
+	// IsFirstIncarnation reports whether the directory has imported the other site's state, and neither has had a predecessor.
+	IsFirstIncarnation() bool
+	// IsVerified reports whether the other site, a witness, an operator or most nodes have confirmed the directory's history.
+	IsVerified() bool
 	// CheckFence refuses writes while a replaced site may serve names.
 	CheckFence() error
 	GetClusterVersion() cluster.Version

@@ -163,7 +163,7 @@ func (l *leader) runVerification() {
 		if !l.options.Directory.GetGroup().GetStatus().IsLeader {
 			leadsDirectorySince = time.Now()
 		}
-		waited, meta := time.Since(leadsDirectorySince), l.machine.GetMeta()
+		waited, meta, isDirectoryVerified := time.Since(leadsDirectorySince), l.machine.GetMeta(), l.options.Directory.IsVerified()
 		for _, presented := range l.evidence.takeWitnesses() {
 			// A merge has replaced the marks of earlier incarnations.
 			if presented.Mark.Incarnation == meta.Mark.Incarnation && meta.IsMerged() {
@@ -177,7 +177,7 @@ func (l *leader) runVerification() {
 		if err := l.checkWriteMarks(); err != nil {
 			l.options.Logger.Debug("cannot check the writes that the nodes have seen", "error", err)
 		}
-		if l.commitRequirement() == nil && waited >= witness.MarkTimeout {
+		if l.commitRequirement() == nil && waited >= witness.MarkTimeout && isDirectoryVerified {
 			l.hasAwaitedNodes.Store(true)
 		}
 		isUnverified := errors.Is(l.checkHistory(meta), errUnverified)
@@ -192,7 +192,8 @@ func (l *leader) runVerification() {
 }
 
 // awaitsNodeMarks reports whether the group has restarted, and neither its peer nor its nodes could have revealed a
-// rollback yet. It sends nothing meanwhile, because two groups with old disks would verify each other.
+// rollback yet. It sends nothing meanwhile, because two groups with old disks would verify each other. After a restart
+// of both sites, the directory's verification shows that most nodes of one have presented their marks.
 func (l *leader) awaitsNodeMarks() bool {
 	branch := l.machine.GetMeta().VerifiedBranch
 	return branch != nil && *branch != l.branchTerm && !l.hasAwaitedNodes.Load()

@@ -97,6 +97,9 @@ func TestRestoreNeedsABackupFromAfterAnAcceptedLossThatLaterWritesHadHidden(t *t
 		earlierFile, snapshots := p.saveBackup(), p.snapshotDisks()
 		require.NoError(t, client.PutObject(t.Context(), bucket, names.Object{Name: "deleted"}, names.Condition{}))
 		p.rollBackAndAcceptLoss(snapshots, bucket, func() {
+			for _, sendHeartbeat := range p.heartbeatSenders { // these gateways have seen no write
+				sendHeartbeat()
+			}
 			client := tabletest.NewClients(p.Pair)[cluster.SiteA]
 			waittest.WaitUntil(t, "the old disks take a write", func() bool {
 				return client.PutObject(t.Context(), bucket, names.Object{Name: "unnoticed"}, names.Condition{}) == nil

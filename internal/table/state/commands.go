@@ -113,6 +113,7 @@ func (t *transaction) applyCommand(c Command) bool {
 			t.meta.RequiredVersion = max(t.meta.RequiredVersion, t.meta.RowVersion+1)
 		}
 		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.IsMergeIncomplete, t.meta.HasKnownLoss = c.FinishMerge.Incarnation, nil, false, false
+		t.meta.IsNew = false
 	case c.Verify != nil:
 		t.meta.VerifiedBranch = &c.Verify.BranchTerm
 	case c.Trim != nil:
@@ -123,7 +124,7 @@ func (t *transaction) applyCommand(c Command) bool {
 
 func (t *transaction) beginEpoch(epoch uint64, c BeginEpoch) {
 	if previous := t.meta.Mark; previous.Epoch == 0 {
-		t.meta.Ranges = c.Ranges
+		t.meta.Ranges, t.meta.IsNew = c.Ranges, true
 	} else {
 		t.setRecord(makeNumericKey(prefixEpoch, previous.Epoch), previous.Index)
 		if t.meta.HasCoverage() {
@@ -136,7 +137,7 @@ func (t *transaction) beginEpoch(epoch uint64, c BeginEpoch) {
 	}
 	t.meta.Version = max(t.meta.Version, c.MinVersion)
 	if t.meta.Mark.Epoch = epoch; c.IsRolledBack {
-		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.VerifiedBranch = 0, nil, nil
+		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.VerifiedBranch, t.meta.IsNew = 0, nil, nil, false
 	}
 }
 

@@ -44,6 +44,8 @@ type Meta struct {
 	MergePosition []byte `cbor:"MergePosition,omitempty"`
 	// IsMergeIncomplete is set once a page of the current merge had protocol.TablePage.IsIncomplete.
 	IsMergeIncomplete bool `cbor:"IsMergeIncomplete,omitempty"`
+	// IsNew is set until the group's first merge ends or is restarted by a rollback. Its pair acknowledges no write meanwhile.
+	IsNew bool `cbor:"IsNew,omitempty"`
 	// HasKnownLoss is set during a merge that began below RequiredVersion, which alone decides whether the loss ends.
 	HasKnownLoss bool `cbor:"HasKnownLoss,omitempty"`
 	// ClusterVersion is the highest of any command, or zero if that is 4.

@@ -111,6 +111,11 @@ func (p *Pair) NewDirectoryClients(callerSite cluster.Site) (directories [2]*rpc
 	return directories
 }
 
+// NewMemberClient returns a client of site's directory with the credentials of its members.
+func (p *Pair) NewMemberClient(site cluster.Site) *rpc.DirectoryClient {
+	return rpc.NewDirectoryClient(p.network.NewClient(site, cluster.DirectoryRole), site, p.listAddresses(site))
+}
+
 func (p *Pair) listAddresses(site cluster.Site) (addresses []string) {
 	for _, m := range p.Members[site] {
 		addresses = append(addresses, m.Address)
