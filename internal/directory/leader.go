@@ -101,6 +101,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(l.adoptUnknownVolumes))
 	loops.Go(l.runWhenUpgraded(l.recordOperations))
 	loops.Go(l.runWhenUpgraded(l.recordEarlierKeys))
+	loops.Go(l.runWhenUpgraded(l.logGatewayRegistrations))
 	loops.Go(l.commitDeletes)
 	loops.Go(func() { l.deleteHistory.RunTrimming(term) })
 	loops.Go(func() { d.time.Lead(term) })

@@ -1,12 +1,16 @@
 package directory_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -34,5 +38,32 @@ func TestRebuiltDirectoryAdoptsTheNodesRegisterLayout(t *testing.T) {
 		site.bootstrapDirectory()
 		site.awaitStatus("every node has registered", func(status protocol.SiteStatus) bool { return len(status.Nodes) == len(site.nodes) })
 		require.Contains(t, awaitLayout(first).Epochs, first.GetEpoch())
+	})
+}
+
+func TestIntactNodesThatFollowTwoEmptyOnesKeepTheirRegisters(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startCluster(t, newTestConfig(), 1, 5)
+		site.nodes[0].writeVolume()
+		logIDs, layouts := []uint64{1, 2, 3, 4, 5}, make([]*metadata.RegisterLayout, len(site.nodes))
+		sendReports := func(nodeCount int, duration time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Second) {
+				for index, known := range layouts[:nodeCount] {
+					node := site.nodes[index].newHeartbeat().Node
+					report := protocol.RegisterReport{Node: node.Name, Process: node.Process, LogID: logIDs[index], Revision: known.GetRevision(), Layout: known}
+					update, _ := callSite(site, protocol.SyncRegisterLayout, report) // fails until the node has registered
+					layouts[index] = cmp.Or(update.Layout, known)
+				}
+			}
+		}
+		sendReports(len(layouts), 15*time.Second)
+		require.NotNil(t, layouts[0])
+		site.stopDirectory()
+		site.bootstrapDirectory()
+		logIDs[0], logIDs[1], layouts[0], layouts[1] = 6, 7, nil, nil
+		sendReports(2, 90*time.Second)
+		sendReports(len(layouts), 15*time.Second)
+		hasSiteLoss := slices.ContainsFunc(layouts[0].Members, func(member metadata.RegisterMember) bool { return member.IsSiteLoss() })
+		knownbug.ExpectFailure(t, "rebuild-takes-new-node-for-lost-site", func(t require.TestingT) { require.False(t, hasSiteLoss) })
 	})
 }

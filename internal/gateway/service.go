@@ -161,6 +161,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ReplicateLogLines, s.deleteLog.AppendReplicatedLines)
 	rpc.Handle(server, protocol.LogNameRows, s.deleteLog.AppendNameRows)
 	rpc.Handle(server, protocol.LogGatewayRemoval, s.deleteLog.AppendGatewayRemoval)
+	rpc.Handle(server, protocol.LogGatewayRegistrations, s.deleteLog.AppendGatewayRegistrations)
 	rpc.Handle(server, protocol.SaveTenancy, s.Tenants.SaveRecords)
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)

@@ -29,7 +29,7 @@ func (s *Service) openWriter() *writer.LogHistory {
 		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},
 		Link: uploadLink{s.Link, s.sender}, Transport: s.sender, OpenReplicas: connector.OpenReplicas, Deletion: s.deletion, Peers: options.Peers,
 		LoserMemory: options.Memory.AddPool(memory.Options{Name: "hedge_memory", Limit: int64(options.Config.UploadMemory / 2)}),
-		Logger:      options.Logger, Registerer: options.Registerer, Resumption: s.resumption,
+		Logger:      options.Logger, Registerer: options.Registerer, Resumption: s.resumption, SaveKey: s.Routes.SaveKey,
 	})
 	s.writer = created
 	return &created.History

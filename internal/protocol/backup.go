@@ -24,6 +24,8 @@ var (
 	LogNameRows = NewNodeMethod[[]TableRow, Empty]("LogNameRows", AllowDirectories)
 	// LogGatewayRemoval returns once the receiver has synced the entry to its removal log.
 	LogGatewayRemoval = NewNodeMethod[GatewayRemoval, Empty]("LogGatewayRemoval", AllowDirectories)
+	// LogGatewayRegistrations does so for gateways of the other site.
+	LogGatewayRegistrations = NewNodeMethod[[]GatewayRegistration, Empty]("LogGatewayRegistrations", AllowDirectories)
 	// SaveTenancy returns once the receiver has merged committed records, and synced its file.
 	SaveTenancy = NewNodeMethod[metadata.TenancyRecords, Empty]("SaveTenancy", AllowDirectories)
 )
@@ -43,6 +45,15 @@ type GatewayRemoval struct {
 	// Incarnation and Version form a metadata.Cursor of the gateway's directory that includes the removal.
 	Incarnation cluster.Incarnation `json:"Incarnation"`
 	Version     uint64              `json:"Version"`
+}
+
+// GatewayRegistration says that a gateway may have logs, though neither a backup nor a later directory need list it.
+type GatewayRegistration struct {
+	Name     string           `json:"Name"`
+	Endpoint cluster.Endpoint `json:"Endpoint"`
+	HasStore bool             `json:"HasStore,omitempty"`
+	// Cursor is one of the gateway's directory at which it was registered.
+	Cursor metadata.Cursor `json:"Cursor"`
 }
 
 // ScanSyncRecordsRequest selects a page.
@@ -93,8 +104,9 @@ type GatewayRecords struct {
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 	// NameRows does so in a page of the name log.
 	NameRows []TableRow `cbor:"NameRows,omitempty"`
-	// Removals does so in a page of the removal log.
-	Removals []GatewayRemoval `cbor:"Removals,omitempty"`
+	// Removals and Registrations do so in a page of the removal log.
+	Removals      []GatewayRemoval      `cbor:"Removals,omitempty"`
+	Registrations []GatewayRegistration `cbor:"Registrations,omitempty"`
 	// NameLogStartUnix, unless zero, is the time until which the name log is pruned. It accompanies a page of any log.
 	NameLogStartUnix int64 `cbor:"NameLogStartUnix,omitempty"`
 	// KnownDisks and Gateways are those of the gateway's volume map.

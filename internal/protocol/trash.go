@@ -147,6 +147,8 @@ type ListDeletesRequest struct {
 	Cursor    string `json:"cursor"`
 	// OmitsFailed omits the deletes whose outcome is unknown.
 	OmitsFailed bool `json:"omits_failed,omitempty"`
+	// BackupCursors are positions that a restore's backup includes. A data_dir that was replaced until then leaves no gap.
+	BackupCursors metadata.Cursors `cbor:"BackupCursors,omitempty" json:"-"`
 }
 
 // ListDeletesResponse is the last page if Next is empty.

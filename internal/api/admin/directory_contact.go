@@ -16,8 +16,12 @@ const (
 	directoryContactTimeout = time.Second
 )
 
-// serveDirectoryContact succeeds if the node reaches a member of its site's directory that has a leader.
+// serveDirectoryContact succeeds if the node reaches a member of its site's directory that has a leader. It fails in a
+// standby, so that a client prefers the nodes of the running sites.
 func (s *server) serveDirectoryContact(r *http.Request) (any, error) {
+	if s.client.GetCredentials().IsStandby() {
+		return nil, errcode.Errorf(errcode.Unavailable, "node %s belongs to a standby", s.NodeName)
+	}
 	member, err := rpc.CallDirectory(r.Context(), s.Directory, protocol.GetMemberStatus, protocol.Empty{})
 	if err == nil && member.Leader == "" {
 		err = errcode.Errorf(errcode.Unavailable, "directory member %s has no leader", member.Name)

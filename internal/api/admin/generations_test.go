@@ -42,6 +42,9 @@ func TestClientSendsNoRequestToAReplacedSite(t *testing.T) {
 		require.EqualValues(t, 1, <-served)
 	}
 
+	require.NoError(t, newTestClient(standby, replaced).ConfirmUnreachable(t.Context(), cluster.SiteB))
+	require.EqualValues(t, 0, <-served, "a standby's node takes no request while another answers")
+
 	ctx := context.WithValue(t.Context(), generationsKey{}, siteGenerations{0, 1})
 	sendRequest := func(site string) error {
 		return twoGroups.sendToNode(ctx, replaced, request{method: http.MethodPut, path: "/sites/" + site + unreachablePeerPath, timeout: callTimeout}, new(protocol.Empty))

@@ -22,7 +22,7 @@ const maxClockSkew = time.Hour
 // clock, or from the time of a file, which a copy of data_dir changes.
 func (r *restore) newLogRequest() (request protocol.ListGatewayRecordsRequest) {
 	request.SinceUnixMilli = time.Unix(min(r.header.StartedAt.Unix(), r.latestRecordUnix), 0).Add(-maxClockSkew).UnixMilli()
-	request.BeforeUnixMilli = math.MaxInt64
+	request.BeforeUnixMilli, request.BackupCursors = math.MaxInt64, r.backupCursors
 	return request
 }
 
@@ -96,7 +96,7 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 	if page.LogProblem != "" {
 		r.logProblems[gateway.getID().String()] = page.LogProblem
 	}
-	r.removals = append(r.removals, page.Removals...)
+	r.removals, r.registrations = append(r.removals, page.Removals...), append(r.registrations, page.Registrations...)
 	for _, key := range page.Keys {
 		if !slices.Contains(r.header.Keys, key) {
 			r.header.Keys = append(r.header.Keys, key)

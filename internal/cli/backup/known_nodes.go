@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -17,11 +18,24 @@ func (r *restore) listKnownNodes(ctx context.Context, gateway Store) (protocol.G
 }
 
 // importKnownNodes imports the disks of the gateways' volume maps, which include those that joined and left since the
-// backup. It returns the maps' gateways that were not read.
+// backup. It returns the gateways of the maps and of the logged registrations that were not read.
 func (r *restore) importKnownNodes(ctx context.Context) (unreadGateways []metadata.SkippedStore, _ error) {
 	var disks []metadata.KnownDisk
 	var mapCounts [2]int
 	isListed, isRead := map[metadata.KnownDisk]bool{}, map[Store]bool{}
+	addDisk := func(disk metadata.KnownDisk) {
+		if !isListed[disk] {
+			disks, isListed[disk] = append(disks, disk), true
+		}
+	}
+	addUnreadGateway := func(id metadata.SkippedStore, endpoint cluster.Endpoint, hasStore bool) {
+		if slices.Contains(unreadGateways, id) || slices.ContainsFunc(r.answeredGateways, func(read Store) bool { return read.getID() == id || read.Endpoint == endpoint }) {
+			return
+		}
+		if unreadGateways = append(unreadGateways, id); !hasStore { // confirm-destroyed needs a disk
+			addDisk(r.newGatewayDisk(id))
+		}
+	}
 	// A gateway that is newer than the backup may have missed a disk.
 	older := slices.DeleteFunc(slices.Clone(r.answeredGateways), func(gateway Store) bool { return !containsNode(r.header.Gateways, gateway.getID()) })
 	for _, gateway := range slices.Concat(older, r.answeredGateways) {
@@ -35,18 +49,16 @@ func (r *restore) importKnownNodes(ctx context.Context) (unreadGateways []metada
 			return nil, fmt.Errorf("gateway %s of site %s: %w", gateway.Name, site, err)
 		}
 		for _, node := range page.Gateways {
-			id := metadata.SkippedStore{Site: site, Name: node.Name}
-			if slices.Contains(unreadGateways, id) || slices.ContainsFunc(r.answeredGateways, func(read Store) bool { return read.getID() == id || read.Endpoint == node.Endpoint }) {
-				continue
-			}
-			if unreadGateways = append(unreadGateways, id); len(node.Disks) == 0 { // confirm-destroyed needs a disk
-				page.KnownDisks = append(page.KnownDisks, r.newGatewayDisk(id))
-			}
+			addUnreadGateway(metadata.SkippedStore{Site: site, Name: node.Name}, node.Endpoint, len(node.Disks) > 0)
 		}
 		for _, disk := range page.KnownDisks {
-			if !isListed[disk] {
-				disks, isListed[disk] = append(disks, disk), true
-			}
+			addDisk(disk)
+		}
+	}
+	for _, gateway := range r.registrations {
+		id := metadata.SkippedStore{Site: gateway.Endpoint.Site, Name: gateway.Name}
+		if r.logProblems[id.String()] == "" { // a removed gateway is reported, and not awaited
+			addUnreadGateway(id, gateway.Endpoint, gateway.HasStore)
 		}
 	}
 	for batch := range slices.Chunk(disks, recordsPerPush) {

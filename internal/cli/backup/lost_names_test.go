@@ -25,6 +25,9 @@ import (
 
 // loggingGateway is a registered gateway that serves only its logs.
 type loggingGateway struct {
+	log *trash.Log
+	// mark is that of the last heartbeat's response.
+	mark   metadata.Cursor
 	isDown atomic.Bool
 	// nameLogStartUnix replaces that of its pages.
 	nameLogStartUnix atomic.Int64
@@ -33,7 +36,8 @@ type loggingGateway struct {
 }
 
 func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *loggingGateway {
-	g, log := &loggingGateway{}, trash.NewLog(vfs.OS{}, p.t.TempDir(), slog.New(slog.DiscardHandler))
+	log := trash.NewLog(vfs.OS{}, p.t.TempDir(), slog.New(slog.DiscardHandler))
+	g := &loggingGateway{log: log}
 	errDown := errors.New("the gateway is down")
 	endpoint, _ := p.network.StartServer(site, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.LogNameRows, func(ctx context.Context, rows []protocol.TableRow) (protocol.Empty, error) {
@@ -48,6 +52,7 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 			}
 			return log.AppendGatewayRemoval(ctx, removal)
 		})
+		rpc.Handle(server, protocol.LogGatewayRegistrations, log.AppendGatewayRegistrations)
 		rpc.Handle(server, protocol.ListGatewayRecords, func(_ context.Context, request protocol.ListGatewayRecordsRequest) (protocol.GatewayRecords, error) {
 			if g.isDown.Load() {
 				return protocol.GatewayRecords{}, errDown
@@ -63,7 +68,8 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 	node := cluster.Node{Name: name, Process: cluster.NewRandomID[cluster.ProcessID](), Machine: endpoint.Address, Endpoint: endpoint, URL: "http://gateway"}
 	sendHeartbeat := func() {
 		waittest.WaitUntil(p.t, "the gateway is registered", func() bool {
-			_, err := callDirectory(p.t.Context(), protocol.Heartbeat, p.NewDirectoryClients(site)[site], protocol.HeartbeatRequest{Node: node, Build: cluster.GetBuild()})
+			response, err := callDirectory(p.t.Context(), protocol.Heartbeat, p.NewDirectoryClients(site)[site], protocol.HeartbeatRequest{Node: node, Build: cluster.GetBuild()})
+			g.mark = response.Mark
 			return err == nil
 		})
 	}

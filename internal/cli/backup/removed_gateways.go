@@ -1,20 +1,28 @@
 package backup
 
 import (
-	"slices"
+	"math"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
+// listIncludedCursors returns the positions of the directories after which the backup is known to have begun.
+func (h *Header) listIncludedCursors() (cursors metadata.Cursors) {
+	for _, key := range h.Keys {
+		incarnation := key.GetIncarnation()
+		if current := h.Cursors[incarnation.GetSite()]; current.Incarnation == incarnation {
+			cursors = append(cursors, current)
+		} else if current.Incarnation != 0 {
+			cursors = append(cursors, metadata.Cursor{Incarnation: incarnation, Version: math.MaxUint64})
+		}
+	}
+	return cursors
+}
+
 // followsRemoval reports whether the backup is known to have begun after removal, and so needs no log of that gateway.
 func (h *Header) followsRemoval(removal protocol.GatewayRemoval) bool {
-	cursor := h.Cursors[removal.Incarnation.GetSite()]
-	if cursor.Incarnation == removal.Incarnation {
-		return cursor.Version >= removal.Version
-	}
-	return cursor.Incarnation != 0 && slices.ContainsFunc(h.Keys, func(key cluster.Key) bool { return key.GetIncarnation() == removal.Incarnation })
+	return h.listIncludedCursors().IncludesCursor(metadata.Cursor{Incarnation: removal.Incarnation, Version: removal.Version})
 }
 
 // listRemovalProblems returns the entries of Totals.LogProblems for the gateways that were removed since the backup.

@@ -113,3 +113,38 @@ func TestBackupFollowsOnlyTheRemovalsThatItsDirectoriesHadCommitted(t *testing.T
 		require.Equal(t, expected, header.followsRemoval(removal), removal)
 	}
 }
+
+func TestNewDataDirectoryLeavesAGapOnlyAfterAnEarlierBackup(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, _, _, _ := startLoggingPair(t)
+		earlierFile := p.saveBackup()
+		gateway := p.startLoggingGateway(cluster.SiteA, "added")
+		gateway.log.DetectNewDirectory()
+		gateway.log.RecordPredecessor(time.Now().Unix(), gateway.mark)
+		laterFile := p.saveBackup()
+		time.Sleep(time.Second)
+
+		_, totals := p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(laterFile)})
+		require.Empty(t, totals.LogProblems)
+		p.replaceDirectories()
+		p.heartbeatSenders[metadata.SkippedStore{Site: cluster.SiteA, Name: "added"}]()
+		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(earlierFile)), "lost them with its data_dir")
+	})
+}
+
+func TestRestoreReportsALaterGatewayThatNoVolumeMapHas(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, _, _, _ := startLoggingPair(t)
+		p.startLoggingGateway(cluster.SiteB, "added")
+		time.Sleep(2 * time.Second)
+		require.NoError(t, p.removeAddedGateway(cluster.SiteB))
+		file := p.saveBackup()
+		gateway := p.startLoggingGateway(cluster.SiteB, "added")
+		time.Sleep(2 * time.Second)
+		gateway.isDown.Store(true)
+		p.replaceDirectories()
+		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(file)), "gateway b=added was not read")
+		gateway.isDown.Store(false)
+		require.NoError(t, p.restoreBackup(bytes.NewReader(file)))
+	})
+}

@@ -58,6 +58,8 @@ type restore struct {
 	importer *importer
 	// latestRecordUnix is that of Totals.
 	latestRecordUnix int64
+	// backupCursors is the result of listIncludedCursors for the backup's own header.
+	backupCursors metadata.Cursors
 
 	mutex sync.Mutex
 	// listed has each volume that a store holds, without its tombstones.
@@ -70,8 +72,9 @@ type restore struct {
 	skipped      []metadata.SkippedStore
 	keylessCount int
 	logProblems  map[string]string
-	// removals has the entries of the gateways' removal logs.
-	removals []protocol.GatewayRemoval
+	// removals and registrations have the entries of the gateways' removal logs.
+	removals      []protocol.GatewayRemoval
+	registrations []protocol.GatewayRegistration
 	// answeredGateways has those whose delete logs were read.
 	answeredGateways []Store
 	// earlierRecords has those of the backup that start with metadata.RestoreRecordPrefix.
@@ -89,7 +92,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := CheckComplete(r.header.Omissions); err != nil && !r.AcceptsIncomplete {
 		return totals, fmt.Errorf("%w\nrestore another backup, or pass --accept-incomplete", err)
 	}
-	r.latestRecordUnix = totals.latestRecordUnix
+	r.latestRecordUnix, r.backupCursors = totals.latestRecordUnix, r.header.listIncludedCursors()
 	backupHeader := r.header // the gateways may raise the version of r.header, and add keys
 	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
 		return totals, fmt.Errorf("backup is of cluster %s, expected %s", r.header.Cluster, own)

@@ -17,6 +17,11 @@ func (r *restore) readUnlistedGateways(ctx context.Context, nodes []Store) {
 	var mapCounts [2]int
 	for sources := slices.Clone(r.answeredGateways); len(sources) > 0; {
 		var unlisted []Store
+		addGateway := func(name string, endpoint cluster.Endpoint) {
+			if !isKnown[endpoint] {
+				unlisted, isKnown[endpoint] = append(unlisted, Store{Name: name, Endpoint: endpoint}), true
+			}
+		}
 		for _, source := range sources {
 			if mapCounts[source.Endpoint.Site] == maxMapsPerSite {
 				continue
@@ -24,10 +29,11 @@ func (r *restore) readUnlistedGateways(ctx context.Context, nodes []Store) {
 			mapCounts[source.Endpoint.Site]++
 			page, _ := r.listKnownNodes(ctx, source) // empty after an error
 			for _, node := range slices.Concat(page.Gateways, page.PeerGateways) {
-				if !isKnown[node.Endpoint] {
-					unlisted, isKnown[node.Endpoint] = append(unlisted, Store{Name: node.Name, Endpoint: node.Endpoint}), true
-				}
+				addGateway(node.Name, node.Endpoint)
 			}
+		}
+		for _, registration := range r.registrations {
+			addGateway(registration.Name, registration.Endpoint)
 		}
 		sources = nil
 		_ = readNodes("gateway", unlisted, func(gateway Store) error { return r.readGateway(ctx, gateway, &sources) })

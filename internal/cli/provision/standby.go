@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,7 +70,7 @@ func CreateStandby(clusterDirectory string, site cluster.Site, requested cluster
 		return 0, err
 	}
 	for _, target := range added {
-		if err := errors.Join(files.addExamples(target, authority.GetClusterID(), membersBySite), files.copySharedSecrets(clusterDirectory, target)); err != nil {
+		if err := errors.Join(files.addExamples(target, authority.GetClusterID(), membersBySite), files.copySharedSecrets(clusterDirectory, target, existing)); err != nil {
 			return 0, err
 		}
 	}
@@ -88,20 +89,35 @@ func readMembers(settingsPath string) ([]string, error) {
 	return settings.DirectoryMembers, nil
 }
 
-// copySharedSecrets gives target the authorities, tokens and URL secrets of its site's first bundle.
-func (f fileSet) copySharedSecrets(clusterDirectory string, target bundle) error {
-	names, source := target.getSecretPaths(""), bundle{Site: target.Site, Role: target.Role}
-	for _, name := range []string{names.AuthorityFile, names.TokenFile, names.AdminTokenFile, urlSecretFileName} {
-		content, err := os.ReadFile(filepath.Join(clusterDirectory, source.getDirectory(), name))
-		switch {
-		case name == urlSecretFileName && target.Role != cluster.NodeRole:
-			continue
-		case name == urlSecretFileName && errors.Is(err, fs.ErrNotExist):
-			content = []byte(auth.DerivedURLSecret + "\n")
-		case err != nil:
-			return err
+// copySharedSecrets gives target the authorities, tokens and URL secrets of its site's existing bundles. Any of those may
+// have missed a rotation, so they must be equal.
+func (f fileSet) copySharedSecrets(clusterDirectory string, target bundle, existing []bundle) error {
+	secretPaths := target.getSecretPaths("")
+	names := []string{secretPaths.AuthorityFile, secretPaths.TokenFile, secretPaths.AdminTokenFile}
+	if target.Role == cluster.NodeRole {
+		names = append(names, urlSecretFileName)
+	}
+	for _, name := range names {
+		var firstPath string
+		targetPath := filepath.Join(target.getDirectory(), name)
+		for _, source := range existing {
+			if source.Site != target.Site || source.Role != target.Role {
+				continue
+			}
+			path := filepath.Join(clusterDirectory, source.getDirectory(), name)
+			content, err := os.ReadFile(path)
+			if name == urlSecretFileName && errors.Is(err, fs.ErrNotExist) {
+				content, err = []byte(auth.DerivedURLSecret+"\n"), nil
+			}
+			switch {
+			case err != nil:
+				return err
+			case firstPath == "":
+				firstPath, f[targetPath] = path, content
+			case !bytes.Equal(content, f[targetPath]):
+				return fmt.Errorf("%s differs from %s, so one may have revoked secrets: replace both by the file that the cluster uses", path, firstPath)
+			}
 		}
-		f[filepath.Join(target.getDirectory(), name)] = content
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,4 +22,22 @@ func TestStandbyGenerationCanBeRaisedButNotReused(t *testing.T) {
 	generation, err = CreateStandby(output, cluster.SiteB, 0, members)
 	require.NoError(t, err)
 	require.EqualValues(t, 4, generation)
+}
+
+func TestStandbyGetsNoTokenThatALaterBundleHasDropped(t *testing.T) {
+	output, members := t.TempDir(), []string{"s0:7000", "s1:7000", "s2:7000"}
+	_, err := CreateCluster(output, [2][]string{members, members})
+	require.NoError(t, err)
+	_, err = CreateStandby(output, cluster.SiteB, 0, members)
+	require.NoError(t, err)
+	rotateToken := func(generation cluster.SiteGeneration) {
+		require.NoError(t, os.WriteFile(filepath.Join(GetSiteDirectory(output, cluster.SiteB, generation), "node", "tokens"), []byte("rotated\n"), 0o600))
+	}
+	rotateToken(1)
+	_, err = CreateStandby(output, cluster.SiteB, 0, members)
+	require.ErrorContains(t, err, "site-b-1/node/tokens differs")
+	rotateToken(0)
+	generation, err := CreateStandby(output, cluster.SiteB, 0, members)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, generation)
 }

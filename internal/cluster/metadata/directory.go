@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"slices"
+
 	"github.com/mipic/haystore/internal/cluster"
 )
 
@@ -31,6 +33,16 @@ type ShardReport struct {
 type Cursor struct {
 	Incarnation cluster.Incarnation `cbor:"Incarnation" json:"Incarnation"`
 	Version     uint64              `cbor:"Version" json:"Version"`
+}
+
+// Cursors has at most one position of each incarnation.
+type Cursors []Cursor
+
+// IncludesCursor reports whether other is at or before the position of its incarnation.
+func (c Cursors) IncludesCursor(other Cursor) bool {
+	return slices.ContainsFunc(c, func(cursor Cursor) bool {
+		return cursor.Incarnation == other.Incarnation && cursor.Version >= other.Version
+	})
 }
 
 // NodeRecord is a node as its directory sees it.

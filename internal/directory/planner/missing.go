@@ -107,13 +107,18 @@ func PlanTailDismissal(volume *state.Volume, peer protocol.DescribeVolumeRespons
 	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: new(volume.FinalLength), Unanswered: volume.Unanswered, Unacknowledged: metadata.NewNeedleSet(tail)}
 }
 
-// MayPeerHoldAny reports whether the other site records an undamaged shard with one of the needles below the volume's length.
+// MayPeerHoldAny reports whether the other site records undamaged shards that hold or decode one of the needles below the volume's length.
 // An open volume has no length yet, so any such shard counts.
 func MayPeerHoldAny(volume *state.Volume, peer protocol.DescribeVolumeResponse, needles metadata.NeedleSet) bool {
 	return slices.ContainsFunc(peer.Sources, func(source protocol.JobSource) bool {
 		report := source.Report
-		if report.Damaged || report.Info.Form == cluster.ParityFragment {
+		if report.Damaged {
 			return false
+		}
+		if report.Info.Form == cluster.ParityFragment {
+			decodable := listPeerDecodableNeedles(peer, report.Info.Stripe)
+			decodable.AndNot(volume.IncompleteManifests.ToBitmap())
+			return decodable.Intersects(needles.ToBitmap())
 		}
 		if !volume.Sealed {
 			return report.Open || report.End > 0
@@ -125,6 +130,22 @@ func MayPeerHoldAny(volume *state.Volume, peer protocol.DescribeVolumeResponse, 
 		held.AndNot(report.Omitted.Union(volume.IncompleteManifests).ToBitmap())
 		return held.Intersects(needles.ToBitmap())
 	})
+}
+
+// listPeerDecodableNeedles returns the needles of stripe that none of its fragments omits, if enough of those are undamaged.
+func listPeerDecodableNeedles(peer protocol.DescribeVolumeResponse, stripe cluster.Stripe) *roaring.Bitmap {
+	needles, intactFragments := newRange(0, stripe.Bounds[cluster.DataFragments]), roaring.New()
+	for _, source := range peer.Sources {
+		if report := source.Report; report.Info.Stripe.ID == stripe.ID {
+			if needles.AndNot(report.Omitted.ToBitmap()); !report.Damaged {
+				intactFragments.Add(uint32(report.Info.Fragment))
+			}
+		}
+	}
+	if intactFragments.GetCardinality() < cluster.DataFragments {
+		needles.Clear()
+	}
+	return needles
 }
 
 // PlanLossAcceptance returns the command that gives up a volume's missing needles, and any beyond its length. It seals

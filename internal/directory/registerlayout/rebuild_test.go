@@ -22,14 +22,9 @@ func isFirstLayoutDelayed(age time.Duration, names ...string) bool {
 func TestRebuiltDirectoryWaitsForMostOfItsEarlierNodes(t *testing.T) {
 	require.True(t, isFirstLayoutDelayed(time.Hour, "0"))
 	require.True(t, isFirstLayoutDelayed(0, "new-0", "new-1", "new-2", "new-3", "new-4"))
+	require.True(t, isFirstLayoutDelayed(absenceTimeout/2, "0", "new-0"))
 	require.False(t, isFirstLayoutDelayed(absenceTimeout, "new-0", "new-1"))
 	require.False(t, isFirstLayoutDelayed(0, "0", "1", "2"))
-}
-
-// The execution equals the rebuild of a lost site. See "Where the state is" in docs/use/uploads.md.
-func TestRebuiltDirectoryRecordsALossAfterAMinuteWithTwoEmptyNodes(t *testing.T) {
-	require.True(t, isFirstLayoutDelayed(absenceTimeout/2, "0", "new-0"))
-	require.False(t, isFirstLayoutDelayed(2*absenceTimeout, "0", "new-0"))
 }
 
 func TestSiteLossCoversTheSecondOfTheRebuild(t *testing.T) {

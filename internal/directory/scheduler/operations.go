@@ -185,6 +185,9 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 		return isDone || obstacle != ""
 	})
 	areJobsAdvancing := len(s.jobs.running) > 0 || !e.blockedAt.IsZero() && s.jobs.completedAt.After(e.blockedAt)
+	if e.lastFailure != "" && e.hasOperation(protocol.OperationAcceptLoss) { // its job has had its turn, and a resync runs for days
+		areJobsAdvancing = false
+	}
 	switch {
 	case len(e.operations) == 0:
 		e.blockedAt, e.compacted = time.Time{}, nil

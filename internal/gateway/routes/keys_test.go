@@ -3,14 +3,17 @@ package routes
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 func serveKeys(keys ...cluster.Key) func(*rpc.Server) {
@@ -64,4 +67,20 @@ func TestUnknownKeyIsNoEvidenceWhileBothDirectoriesMayLackEarlierOnes(t *testing
 			return errors.Is(err, ErrUnknownKey)
 		})
 	}
+}
+
+func TestKeyOfAnAllocationIsSavedWithoutTheFeed(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		options, newKey := Options{FS: vfs.NewMemory(), DataDirectory: "/data", Logger: slog.New(slog.DiscardHandler)}, cluster.GenerateKey(cluster.SiteA)
+		options.Directory = rpc.NewDirectoryClient(rpctest.NewMemoryCluster(t).NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, nil)
+		m := Open(options)
+		m.receivePage(newRoutePage(7, 1, 1))
+		m.SaveKey(newKey)
+
+		restarted := Open(options)
+		require.Equal(t, []cluster.Key{testKey, newKey}, restarted.listKeySources())
+		require.EqualValues(t, 7, restarted.cursor.Version)
+		m.file.closeFile()
+		restarted.file.closeFile()
+	})
 }

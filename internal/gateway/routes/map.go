@@ -41,6 +41,7 @@ const (
 	// saveRetryInterval spaces the attempts to rewrite the file on a failing disk.
 	saveRetryInterval = 30 * time.Second
 	lookupTimeout     = time.Second
+	keySaveTimeout    = 500 * time.Millisecond
 	// applyBatch bounds how many routes are applied while readers wait.
 	applyBatch = 1024
 )
@@ -66,9 +67,14 @@ type Map struct {
 	mutex sync.RWMutex
 	table *table
 
-	// The fields below belong to Run's goroutine.
+	// keySaves has the function that SaveKey runs once for each cluster.Incarnation.
+	keySaves sync.Map
+
+	// fileMutex guards the fields below. Run also holds it while it modifies table, and is the only writer of cursor.
+	fileMutex    sync.Mutex
 	cursor       metadata.Cursor
 	file         *logFile
+	isClosed     bool
 	savedKeys    int
 	saveFailedAt time.Time
 }
@@ -152,7 +158,12 @@ func (m *Map) lookupAt(directory *rpc.DirectoryClient, needle cluster.NeedleKey)
 
 // Run follows the directory until ctx ends.
 func (m *Map) Run(ctx context.Context) {
-	defer m.file.closeFile()
+	defer func() {
+		m.fileMutex.Lock()
+		defer m.fileMutex.Unlock()
+		m.isClosed = true
+		m.file.closeFile()
+	}()
 	// After a start or a failure the first poll does not wait, so that a stalled member is left sooner.
 	for wait := time.Duration(0); ctx.Err() == nil; {
 		callCtx, cancel := context.WithTimeout(ctx, wait+followTimeout)
@@ -165,9 +176,11 @@ func (m *Map) Run(ctx context.Context) {
 			continue
 		}
 		hadAllNodes := m.HasAllNodes() && page.Cursor.Incarnation == m.cursor.Incarnation
+		m.fileMutex.Lock()
 		m.applyPage(page)
 		m.hasAllNodes.Store(hadAllNodes || !page.More)
 		m.savePage(page)
+		m.fileMutex.Unlock()
 		if wait = protocol.MaxLongPoll; !page.More {
 			wakeup.Sleep(ctx, followInterval)
 		}
@@ -223,6 +236,28 @@ func (m *Map) savePage(page protocol.FollowRoutesResponse) {
 		return
 	}
 	m.savedKeys = keyCount
+}
+
+// SaveKey returns once the file has key, so that a restore finds it. A new directory allocates volumes before it serves
+// its routes. A failed or hung disk delays only the first call for a key, by at most keySaveTimeout.
+func (m *Map) SaveKey(key cluster.Key) {
+	save, _ := m.keySaves.LoadOrStore(key.GetIncarnation(), sync.OnceFunc(func() {
+		m.keyring.addKeys([]cluster.Key{key})
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			m.fileMutex.Lock()
+			defer m.fileMutex.Unlock()
+			if !m.isClosed {
+				m.savePage(protocol.FollowRoutesResponse{Cursor: m.cursor})
+			}
+		}()
+		select {
+		case <-done:
+		case <-time.After(keySaveTimeout):
+		}
+	}))
+	save.(func())()
 }
 
 func (m *Map) listKeySources() (sources []cluster.Key) {

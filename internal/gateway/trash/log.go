@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -46,12 +47,16 @@ type LogEntry struct {
 	Status int `json:"status"`
 	// DroppedSince, unless zero, marks a line that replaces the dropped entries from then until Time.
 	DroppedSince time.Time `json:"dropped_since,omitzero"`
+	// ReplacedBefore, unless zero, is a position of the site's directory at which the data_dir with those entries was gone.
+	ReplacedBefore metadata.Cursor `json:"replaced_before,omitzero"`
 	// CopyOf is set in a log of copy links, where Object is the copy.
 	CopyOf cluster.NeedleKey `json:"copy_of,omitzero"`
 	// NameRows replaces Object in the name log: a []protocol.TableRow in CBOR and base64.
 	NameRows string `json:"name_rows,omitempty"`
 	// Removal replaces Object in the removal log.
 	Removal protocol.GatewayRemoval `json:"removal,omitzero"`
+	// Registration does so too.
+	Registration protocol.GatewayRegistration `json:"registration,omitzero"`
 }
 
 // Log records a gateway's deletes in one file per day, for a restore and for the time before the directories' delete history.
@@ -236,14 +241,15 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 			return 0, err
 		}
 		offset, nameRowBytes = offset+int64(len(line)), nameRowBytes+len(entry.NameRows)
-		if since := entry.DroppedSince; !since.IsZero() && since.UnixMilli() < request.BeforeUnixMilli && entry.Time.UnixMilli() >= request.SinceUnixMilli {
+		if since := entry.DroppedSince; !since.IsZero() && since.UnixMilli() < request.BeforeUnixMilli && entry.Time.UnixMilli() >= request.SinceUnixMilli &&
+			!request.BackupCursors.IncludesCursor(entry.ReplacedBefore) {
 			gapErr = fmt.Errorf("%w: it dropped entries, or lost them with its data_dir, from %s to %s", ErrLogIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
 		}
 		if request.OmitsFailed && entry.Status != http.StatusNoContent {
 			continue
 		}
 		isInRange := entry.Time.UnixMilli() >= request.SinceUnixMilli && entry.Time.UnixMilli() < request.BeforeUnixMilli
-		if id, err := objectid.Parse(entry.Object); (err == nil || entry.NameRows != "" || entry.Removal.Name != "") && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
+		if id, err := objectid.Parse(entry.Object); (err == nil || entry.NameRows != "" || entry.Removal.Name+entry.Registration.Name != "") && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
 			visit(entry, id)
 		}
 	}

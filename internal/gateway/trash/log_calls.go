@@ -34,7 +34,7 @@ func (l *Log) ReadRestorePage(request protocol.ListGatewayRecordsRequest) (page 
 	case request.IsNameLog:
 		page.NameRows, page.Next, err = l.listNameRows(request.ListDeletesRequest)
 	case request.IsRemovalLog:
-		page.Removals, page.Next, err = l.listGatewayRemovals(request.ListDeletesRequest)
+		err = l.readRemovalPage(request.ListDeletesRequest, &page)
 	case slices.Contains(protocol.CopyLinkLogNames, request.CopyLinkLogName):
 		page.CopyLinks, page.Next, err = l.FindLog(request.CopyLinkLogName).ListCopyLinks(request.ListDeletesRequest)
 	case request.CopyLinkLogName != "":

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -45,8 +46,9 @@ func (l *Log) DetectNewDirectory() {
 	}
 }
 
-// RecordPredecessor takes protocol.HeartbeatResponse.PredecessorUnix, and adds a gap until then to a new log. It does not block.
-func (l *Log) RecordPredecessor(endUnix int64) {
+// RecordPredecessor takes the PredecessorUnix and Mark of a protocol.HeartbeatResponse, and adds a gap until then to a new
+// log. It does not block.
+func (l *Log) RecordPredecessor(endUnix int64, mark metadata.Cursor) {
 	if !l.creation.isPending.Load() || l.creation.isResolved.Swap(true) {
 		return
 	}
@@ -54,7 +56,7 @@ func (l *Log) RecordPredecessor(endUnix int64) {
 	go func() {
 		if endUnix != 0 {
 			end := time.Unix(min(endUnix, l.creation.time.Unix()), 0).UTC()
-			if err := l.writeLines(end, appendEntry(nil, LogEntry{DroppedSince: end.Add(-logRetention), Time: end})); err != nil {
+			if err := l.writeLines(end, appendEntry(nil, LogEntry{DroppedSince: end.Add(-logRetention), Time: end, ReplacedBefore: mark})); err != nil {
 				return // the log counts as incomplete, and the next process tries again
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -26,7 +27,7 @@ func TestNewLogIsIncompleteUnlessItHasNoPredecessor(t *testing.T) {
 			if hasPredecessor {
 				endUnix = time.Now().Unix()
 			}
-			f.RecordPredecessor(endUnix)
+			f.RecordPredecessor(endUnix, metadata.Cursor{})
 			time.Sleep(time.Minute) // of simulated time
 			err := listAfterRestart()
 			require.NotErrorIs(t, err, errPredecessorUnknown)

@@ -12,8 +12,23 @@ func (l *Log) AppendGatewayRemoval(_ context.Context, removal protocol.GatewayRe
 	return protocol.Empty{}, l.removals.writeUnlessFailing(appendEntry(nil, LogEntry{Time: l.GetTime(), Removal: removal}))
 }
 
-// listGatewayRemovals is ListDeletes for the entries of AppendGatewayRemoval.
-func (l *Log) listGatewayRemovals(request protocol.ListDeletesRequest) (removals []protocol.GatewayRemoval, next string, err error) {
-	next, err = l.removals.visitEntries(request, func(entry LogEntry, _ objectid.ID) { removals = append(removals, entry.Removal) })
-	return removals, next, err
+// AppendGatewayRegistrations serves protocol.LogGatewayRegistrations.
+func (l *Log) AppendGatewayRegistrations(_ context.Context, registrations []protocol.GatewayRegistration) (protocol.Empty, error) {
+	var lines []byte
+	for _, registration := range registrations {
+		lines = appendEntry(lines, LogEntry{Time: l.GetTime(), Registration: registration})
+	}
+	return protocol.Empty{}, l.removals.writeUnlessFailing(lines)
+}
+
+// readRemovalPage adds the entries of AppendGatewayRemoval and AppendGatewayRegistrations to page.
+func (l *Log) readRemovalPage(request protocol.ListDeletesRequest, page *protocol.GatewayRecords) (err error) {
+	page.Next, err = l.removals.visitEntries(request, func(entry LogEntry, _ objectid.ID) {
+		if entry.Removal.Name != "" {
+			page.Removals = append(page.Removals, entry.Removal)
+		} else if !request.BackupCursors.IncludesCursor(entry.Registration.Cursor) {
+			page.Registrations = append(page.Registrations, entry.Registration)
+		}
+	})
+	return err
 }

@@ -50,7 +50,7 @@ func (s *Service) FillHeartbeat(request *protocol.HeartbeatRequest) {
 // HandleHeartbeat learns whether a new log has replaced another, and whether a restore has skipped the logs.
 func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	if response.PredecessorUnix != nil {
-		s.Log.RecordPredecessor(*response.PredecessorUnix)
+		s.Log.RecordPredecessor(*response.PredecessorUnix, response.Mark)
 	}
 	if response.ClusterVersion >= cluster.Version5 {
 		s.Log.requiresEntry.Store(true)

@@ -185,6 +185,9 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 		}
 		return
 	}
+	if m.options.SaveKey != nil {
+		m.options.SaveKey(allocation.Key)
+	}
 	if allocation.Volume.StoredWriter != 0 {
 		m.RecordClusterVersion(cluster.Version4)
 	}

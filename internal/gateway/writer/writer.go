@@ -61,11 +61,13 @@ type Options struct {
 	LoserMemory *memory.Pool
 	// OpenReplicas is replication.Connector.OpenReplicas.
 	OpenReplicas func(*replication.Log, replication.Route) replication.Replicas
-	Deletion     Deleter
-	Resumption   *resumption.Guard
-	Peers        *peerstats.Recorder
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// SaveKey, unless nil, precedes the use of each allocated volume.
+	SaveKey    func(cluster.Key)
+	Deletion   Deleter
+	Resumption *resumption.Guard
+	Peers      *peerstats.Recorder
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Writer is the only writer of the volumes that it allocates.

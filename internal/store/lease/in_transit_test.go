@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -34,4 +35,13 @@ func TestTombstoneFromTheOtherSiteIsReportedOnlyIfThatSiteHasLostIt(t *testing.T
 
 	waittest.WaitUntil(t, "the other site has answered", func() bool { return client.verifyInTransit(t.Context(), m.inTransit.listPage()) == nil })
 	require.Equal(t, []cluster.NeedleKey{lost}, m.unreported.listPage())
+}
+
+func TestTombstoneOfAnUnknownSourceIsNotReportedBeforeTheOtherSiteAnswers(t *testing.T) {
+	m := NewClient(Options{Site: cluster.SiteA, Logger: slog.New(slog.DiscardHandler)}).machine
+	saved := tombstonefile.Entry{Volume: 1, State: tombstonefile.Incomplete, Tombstones: roaring.BitmapOf(7)}
+	m.addTracker(tombstonefile.Contents{Volumes: map[cluster.VolumeID]tombstonefile.Entry{saved.Volume: saved}}, 0)
+	m.advanceCursor(m.volumes[saved.Volume], cluster.SiteA, metadata.Cursor{Incarnation: 2, Version: 1}, roaring.New())
+	require.Empty(t, m.unreported)
+	require.Equal(t, []cluster.NeedleKey{{Volume: 1, Sequence: 7}}, m.inTransit.listPage())
 }

@@ -43,8 +43,8 @@ type machine struct {
 	trackers []*tracker
 	// unreported has the tombstones that a directory was found to lack.
 	unreported tombstoneQueue
-	// inTransit has those that this site's directory lacks, of volumes that had leases only from the other site's. That
-	// one probably has yet to send them with their history, which a report would mark as lost.
+	// inTransit has those that this site's directory lacks, of volumes without an earlier cursor of it. They may have come
+	// from the other site's, also before a restart, and have yet to cross the link.
 	inTransit tombstoneQueue
 	// unverified lists the volumes whose cursors come from a file, until all their tombstones have been fetched once.
 	unverified []*Volume

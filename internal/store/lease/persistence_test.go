@@ -168,11 +168,9 @@ func TestRestoredDirectoryLearnsWhatOnlyTheDisksHave(t *testing.T) {
 			p.restartProcess()
 			p.runFor(time.Minute, func() { p.saveChanges(&p.disks[p.random.IntN(len(p.disks))]) })
 		}
-		reported := p.machine.unreported.listPage()
+		reported := p.takeReports()
 		require.Subset(t, slices.Concat(backup, reported), expected, "seed %d", seed)
 		reportedCount += len(reported)
-		p.machine.unreported.removePage(reported)
-		require.Empty(t, p.machine.unreported)
 	}
 	require.Greater(t, reportedCount, 150)
 }

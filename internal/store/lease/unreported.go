@@ -25,7 +25,7 @@ const emptiedPageSize = 64
 func (m *machine) advanceCursor(volume *Volume, site cluster.Site, reached metadata.Cursor, received *roaring.Bitmap) {
 	if previous := volume.cursors[site].Incarnation; previous != reached.Incarnation {
 		queue := m.unreported
-		if site == m.failover.localSite && previous == 0 && volume.cursors[site.GetPeer()].Incarnation != 0 {
+		if site == m.failover.localSite && previous == 0 {
 			queue = m.inTransit
 		}
 		queue.addTombstones(volume.id, roaring.AndNot(volume.tombstones.getBitmap(), received))

@@ -29,6 +29,17 @@ func (p *persistentStore) setLogs(needles ...cluster.NeedleKey) {
 	}
 }
 
+// takeReports empties both queues, as a client does whose other directory lacks the tombstones too.
+func (p *persistentStore) takeReports() (needles []cluster.NeedleKey) {
+	for _, queue := range []tombstoneQueue{p.machine.unreported, p.machine.inTransit} {
+		page := queue.listPage()
+		queue.removePage(page)
+		require.Empty(p.t, queue)
+		needles = append(needles, page...)
+	}
+	return needles
+}
+
 func TestStoreThatLeasedFromTheOtherSiteReportsToItsRebuiltDirectory(t *testing.T) {
 	p, takenDown := newPersistentStore(t, 1), cluster.NeedleKey{Volume: 1, Sequence: 7}
 	own := &p.sites[cluster.SiteA]
@@ -60,8 +71,7 @@ func TestTombstonesOfAnEmptiedVolumeReachARestoredDirectory(t *testing.T) {
 			p.setLogs()
 			p.rebuildSite(&p.sites[cluster.SiteA])
 			p.runAndSave()
-			require.Equal(t, expected, p.machine.unreported.listPage())
-			p.machine.unreported.removePage(expected)
+			require.Equal(t, expected, p.takeReports())
 			p.runAndSave()
 			require.Len(t, disk.tracker.emptied, 1)
 			require.NotContains(t, p.machine.volumes, first.Volume)

@@ -1,6 +1,6 @@
 # A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects.
 
-Status: narrowed
+Status: fixed
 
 **Found by** a model reading the sealing rules. A model testing the fix rolled back the memory of a gateway without a store five times, and all 2,742 objects survived.
 
@@ -20,7 +20,7 @@ records than it has sent. Comparing the stored needle with the one sent was reje
 That left the snapshots after which no count was reported. From cluster version 4 on, [a store compares the header](../../decisions/gateway/last-attempt-wins.md#a-rolled-back-writer) before an unconfirmed attempt is discarded or sealed away,
 which protects every upload that began after the snapshot.
 
-**What cannot be decided.** For an upload in progress at the snapshot, these executions leave the same bytes in every process and on every disk:
+**The upload in progress** is [a separate bug](../gateway/resumed-gateway-deletes-acknowledged.md). For an upload in progress at the snapshot, these executions leave the same bytes in every process and on every disk:
 
 | | A | B |
 |---|---|---|
@@ -28,15 +28,14 @@ which protects every upload that began after the snapshot.
 | 2 | The VM is paused, and the confirmations are lost. | The gateway answers `201`. No count is reported. |
 | 3 | It resumes with broken connections. | It resumes from the snapshot, with broken connections. |
 
-In A nobody has the ID, so nobody could ever delete the needle. In B the client has it. Keeping the needle would keep the first attempt of every retried or abandoned upload, so the
-[failure model](../../../docs/use/guarantees.md#failure-model) excludes B. A later count still protects such an upload, unless the gateway is killed between a discard and its next contact with the directory: its successor reads the orphan file, and has no counts.
+In A nobody has the ID, so nobody could ever delete the needle. In B the client has it. Keeping the needle would keep the first attempt of every retried or abandoned upload.
+A later count still protects such an upload, unless the gateway is killed between a discard and its next contact with the directory: its successor reads the orphan file, and has no counts.
 Until the seal, the audit counts a short open replica.
 
 **Tests.** `TestReplicaShortenedUnderItsProcessLosesNoNeedle`, `TestModelFindsTheLossIfOneCountIsExact`, `TestWritersLengthIsExactOnlyIfAnotherProcessHasNoUnknownNeedle`,
 `TestDiscardIsNotCommittedIfTheWriterLacksRecordedNeedles`, `TestRolledBackProcessAndItsSuccessorDiscardNothing`, `TestLogFailsIfAReplicaHasRecordsThatItDidNotSend`.
 `TestWriterKeepsANeedleThatItMayHaveAcknowledgedBeforeARollback` covers a reused sequence number: the stores hold an acknowledged, unreported needle at the writer's next sequence number, and its connections are broken.
-The upload in progress is [an open bug](../gateway/resumed-gateway-deletes-acknowledged.md).
-The first form of the former required that a hedge's loser be kept, which no right fix could do. Two tests that asserted the least count assert the second least.
+Its first form required that a hedge's loser be kept, which no right fix could do. Two tests that asserted the least count assert the second least.
 
 **Cost.** Two calls within the site for each seal by a writer. More lengths are provisional, and a crash can leave an unacknowledged needle that makes a short replica need a repair.
 For each call with discards, the leader reads the records of the gateway's open volumes, normally four. A rolled-back gateway's true duplicates stay. Two optional message fields.
