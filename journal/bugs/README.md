@@ -18,6 +18,7 @@ Models found, fixed and checked all of these.
 
 ## Narrowed
 
+- [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [A signed path or key takes a second object after two holders return with old logs](access/two-old-register-logs-reuse-path.md)
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
@@ -36,7 +37,6 @@ Models found, fixed and checked all of these.
 - [Live objects answered 404 after both directories had lost their key](restore/bootstrap-denies-ids-of-stopped-holders.md)
 - [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
 - [A tus completion needs the directories if its gateway has no open volume for small objects without a TTL](uploads/tus-marker-needs-default-volume.md)
-- [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
 - [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
 - [The proxies reset a download that paused for six minutes near its end](balancers/balancers-truncate-pause-near-end.md)
@@ -48,7 +48,6 @@ Models found, fixed and checked all of these.
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
 - [A live duplicate outlasted its object's delete](uploads/tus-retry-leaves-live-duplicate.md)
-- [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
 
 ## Only in unsupported configurations
 
@@ -59,6 +58,16 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
+- [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
+- [`accept-loss` in a substitute did not end while the survivor's holders were down](operations/accept-loss-waits-for-other-jobs.md)
+- [`accept-loss` gave up a needle that the other site could decode](directory/accept-loss-ignores-decodable-needle.md)
+- [`init standby` copied tokens that a rotation had revoked](operations/standby-gets-rotated-tokens.md)
+- [A standby's node in `--url` took administrative requests](operations/standby-node-takes-admin-request.md)
+- [A restore did not report a gateway that had joined since the backup and left the volume maps](restore/restore-misses-gateway-without-a-map.md)
+- [A restore lacked the key of objects that were uploaded just after a rebuild or restore](restore/restore-lacks-key-of-recent-uploads.md)
+- [A backup from the hour after a substitution needed `--accept-incomplete`](restore/substitution-makes-backup-incomplete.md)
+- [The backup of a new cluster counted as incomplete if a site had died in its first seconds](restore/new-cluster-backup-counts-as-incomplete.md)
 - [A command ignores the selected tenant, and the object becomes public](access/cli-ignores-selected-tenant.md)
 - [A gateway ignores the default tenant's `--max-age` before its first sync](access/default-max-age-before-first-sync.md)
 - [Direct reads evade a key's rate and priority](access/direct-reads-bypass-key-rate.md)
@@ -223,7 +232,6 @@ Models found, fixed and checked all of these.
 - [A takedown by name printed only the IDs of an object that was written during it](names/takedown-prints-only-the-replacement.md)
 - [A takedown of a key with many open multipart uploads never ended](names/takedown-stalls-on-open-uploads.md)
 - [One undeletable ID kept up to 1,000 rows of garbage in the queue](names/undeletable-id-blocks-garbage.md)
-- [Names reverted without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [`accept-loss` gave up an open volume whose replicas the other site recorded](operations/accept-loss-ignores-open-replicas-of-peer.md)
 - [`admin audit` asked a replaced site, and passed although the substitute was empty](operations/audit-asks-replaced-site.md)
 - [`drain --wait` reports "holds no copies" when the directory is rebuilt](operations/drain-wait-succeeds-at-directory-rebuild.md)
