@@ -47,6 +47,7 @@ type deleteBatch struct {
 	needles       []cluster.NeedleKey
 	requests      []metadata.DeleteRequest
 	lacksRequests bool
+	links         []metadata.CopyLink
 	// discardCount of needles are discard marks.
 	discardCount int
 }
@@ -194,6 +195,7 @@ func (l *leader) commitDeletes() {
 
 func (l *leader) commitTombstones(batch deleteBatch) (outboxEnd uint64, err error) {
 	command := state.NewDeleteNeedles(batch.needles)
+	command.CopyLinks = batch.links
 	command.Requests, command.LacksRequests, command.WallUnixMilli = batch.requests, batch.lacksRequests, l.state.GetSiteTime().UnixMilli()
 	if volumeCount := len(command.Tombstones); volumeCount > protocol.MaxDeleteVolumes {
 		return 0, errcode.Errorf(errcode.Overloaded, "request has needles of %d volumes, limit is %d", volumeCount, protocol.MaxDeleteVolumes)

@@ -24,7 +24,7 @@ func (l *leader) takeDownNeedles(ctx context.Context, request protocol.DeleteNee
 	if err := validateRequests(request); err != nil {
 		return protocol.TakeDownResponse{}, err
 	}
-	outboxEnd, err := l.commitTombstones(deleteBatch{needles: request.Needles, requests: request.Requests})
+	outboxEnd, err := l.commitTombstones(deleteBatch{needles: request.Needles, requests: request.Requests, links: request.CopyLinks})
 	return protocol.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil && l.CheckFence() == nil}, err
 }
 

@@ -248,7 +248,7 @@ type DeleteNeedlesRequest struct {
 	Discards []cluster.NeedleKey `cbor:"Discards,omitempty"`
 	// IsFromStore marks tombstones that a directory may have lost, together with their history.
 	IsFromStore bool `cbor:"IsFromStore,omitempty"`
-	// CopyLinks, up to MaxCopyLinkBatch, take the place of Needles. Before cluster version 3 they get errcode.Invalid.
+	// CopyLinks, up to MaxCopyLinkBatch, take the place of Needles, except in a takedown. Before cluster version 3 they get errcode.Invalid.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 	// WriterCounts, up to MaxWriterCounts, make the request conditional on the volumes' records having no greater count.
 	WriterCounts []WriterCount `cbor:"WriterCounts,omitempty"`

@@ -15,16 +15,9 @@ import (
 func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	const name = "s3://takedown/videos/1.mp4"
 	etag := f.putText("videos/1.mp4", "text")
-	takeDownUntil := func(expectedText string) {
-		harness.WaitUntil(t, "the takedown prints "+expectedText, func() error {
-			if output, err := f.cluster.GetShell().TryCommand("admin", "takedown", name); !strings.Contains(output, name+expectedText) {
-				return fmt.Errorf("output is %q: %w", output, err)
-			}
-			return nil
-		})
-	}
+	originalID := f.getFirstID("videos/1.mp4")
 	f.cluster.SetLinkCut([2]bool{true, true})
-	takeDownUntil(",pending,deleted in each site")
+	f.takeDownUntil(name, ",pending,deleted in each site")
 	for _, f.urls[1] = range f.urls {
 		harness.WaitUntil(t, "the key is not found", func() error {
 			if response := f.sendSigned("GET", "/videos/1.mp4", ""); !strings.Contains(response.body, "<Code>NoSuchKey</Code>") {
@@ -46,7 +39,11 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	})
 	f.cluster.SetLinkCut([2]bool{})
 	f.sendSigned("PUT", "/copy", "", "X-Amz-Copy-Source", "takedown/videos/1.mp4").requireResult(404, "NoSuchKey")
-	takeDownUntil(",never_issued,") // follows the run that deletes the key
+	f.putText("videos/1.mp4", "placeholder") // no run has printed originalID yet
+	placeholderID := f.getFirstID("videos/1.mp4")
+	for range 2 { // the second run finds no key
+		f.takeDownKey(name, originalID, placeholderID)
+	}
 	require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
 	require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<KeyCount>0</KeyCount>")
 }
@@ -83,23 +80,34 @@ func checkS3TakedownBatch(t *testing.T, f *s3Fixture) {
 	require.NoError(t, err, "the failed batch has deleted the key")
 	require.Equal(t, object.IDs, kept.IDs)
 	f.takeDownKey(name, object.IDs[0].String())
+	f.takeDownUntil(name+"2", ",never_issued,")
+	f.sendSigned("DELETE", "", "").requireResult(204, "")
+	f.takeDownKey(name, object.IDs[0].String())
+	f.sendSigned("PUT", "", "").requireResult(200, "")
 }
 
-// takeDownKey repeats the takedown of name until the key is deleted. The last row must have expectedIDs, unless an
-// earlier run failed, which may have deleted the key.
-func (f *s3Fixture) takeDownKey(name string, expectedIDs ...string) {
-	var output string
-	var hasFailed bool
-	harness.WaitUntil(f.t, "the key is deleted", func() (err error) {
-		if output, err = f.cluster.GetShell().TryCommand("admin", "takedown", name); strings.Contains(output, name+",never_issued,") {
-			return nil
+func (f *s3Fixture) getFirstID(key string) string {
+	_, object, err := f.cluster.NewNameClient(cluster.SiteB).GetObject(f.t.Context(), *f.bucket, key)
+	require.NoError(f.t, err)
+	return object.IDs[0].String()
+}
+
+// takeDownUntil repeats the takedown of name until its row continues with expectedText, and returns the rest of the output.
+func (f *s3Fixture) takeDownUntil(name, expectedText string) (rest string) {
+	harness.WaitUntil(f.t, "the takedown prints "+expectedText, func() error {
+		output, err := f.cluster.GetShell().TryCommand("admin", "takedown", name)
+		var isPrinted bool
+		if _, rest, isPrinted = strings.Cut(output, name+expectedText); !isPrinted {
+			return fmt.Errorf("output is %q: %w", output, err)
 		}
-		hasFailed = hasFailed || err != nil
-		return err
+		return nil
 	})
-	if !hasFailed || !strings.Contains(output, name+",never_issued,") {
-		require.Contains(f.t, output, name+",deleted,"+strings.Join(expectedIDs, " ")+"\n")
-	}
+	return rest
+}
+
+// takeDownKey repeats the takedown of name until the key is deleted. The last row must have exactly expectedIDs.
+func (f *s3Fixture) takeDownKey(name string, expectedIDs ...string) {
+	require.ElementsMatch(f.t, expectedIDs, strings.Fields(f.takeDownUntil(name, ",deleted,")))
 }
 
 func checkS3TakedownOfOpenUploads(t *testing.T, f *s3Fixture) {
@@ -116,13 +124,15 @@ func checkS3TakedownOfOpenUploads(t *testing.T, f *s3Fixture) {
 		return path, parts[0].ID.String()
 	}
 	path, partID := startUpload("key")
-	otherPath, _ := startUpload("key2")
+	otherPath, otherPartID := startUpload("key2")
 	f.putText("key", "text")
 	_, object, err := table.GetObject(t.Context(), *f.bucket, "key")
 	require.NoError(t, err)
 	f.takeDownKey("s3://takedown-uploads/key", object.IDs[0].String(), partID)
 	f.sendSigned("GET", path, "").requireResult(404, "NoSuchUpload")
 	require.Contains(t, f.sendSigned("GET", otherPath, "").body, "<PartNumber>1</PartNumber>")
+	f.takeDownKey("s3://takedown-uploads/key2", otherPartID) // it has no object
+	f.sendSigned("GET", otherPath, "").requireResult(404, "NoSuchUpload")
 }
 
 func checkS3DeletedPart(t *testing.T, f *s3Fixture) {

@@ -23,6 +23,14 @@ func NewGroupKey(groupVolume cluster.VolumeID, hash uint32) cluster.NeedleKey {
 	return cluster.NeedleKey{Volume: groupVolume, Sequence: cluster.Sequence(hash)}
 }
 
+// firstTakedownGroupVolume and the next 2^32 volumes have the groups of NewTakedownGroupKey. No directory issues them.
+const firstTakedownGroupVolume cluster.VolumeID = 1 << 33
+
+// NewTakedownGroupKey returns the key of the objects that were taken down under the name with nameHash.
+func NewTakedownGroupKey(nameHash uint64) cluster.NeedleKey {
+	return NewGroupKey(firstTakedownGroupVolume+cluster.VolumeID(nameHash>>32), uint32(nameHash))
+}
+
 // SettledCount raises VolumeSyncRecord.SettledCount.
 type SettledCount struct {
 	Volume      cluster.VolumeID `cbor:"Volume"`

@@ -32,8 +32,8 @@ type Trash struct {
 	Names *Service
 }
 
-// TakeDownObjects takes IDs, and names of the form s3://BUCKET/KEY. It deletes the rows last, and then never fails, so
-// that a repeat after an error finds the IDs.
+// TakeDownObjects takes IDs, and names of the form s3://BUCKET/KEY. The outcome of a name also has the IDs of its earlier
+// takedowns, because the key may have been replaced or deleted before any response had those.
 func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
 	rowCtx, cancel := context.WithTimeout(ctx, rowDeletionTimeout)
 	defer cancel()
@@ -46,78 +46,105 @@ func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.
 			outcomes = slices.Insert(outcomes, index, protocol.ObjectOutcome{ID: text, State: protocol.ObjectPending})
 		}
 	}
-	rows := make([]*takenDownRow, len(texts))
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentTakedowns)
+	var rows []*takenDownRow
 	for index, text := range texts {
 		if protocol.IsObjectName(text) {
-			calls.Go(func() (err error) {
-				rows[index], err = t.takeDownContent(ctx, &outcomes[index])
-				return err
-			})
+			rows = append(rows, &takenDownRow{outcome: &outcomes[index]})
 		}
 	}
-	if err := calls.Wait(); err != nil {
+	if rows, err = advanceRows(ctx, rows, t.takeDownContent); err != nil {
 		return nil, err
 	}
-	for index, row := range rows {
-		if row != nil {
-			calls.Go(func() error {
-				outcomes[index].State, outcomes[index].Detail = t.deleteRow(rowCtx, *row)
-				return nil
-			})
-		}
+	if rows, err = t.takeDownEarlierContent(ctx, rows); err != nil {
+		return nil, err
 	}
-	return outcomes, calls.Wait()
+	if rows, err = advanceRows(ctx, rows, t.takeDownUploads); err != nil {
+		return nil, err
+	}
+	_, err = advanceRows(rowCtx, rows, t.deleteRow)
+	return outcomes, err
 }
 
-// takenDownRow is a name whose content both sites have deleted.
+// takenDownRow is the progress of the takedown of the name in outcome.ID.
 type takenDownRow struct {
-	bucket names.Bucket
-	object names.Object
-	// ids include the parts of uploadIDs, which are the name's open multipart uploads.
+	outcome *protocol.ObjectOutcome
+	bucket  names.Bucket
+	// object has only its Name if absence is set, which is names.ErrBucketNotFound or names.ErrObjectNotFound.
+	object  names.Object
+	absence error
+	// Both sites have deleted ids. They include the parts of uploadIDs, which are the name's open multipart uploads.
 	ids, uploadIDs []string
 	// hasMoreUploads keeps the name for a repeat. One page of uploads per request fits rowDeletionTimeout.
 	hasMoreUploads bool
 }
 
-// takeDownContent takes the name in outcome.ID. It returns nil, and completes outcome, unless its row is to be deleted.
-func (t Trash) takeDownContent(ctx context.Context, outcome *protocol.ObjectOutcome) (*takenDownRow, error) {
-	bucketName, name, _ := strings.Cut(strings.TrimPrefix(outcome.ID, protocol.ObjectNamePrefix), "/")
-	if bucketName == "" || name == "" {
-		return nil, errcode.Errorf(errcode.Invalid, "name is %q, expected %sBUCKET/KEY", outcome.ID, protocol.ObjectNamePrefix)
+// advanceRows calls runStep concurrently, and returns the rows for which it has returned true. The others have their outcomes.
+func advanceRows(ctx context.Context, rows []*takenDownRow, runStep func(context.Context, *takenDownRow) (bool, error)) ([]*takenDownRow, error) {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentTakedowns)
+	for index, row := range rows {
+		calls.Go(func() error {
+			hasNextStep, err := runStep(ctx, row)
+			if !hasNextStep {
+				rows[index] = nil
+			}
+			return err
+		})
 	}
-	bucket, object, err := t.Names.GetObject(ctx, bucketName, name)
-	if errors.Is(err, names.ErrBucketNotFound) || errors.Is(err, names.ErrObjectNotFound) {
-		outcome.State, outcome.Detail = protocol.ObjectNeverIssued, err.Error()
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	row := &takenDownRow{bucket: bucket, object: object}
-	if isDeleted, err := t.takeDownParts(ctx, row, object.IDs, outcome); err != nil || !isDeleted {
-		return nil, err
-	}
-	if isDeleted, err := t.takeDownUploads(ctx, row, outcome); err != nil || !isDeleted {
-		return nil, err
-	}
-	return row, nil
+	err := calls.Wait()
+	return slices.DeleteFunc(rows, func(row *takenDownRow) bool { return row == nil }), err
 }
 
-// takeDownParts adds ids to row. It sets outcome.Detail unless both sites have deleted them.
-func (t Trash) takeDownParts(ctx context.Context, row *takenDownRow, ids []objectid.ID, outcome *protocol.ObjectOutcome) (isDeleted bool, _ error) {
-	var texts []string
-	for _, id := range ids {
-		texts = append(texts, id.String())
+// takeDownContent is takeDownParts for the current object of row's name.
+func (t Trash) takeDownContent(ctx context.Context, row *takenDownRow) (isDeleted bool, err error) {
+	bucketName, name, _ := strings.Cut(strings.TrimPrefix(row.outcome.ID, protocol.ObjectNamePrefix), "/")
+	if bucketName == "" || name == "" {
+		return false, errcode.Errorf(errcode.Invalid, "name is %q, expected %sBUCKET/KEY", row.outcome.ID, protocol.ObjectNamePrefix)
 	}
-	parts, err := t.TakeDownBoundObjects(ctx, texts)
-	if err != nil {
+	row.bucket, row.object, err = t.Names.GetObject(ctx, bucketName, name)
+	if errors.Is(err, names.ErrBucketNotFound) || errors.Is(err, names.ErrObjectNotFound) {
+		row.object.Name, row.absence = name, err
+	} else if err != nil {
 		return false, err
 	}
-	for _, part := range parts {
-		if part.State != protocol.ObjectDeleted {
-			outcome.Detail = part.Detail
+	return t.takeDownParts(ctx, row, row.object.IDs)
+}
+
+// takeDownEarlierContent is advanceRows with takeDownParts for the objects of the names' earlier takedowns.
+func (t Trash) takeDownEarlierContent(ctx context.Context, rows []*takenDownRow) ([]*takenDownRow, error) {
+	var texts []string
+	for _, row := range rows {
+		texts = append(texts, row.outcome.ID)
+	}
+	idsByName, searchErr := t.ListTakenDownIDs(ctx, texts)
+	return advanceRows(ctx, rows, func(ctx context.Context, row *takenDownRow) (bool, error) {
+		if searchErr != nil {
+			row.outcome.Detail = fmt.Sprintf("the search for its earlier takedowns failed, so try again: %v", searchErr)
 			return false, nil
+		}
+		return t.takeDownParts(ctx, row, idsByName[row.outcome.ID])
+	})
+}
+
+// takeDownParts adds those of ids to row that it lacks. It sets outcome.Detail unless both sites have deleted them.
+func (t Trash) takeDownParts(ctx context.Context, row *takenDownRow, ids []objectid.ID) (isDeleted bool, _ error) {
+	var texts []string
+	knownTexts := slices.Sorted(slices.Values(row.ids))
+	for _, id := range ids {
+		if _, isKnown := slices.BinarySearch(knownTexts, id.String()); !isKnown {
+			texts = append(texts, id.String())
+		}
+	}
+	for batch := range slices.Chunk(texts, protocol.MaxCopyLinkBatch) {
+		parts, err := t.TakeDownBoundObjects(ctx, row.outcome.ID, batch)
+		if err != nil {
+			return false, err
+		}
+		for _, part := range parts {
+			if part.State != protocol.ObjectDeleted {
+				row.outcome.Detail = part.Detail
+				return false, nil
+			}
 		}
 	}
 	row.ids = append(row.ids, texts...)
@@ -125,7 +152,10 @@ func (t Trash) takeDownParts(ctx context.Context, row *takenDownRow, ids []objec
 }
 
 // takeDownUploads is takeDownParts for the open multipart uploads of row's name, which may be attempts of its content.
-func (t Trash) takeDownUploads(ctx context.Context, row *takenDownRow, outcome *protocol.ObjectOutcome) (isDeleted bool, _ error) {
+func (t Trash) takeDownUploads(ctx context.Context, row *takenDownRow) (isDeleted bool, _ error) {
+	if errors.Is(row.absence, names.ErrBucketNotFound) {
+		return true, nil
+	}
 	name := row.object.Name
 	page, err := t.Names.ListUploads(ctx, row.bucket, names.ListQuery{Prefix: name, Limit: names.MaxPageSize})
 	if err != nil {
@@ -150,12 +180,7 @@ func (t Trash) takeDownUploads(ctx context.Context, row *takenDownRow, outcome *
 	if err != nil {
 		return false, err
 	}
-	for ids := range slices.Chunk(slices.Concat(idsByUpload...), names.MaxPartNumber) {
-		if isDeleted, err := t.takeDownParts(ctx, row, ids, outcome); err != nil || !isDeleted {
-			return false, err
-		}
-	}
-	return true, nil
+	return t.takeDownParts(ctx, row, slices.Concat(idsByUpload...))
 }
 
 // visitUploads calls visit concurrently, and ignores names.ErrUploadNotFound.
@@ -176,23 +201,34 @@ func visitUploads(uploadIDs []string, visit func(index int, uploadID string) err
 	return calls.Wait()
 }
 
-// deleteRow returns the fields of a protocol.ObjectOutcome.
-func (t Trash) deleteRow(ctx context.Context, row takenDownRow) (state, detail string) {
-	err := t.Names.RunWrite(ctx, func(ctx context.Context) error {
-		err := visitUploads(row.uploadIDs, func(_ int, uploadID string) error {
-			return t.Names.AbortUpload(ctx, row.bucket, row.object.Name, uploadID)
-		})
-		if err != nil {
-			return err
-		} else if row.hasMoreUploads {
-			return fmt.Errorf("a run aborts at most %d open multipart uploads, so try again", len(row.uploadIDs))
-		}
-		return t.Names.Table.DeleteObject(ctx, row.bucket, row.object.Name, names.NewUnchangedCondition(row.object))
-	})
-	if err == nil || errors.Is(err, names.ErrObjectNotFound) {
-		return protocol.ObjectDeleted, strings.Join(row.ids, " ")
+// deleteRow is the last step of advanceRows. It reports an error only in the outcome.
+func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bool, _ error) {
+	if row.absence != nil && len(row.ids) == 0 && len(row.uploadIDs) == 0 {
+		row.outcome.State, row.outcome.Detail = protocol.ObjectNeverIssued, row.absence.Error()
+		return false, nil
 	}
-	return protocol.ObjectPending, fmt.Sprintf("%s%s is deleted, but the key may remain: %v", protocol.DeletedContentPrefix, strings.Join(row.ids, " "), err)
+	condition := names.NewUnchangedCondition(row.object)
+	condition.IfAbsent = row.absence != nil // an upload may be completed before its abort
+	err := row.absence
+	if !errors.Is(err, names.ErrBucketNotFound) {
+		err = t.Names.RunWrite(ctx, func(ctx context.Context) error {
+			err := visitUploads(row.uploadIDs, func(_ int, uploadID string) error {
+				return t.Names.AbortUpload(ctx, row.bucket, row.object.Name, uploadID)
+			})
+			if err != nil {
+				return err
+			} else if row.hasMoreUploads {
+				return fmt.Errorf("a run aborts at most %d open multipart uploads, so try again", len(row.uploadIDs))
+			}
+			return t.Names.Table.DeleteObject(ctx, row.bucket, row.object.Name, condition)
+		})
+	}
+	if err == nil || errors.Is(err, names.ErrObjectNotFound) || errors.Is(err, names.ErrBucketNotFound) {
+		row.outcome.State, row.outcome.Detail = protocol.ObjectDeleted, strings.Join(row.ids, " ")
+	} else {
+		row.outcome.Detail = fmt.Sprintf("%s%s is deleted, but the key may remain: %v", protocol.DeletedContentPrefix, strings.Join(row.ids, " "), err)
+	}
+	return false, nil
 }
 
 // classifyDeletedContent returns names.ErrObjectNotFound if the name still has id, or else ErrContentDeleted. A name

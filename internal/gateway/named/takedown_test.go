@@ -12,11 +12,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/named"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 // slowTable has an empty object under every name. Each call takes two round trips of 100 ms.
@@ -77,7 +81,12 @@ func TestTakedownAbortsManyOpenUploads(t *testing.T) {
 				table.uploads = append(table.uploads, names.Upload{Name: "key", ID: fmt.Sprintf("%04d", index)})
 			}
 			table.uploads = append(table.uploads, otherUpload)
-			service := named.Trash{Service: &trash.Service{}, Names: &named.Service{Table: table, Link: remotesite.NewMonitor(nil, slog.New(slog.DiscardHandler))}}
+			network, link := rpctest.NewMemoryCluster(t), remotesite.NewMonitor(nil, slog.New(slog.DiscardHandler))
+			endpoint, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+				rpc.Handle(server, protocol.ListGroupLinks, func(context.Context, []cluster.NeedleKey) ([]metadata.CopyLink, error) { return nil, nil })
+			})
+			directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{endpoint.Address})
+			service := named.Trash{Service: &trash.Service{Directory: directory, PeerDirectory: directory, Link: link}, Names: &named.Service{Table: table, Link: link}}
 			for _, expectedState := range expectedStates {
 				outcomes, err := service.TakeDownObjects(t.Context(), []string{"s3://bucket/key", "s3://bucket/unrelated"})
 				require.NoError(t, err)

@@ -73,23 +73,23 @@ func (s *Service) verifyIDs(ctx context.Context, texts []string, unverifiedState
 
 // TakeDownObjects deletes objects in this site whatever the state of the other, and bars their recovery.
 func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	return s.takeDownIDs(ctx, texts, false)
+	return s.TakeDownBoundObjects(ctx, "", texts)
 }
 
-// TakeDownBoundObjects is TakeDownObjects for the IDs of a name.
-func (s *Service) TakeDownBoundObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	return s.takeDownIDs(ctx, texts, true)
-}
-
-func (s *Service) takeDownIDs(ctx context.Context, texts []string, areBound bool) ([]protocol.ObjectOutcome, error) {
+// TakeDownBoundObjects is TakeDownObjects for up to protocol.MaxCopyLinkBatch IDs that name, unless empty, has. It records
+// them for ListTakenDownIDs.
+func (s *Service) TakeDownBoundObjects(ctx context.Context, name string, texts []string) ([]protocol.ObjectOutcome, error) {
 	outcomes, verified, err := s.verifyIDs(ctx, texts, protocol.ObjectPending)
 	if len(verified) == 0 {
 		return outcomes, err
 	}
 	var ids []objectid.ID
-	copies, copiesErr := s.listLinkedCopies(ctx, verified, areBound) // a failure must not keep the objects readable
+	var links []metadata.CopyLink
+	copies, copiesErr := s.listLinkedCopies(ctx, verified, name != "") // a failure must not keep the objects readable
 	for _, id := range verified {
-		ids = append(ids, id.ID)
+		if ids = append(ids, id.ID); name != "" {
+			links = append(links, metadata.CopyLink{Object: getTakedownGroup(name), CopyID: id.FormatUnsigned()})
+		}
 	}
 	var marks []cluster.NeedleKey
 	for _, id := range slices.Concat(copies, ids) {
@@ -97,11 +97,13 @@ func (s *Service) takeDownIDs(ctx context.Context, texts []string, areBound bool
 	}
 	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{
 		Needles: append(s.Objects.ListNeedles(ctx, ids), marks...), Requests: []metadata.DeleteRequest{{IsTakedown: true, IDs: objectid.AppendUnsigned(nil, ids...)}},
+		CopyLinks: links,
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.Log.Takedowns.RecordTakedowns(ids, copies)
+	s.Log.RecordCopyLinks(links)
 	for _, id := range verified {
 		s.Objects.Reader.MarkDeleted(id.Needle)
 		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {
