@@ -48,7 +48,7 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		if volume == nil { // a disk may still report it
 			volume = &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: request.Volume}}}
 		}
-		response.Garbage = metadata.NewNeedleSet(planner.ListGarbage(volume, garbage))
+		response.Garbage, response.SettledCount = metadata.NewNeedleSet(planner.ListGarbage(volume, garbage)), volume.SettledCount
 		purgeable, err := l.ListPurgeableNeedles(view, volume)
 		if err != nil {
 			return err

@@ -142,6 +142,7 @@ func New(options Options) (*Service, error) {
 	s.Trash = &trash.Service{
 		Directory: options.Directory, PeerDirectory: options.PeerDirectory, Objects: s.Objects,
 		VerifyID: s.Routes.VerifyID, FindKey: s.Routes.FindKey, Link: s.Link, Log: s.deleteLog, Tenants: s.Tenants,
+		FindOpenUploads: s.newNameClient().FindOpenUploads,
 	}
 	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
 	s.nameResolver = named.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)

@@ -192,6 +192,17 @@ type TableWrite struct {
 	GarbageTag string `cbor:"GarbageTag,omitempty"`
 	// RequiredVersion is the caller's TableWitness.SharedVersion.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	// UploadGroup is set if the write binds an object, or starts or ends a multipart upload.
+	UploadGroup UploadGroup `cbor:"UploadGroup,omitzero"`
+}
+
+// UploadGroup stands for the multipart uploads of one key. Any of them may be an attempt of the key's object.
+type UploadGroup struct {
+	// Prefix starts the keys of the open uploads. A tombstone under Prefix itself means that one has left unused parts.
+	Prefix    []byte `cbor:"Prefix"`
+	ObjectKey []byte `cbor:"ObjectKey"`
+	// ID is unsigned, and satisfies metadata.IsUploadGroup.
+	ID string `cbor:"ID"`
 }
 
 // WriteOutcome is the receipt of a write.
@@ -200,7 +211,7 @@ type WriteOutcome struct {
 	FailedCondition int  `cbor:"1,keyasint,omitempty"`
 	IsTableFull     bool `cbor:"2,keyasint,omitempty"`
 	// RepeatLinks link the write's objects to those of equal content that it has replaced, and the content groups to the
-	// unbound objects under its DeletePrefix.
+	// unbound objects under its DeletePrefix. They also link the key's object, its UploadGroup and those unbound objects.
 	RepeatLinks []metadata.CopyLink `cbor:"3,keyasint,omitempty" since:"5"`
 }
 

@@ -99,6 +99,8 @@ type LocateDeletedResponse struct {
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 	// UnreplayedLog, unless empty, says why CopyLinks and the takedown marks may be incomplete.
 	UnreplayedLog string `cbor:"UnreplayedLog,omitempty"`
+	// SettledCount is that of the volume's metadata.VolumeSyncRecord.
+	SettledCount cluster.Sequence `cbor:"SettledCount,omitempty"`
 }
 
 // ContentKey identifies the duplicates that the hedges and retries of one append have left in other volumes.

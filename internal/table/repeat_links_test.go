@@ -2,6 +2,8 @@ package table_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +17,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -29,8 +30,16 @@ func newLink(id, replaced objectid.ID) metadata.CopyLink {
 	return metadata.CopyLink{Object: id.Needle, CopyID: replaced.FormatUnsigned()}
 }
 
-// listLinks returns the links of the first 100 needles, which both directories must have.
+// listLinks is listAllLinks without the links to upload groups.
 func (f *fixture) listLinks() []metadata.CopyLink {
+	return slices.DeleteFunc(f.listAllLinks(), func(link metadata.CopyLink) bool {
+		id, err := objectid.Parse(link.CopyID)
+		return err == nil && metadata.IsUploadGroup(id)
+	})
+}
+
+// listAllLinks returns the links of the first 100 needles, which both directories must have.
+func (f *fixture) listAllLinks() []metadata.CopyLink {
 	time.Sleep(time.Second) // the directories synchronize
 	var keys []cluster.NeedleKey
 	for sequence := range 100 {
@@ -167,22 +176,63 @@ func TestOnlyAbortedAndUnusedPartsAreRecordedInTheirContentGroups(t *testing.T) 
 	})
 }
 
+// findOtherUploads follows the link from id to its upload group as an erasure does. It returns the ID of the group's open
+// upload, and its unused parts.
+func (f *fixture) findOtherUploads(id objectid.ID) (uploadID string, partIDs []string) {
+	for _, link := range f.listAllLinks() {
+		if group, err := objectid.Parse(link.CopyID); err == nil && link.Object == id.Needle && metadata.IsUploadGroup(group) {
+			uploads, err := f.clients[1].FindOpenUploads(f.t.Context(), []objectid.ID{group})
+			require.NoError(f.t, err)
+			return uploads[group].ID, f.listContentGroup(uint32(metadata.GetUnusedPartGroup(group).Sequence))
+		}
+	}
+	return "", nil
+}
+
 func TestAbortedUploadIsFoundFromARepeatWithOtherPartSizes(t *testing.T) {
-	runWithPair(t, 1, func(t *testing.T, f *fixture) {
-		var ids []objectid.ID
-		for index, content := range []string{"ab", "c", "abc"} {
-			id := newContentID(index, needle.UpdateChecksum(0, []byte(content)))
-			id.Size = int64(len(content))
-			ids = append(ids, id)
-		}
-		require.NoError(t, f.clients[0].AbortUpload(t.Context(), f.bucket, "key", f.startUpload(ids[:2]...)))
-		require.NoError(t, f.putID(f.clients[0], ids[2], names.Condition{}))
-		foundIDs := f.listContentGroup(ids[2].Checksum)
-		for _, link := range f.listLinks() {
-			foundIDs = append(foundIDs, link.CopyID)
-		}
-		knownbug.ExpectFailure(t, "erased-despite-interrupted-multipart-upload", func(t require.TestingT) {
-			require.Contains(t, foundIDs, ids[0].FormatUnsigned())
+	var ids []objectid.ID
+	for index, content := range []string{"ab", "c", "abc", "other"} {
+		id := newContentID(index, needle.UpdateChecksum(0, []byte(content)))
+		id.Size = int64(len(content))
+		ids = append(ids, id)
+	}
+	for _, steps := range []string{"start abort put", "start abort other put", "start put abort", "put start abort", "start put", "put start", "start abort complete", "start complete"} {
+		t.Run(steps, func(t *testing.T) {
+			runWithPair(t, 1, func(t *testing.T, f *fixture) {
+				_, err := f.clients[0].CreateUpload(t.Context(), f.bucket, "key2", nil)
+				require.NoError(t, err)
+				var expectedUploadID string
+				var expectedPartIDs []string
+				for step := range strings.FieldsSeq(steps) {
+					switch step {
+					case "start":
+						expectedUploadID = f.startUpload(ids[:2]...)
+					case "abort":
+						require.NoError(t, f.clients[0].AbortUpload(t.Context(), f.bucket, "key", expectedUploadID))
+						expectedUploadID, expectedPartIDs = "", []string{ids[0].FormatUnsigned(), ids[1].FormatUnsigned()}
+					case "put":
+						require.NoError(t, f.putID(f.clients[0], ids[2], names.Condition{}))
+					case "other":
+						require.NoError(t, f.putID(f.clients[0], ids[3], names.Condition{}))
+					case "complete":
+						parts := []names.Part{{Number: 1, ID: ids[2]}}
+						require.NoError(t, f.clients[0].CompleteUpload(t.Context(), f.bucket, f.startUpload(ids[2]), names.Object{Name: "key"}, parts, names.Condition{}))
+					}
+				}
+				uploadID, partIDs := f.findOtherUploads(ids[2])
+				require.Equal(t, expectedUploadID, uploadID)
+				require.Equal(t, expectedPartIDs, partIDs)
+			})
 		})
+	}
+}
+
+func TestFirstUploadOfAKeyAndItsOverwriteNeedNoLink(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		f.startUpload(newContentID(0, 1))
+		f.bucket, _ = f.clients[0].CreateBucket(t.Context(), names.Bucket{Name: "other"})
+		f.uploadParts(newContentID(1, 1))
+		require.NoError(t, f.putID(f.clients[0], newContentID(2, 2), names.Condition{}))
+		require.Empty(t, f.listAllLinks())
 	})
 }

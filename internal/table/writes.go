@@ -142,7 +142,11 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			isBound[id] = true
 		}
 	}
-	write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, listUnusedPartLinks(partIDs, isBound)...)
+	unusedParts := listUnusedPartLinks(partIDs, isBound)
+	write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, unusedParts...)
+	if err := linkUploadGroup(view, request, unusedParts, &write); err != nil {
+		return write, err
+	}
 	// An overwrite adds to the garbage queue. An exclusive write is part of the deletion of a bucket.
 	isGrowing := write.AddedRowCount > 0 || write.AddedRowCount == 0 && len(isBound) > 0
 	if isGrowing && !request.IsExclusive && (l.isFull() || l.isPeerFull.Load()) {

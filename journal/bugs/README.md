@@ -23,8 +23,6 @@ Models found, fixed and checked all of these.
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
-- [`erased` ignores some earlier attempts of a multipart upload](deletes/erased-despite-interrupted-multipart-upload.md)
-- [A takedown of an S3 object without a key bars the recovery of the key's object](deletes/takedown-of-unbound-object-bars-recovery.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
 - [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
@@ -139,6 +137,7 @@ Models found, fixed and checked all of these.
 - [`erased` ignored a multipart object that a copy onto itself replaced](deletes/erased-despite-copied-multipart-object.md)
 - [`erased` was reported while parity encoded a hedged duplicate](deletes/erased-despite-duplicate-in-parity.md)
 - [`erased` ignored a failed attempt from before a rebuild](deletes/erased-despite-failed-upload-before-rebuild.md)
+- [`erased` ignored other attempts of a multipart upload](deletes/erased-despite-interrupted-multipart-upload.md)
 - [`erased` ignored a torn append in a volume with a provisional length](deletes/erased-despite-provisional-torn-append.md)
 - [`erased` ignored the object that a recovery had made, or had failed to finish](deletes/erased-despite-recovered-copy.md)
 - [A torn append in a shared block was forgotten, and never erased](deletes/erased-despite-torn-block.md)
@@ -150,6 +149,7 @@ Models found, fixed and checked all of these.
 - [After a restore, a new consumer of the feed always got 410](deletes/restored-feed-refuses-new-consumer.md)
 - [`erased` ignored the object that a repeated S3 write replaced](deletes/s3-erased-despite-repeated-put.md)
 - [`erase` of an S3 object could purge the first part of a different, replaced object](deletes/s3-link-names-other-object.md)
+- [A takedown of an S3 object without a key barred the recovery of the key's object](deletes/takedown-of-unbound-object-bars-recovery.md)
 - [`HaystoreScrubStalled` fires on a new node, and the name table's alert is silent while all its members are stopped](directory/alerts-misread-new-or-stopped-processes.md)
 - [An approved drain could wait until disks were added](directory/approved-drain-waits-for-space.md)
 - [A store in a crash loop is never repaired, and fires no alert](directory/crash-loop-is-never-repaired.md)
@@ -204,6 +204,7 @@ Models found, fixed and checked all of these.
 - [A site that was rebuilt beside old disks never got the names of the current ones](names/rebuilt-site-misses-returned-names.md)
 - [A restore replayed an accepted loss after the removal of two gateways](names/removed-gateways-hide-accepted-loss.md)
 - [An S3 write can run twice if its home group is rebuilt during the call](names/repeated-call-runs-name-write-twice.md)
+- [A repeated takedown of an S3 key did not print the IDs for `erase`](names/repeated-takedown-loses-ids.md)
 - [A restore silently lost the S3 writes that only removed gateways had logged](names/replay-misses-removed-gateways.md)
 - [A restore replayed S3 writes that `accept-name-loss` had given up](names/replay-revives-abandoned-history.md)
 - [A restore loses every S3 write since the backup](names/restore-loses-later-names.md)
@@ -230,6 +231,7 @@ Models found, fixed and checked all of these.
 - [One unreadable sector of a name table stopped half of all S3 writes](names/table-read-error-stops-s3-writes.md)
 - [A takedown of many S3 keys reported deleted keys as `never_issued`, and lost their IDs](names/takedown-of-many-keys-loses-ids.md)
 - [A takedown by name printed only the IDs of an object that was written during it](names/takedown-prints-only-the-replacement.md)
+- [A takedown of a key without an object left its open multipart uploads](names/takedown-skips-uploads-of-absent-key.md)
 - [A takedown of a key with many open multipart uploads never ended](names/takedown-stalls-on-open-uploads.md)
 - [One undeletable ID kept up to 1,000 rows of garbage in the queue](names/undeletable-id-blocks-garbage.md)
 - [`accept-loss` gave up an open volume whose replicas the other site recorded](operations/accept-loss-ignores-open-replicas-of-peer.md)

@@ -39,7 +39,12 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	})
 	f.cluster.SetLinkCut([2]bool{})
 	f.sendSigned("PUT", "/copy", "", "X-Amz-Copy-Source", "takedown/videos/1.mp4").requireResult(404, "NoSuchKey")
-	f.putText("videos/1.mp4", "placeholder") // no run has printed originalID yet
+	harness.WaitUntil(t, "the key is replaced before any run has printed originalID", func() error {
+		if response := f.sendSigned("PUT", "/videos/1.mp4", "placeholder"); response.status != 200 {
+			return fmt.Errorf("status is %d", response.status)
+		}
+		return nil
+	})
 	placeholderID := f.getFirstID("videos/1.mp4")
 	for range 2 { // the second run finds no key
 		f.takeDownKey(name, originalID, placeholderID)

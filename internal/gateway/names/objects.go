@@ -146,6 +146,9 @@ func (c *Client) DeleteObject(ctx context.Context, bucket Bucket, name string, c
 
 func (c *Client) writeObjectRow(ctx context.Context, bucket Bucket, name string, row protocol.TableRow, condition Condition) error {
 	t := newTransaction(bucket, name, row)
+	if len(row.ObjectIDs) > 0 {
+		t.UploadGroup = newUploadGroup(bucket, name)
+	}
 	t.addObjectCondition(row.Key, condition)
 	return c.commitTransaction(ctx, bucket, t)
 }

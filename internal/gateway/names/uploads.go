@@ -25,7 +25,9 @@ func (c *Client) CreateUpload(ctx context.Context, bucket Bucket, name string, a
 	now := time.Now()
 	upload := Upload{Name: name, ID: fmt.Sprintf("%016x%016x", uint64(now.UnixNano()), rand.Uint64()), Attributes: attributes, CreatedAt: time.UnixMilli(now.UnixMilli())}
 	row := protocol.TableRow{Key: makeUploadKey(bucket, name, upload.ID), Value: encodeValue(rowValue{UnixMilli: now.UnixMilli(), Attributes: attributes})}
-	return upload, c.commitTransaction(ctx, bucket, newTransaction(bucket, name, row))
+	t := newTransaction(bucket, name, row)
+	t.UploadGroup = newUploadGroup(bucket, name)
+	return upload, c.commitTransaction(ctx, bucket, t)
 }
 
 // GetUpload implements Table.
@@ -126,6 +128,7 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket Bucket, uploadID str
 	}
 	row := encodeObject(bucket, object)
 	t.Rows, t.DeletePrefix, t.GuardKey = append(t.Rows, row), makePartPrefix(uploadID), row.Key
+	t.UploadGroup = newUploadGroup(bucket, object.Name)
 	t.addObjectCondition(row.Key, condition)
 	return c.commitTransaction(ctx, bucket, t)
 }
@@ -135,7 +138,7 @@ func (c *Client) AbortUpload(ctx context.Context, bucket Bucket, name, uploadID 
 	condition := newUploadCondition(bucket, name, uploadID)
 	failedCondition, err := c.writeRows(ctx, protocol.TableWrite{
 		Hash: hashName(bucket.Name, name), Conditions: []protocol.TableCondition{condition}, GuardKey: makeObjectKey(bucket.Name, name),
-		DeletePrefix: makePartPrefix(uploadID), Rows: []protocol.TableRow{{Key: condition.Key, IsDeleted: true}},
+		DeletePrefix: makePartPrefix(uploadID), Rows: []protocol.TableRow{{Key: condition.Key, IsDeleted: true}}, UploadGroup: newUploadGroup(bucket, name),
 	})
 	if failedCondition != 0 {
 		return ErrUploadNotFound

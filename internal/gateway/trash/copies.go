@@ -1,8 +1,10 @@
 package trash
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -64,10 +66,9 @@ func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID, areBou
 			if err != nil {
 				return err
 			}
+			var outcomeErr error
 			if !areBound {
-				if located.CopyLinks, err = s.omitUnprovenRepeatLinks(ctx, ids, located.CopyLinks); err != nil {
-					return err
-				}
+				located.CopyLinks, outcomeErr = s.omitUnprovenRepeatLinks(ctx, ids, located)
 			}
 			copies, err := parseCopyIDs(located.CopyLinks)
 			mutex.Lock()
@@ -75,42 +76,68 @@ func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID, areBou
 			if linked = append(linked, copies...); err == nil && located.UnreplayedLog != "" {
 				return errors.New(located.UnreplayedLog)
 			}
-			return err
+			return cmp.Or(err, outcomeErr)
 		})
 	}
 	err = calls.Wait()
 	return slices.DeleteFunc(linked, func(id objectid.ID) bool { return id.Needle.Volume == metadata.ChunkGroupVolume }), err
 }
 
-// omitUnprovenRepeatLinks drops the links to named objects from those named ids whose writes have no known outcome. The
-// table commits such a link before the write, so the key may still have the linked object.
-func (s *Service) omitUnprovenRepeatLinks(ctx context.Context, ids []verifiedID, links []metadata.CopyLink) ([]metadata.CopyLink, error) {
+// omitUnprovenRepeatLinks returns located.CopyLinks without the links to named objects from those named ids whose writes
+// are not known to be acknowledged, also after an error. The table commits such a link before the write, so the key may
+// still have the linked object.
+func (s *Service) omitUnprovenRepeatLinks(ctx context.Context, ids []verifiedID, located protocol.LocateDeletedResponse) ([]metadata.CopyLink, error) {
 	isRepeatLink := func(link metadata.CopyLink) bool {
 		copied, err := objectid.Parse(link.CopyID)
-		return err == nil && copied.IsNamed()
+		return err == nil && copied.IsNamed() && !metadata.IsUploadGroup(copied)
 	}
-	hasRepeatLink := map[cluster.NeedleKey]bool{}
-	for _, link := range links {
+	hasRepeatLink, isUnproven := map[cluster.NeedleKey]bool{}, map[cluster.NeedleKey]bool{}
+	for _, link := range located.CopyLinks {
 		hasRepeatLink[link.Object] = hasRepeatLink[link.Object] || isRepeatLink(link)
 	}
-	var groups []cluster.NeedleKey
-	needlesByID := map[string]cluster.NeedleKey{}
+	var repeats []objectid.ID
+	garbage := located.Garbage.ToBitmap()
 	for _, id := range ids {
 		if id.IsNamed() && hasRepeatLink[id.Needle] {
-			groups, needlesByID[id.FormatUnsigned()] = append(groups, getContentGroup(id.ID)), id.Needle
-		}
-	}
-	isUnacknowledged := map[cluster.NeedleKey]bool{}
-	for batch := range slices.Chunk(groups, protocol.MaxOutcomeBatch) {
-		members, err := callDirectory(ctx, s.Directory, protocol.ListGroupLinks, batch)
-		if err != nil {
-			return nil, err
-		}
-		for _, member := range members {
-			if key, isRequested := needlesByID[member.CopyID]; isRequested {
-				isUnacknowledged[key] = true
+			if isUnproven[id.Needle] = true; !garbage.Contains(uint32(id.Needle.GetDiscardMark().Sequence)) {
+				repeats = append(repeats, id.ID)
 			}
 		}
 	}
-	return slices.DeleteFunc(links, func(link metadata.CopyLink) bool { return isUnacknowledged[link.Object] && isRepeatLink(link) }), nil
+	acknowledged, err := s.selectAcknowledgedIDs(ctx, repeats, located.SettledCount)
+	for _, id := range acknowledged {
+		isUnproven[id.Needle] = false
+	}
+	return slices.DeleteFunc(located.CopyLinks, func(link metadata.CopyLink) bool { return isUnproven[link.Object] && isRepeatLink(link) }), err
+}
+
+// selectAcknowledgedIDs takes objects of one volume that were not discarded. It asks the writers only if one is beyond settledCount.
+func (s *Service) selectAcknowledgedIDs(ctx context.Context, ids []objectid.ID, settledCount cluster.Sequence) ([]objectid.ID, error) {
+	var groups []cluster.NeedleKey
+	for _, id := range ids {
+		groups = append(groups, getContentGroup(id))
+	}
+	directory, links := s.Directory, []metadata.CopyLink(nil)
+	if slices.ContainsFunc(ids, func(id objectid.ID) bool { return id.Needle.Sequence >= settledCount }) {
+		directory = s.getWriterDirectory(ids[0].Needle.Volume)
+		unsettled, err := callDirectory(ctx, directory, protocol.ListUnsettledWriters, protocol.VolumeIDList{})
+		if err == nil && unsettled.Obstacle != "" {
+			err = errors.New(unsettled.Obstacle)
+		}
+		if err == nil {
+			links, err = s.listUnreportedLinks(ctx, unsettled.Writers)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the outcome of its upload is not recorded yet: %w", err)
+		}
+	}
+	committed, err := listGroupLinks(ctx, directory, groups)
+	if err != nil {
+		return nil, err
+	}
+	isUnacknowledged := map[string]bool{}
+	for _, link := range append(links, committed...) {
+		isUnacknowledged[link.CopyID] = true
+	}
+	return slices.DeleteFunc(ids, func(id objectid.ID) bool { return isUnacknowledged[id.FormatUnsigned()] }), nil
 }

@@ -43,7 +43,10 @@ func (s *Service) CheckPurge(ctx context.Context, texts []string) ([]protocol.Ob
 	if links, err = s.checkCopies(ctx, verified, links); err != nil {
 		return nil, err
 	}
-	return outcomes, s.checkUnacknowledged(withoutLinks(ctx), verified, links)
+	if err := s.checkUnacknowledged(withoutLinks(ctx), verified, links); err != nil {
+		return nil, err
+	}
+	return outcomes, s.checkUploadGroups(withoutLinks(ctx), verified, links)
 }
 
 func (id verifiedID) markPending(format string, arguments ...any) {
@@ -102,7 +105,7 @@ func (s *Service) checkLinks(ctx context.Context, verified []verifiedID, links [
 		for _, owner := range verified {
 			switch {
 			case owner.Needle != link.Object || owner.outcome.State != protocol.ObjectErased:
-			case id.Needle.Volume == metadata.ChunkGroupVolume: // checkUnacknowledged covers it
+			case id.Needle.Volume == metadata.ChunkGroupVolume: // checkUnacknowledged or checkUploadGroups covers it
 			case id.Needle == link.Object: // stands for chunks with unknown IDs
 				if isExpired, _ := s.Objects.ExpiryClock.IsExpired(id); !isExpired {
 					owner.markPending("its resumable upload may have left a chunk, whose volume expires by %s", time.Unix(int64(id.ExpiresUnix), 0).UTC().Format(time.RFC3339))

@@ -9,7 +9,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 func getTakedownGroup(name string) cluster.NeedleKey {
@@ -28,25 +27,21 @@ func (s *Service) ListTakenDownIDs(ctx context.Context, names []string) (map[str
 	for _, name := range names {
 		groups = append(groups, getTakedownGroup(name))
 	}
-	linksByGroup := map[cluster.NeedleKey][]metadata.CopyLink{}
-	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
-		links, err := callDirectory(ctx, directory, protocol.ListGroupLinks, groups)
-		if err != nil {
-			return nil, err
-		}
-		for _, link := range links {
-			linksByGroup[link.Object] = append(linksByGroup[link.Object], link)
-		}
+	members, err := s.listCommittedMembers(ctx, groups)
+	if err != nil {
+		return nil, err
 	}
 	idsByName := map[string][]objectid.ID{}
 	for index, name := range names {
-		ids, err := parseCopyIDs(linksByGroup[groups[index]])
-		for idIndex := 0; idIndex < len(ids) && err == nil; idIndex++ {
-			ids[idIndex], err = s.Objects.SignRecordedID(ids[idIndex].FormatUnsigned())
+		var ids []objectid.ID
+		for _, id := range members[groups[index]] {
+			signed, err := s.Objects.SignRecordedID(id.FormatUnsigned())
+			if err != nil {
+				return nil, err
+			}
+			ids = append(ids, signed)
 		}
-		if idsByName[name] = ids; err != nil {
-			return nil, err
-		}
+		idsByName[name] = ids
 	}
 	return idsByName, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/routes"
@@ -38,6 +39,8 @@ type Service struct {
 	Link     *remotesite.Monitor
 	Log      *Log
 	Tenants  *tenants.Registry
+	// FindOpenUploads is that of names.Client.
+	FindOpenUploads func(ctx context.Context, groups []objectid.ID) (map[objectid.ID]names.Upload, error)
 
 	searchCount    atomic.Int32
 	skippedRestore skippedRestore

@@ -46,7 +46,7 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 	}
 	chunkGroups := map[cluster.NeedleKey][]cluster.NeedleKey{}
 	for _, link := range links {
-		if id, err := objectid.Parse(link.CopyID); err == nil && id.Needle.Volume == metadata.ChunkGroupVolume {
+		if id, err := objectid.Parse(link.CopyID); err == nil && id.Needle.Volume == metadata.ChunkGroupVolume && !metadata.IsUploadGroup(id) {
 			chunkGroups[link.Object] = append(chunkGroups[link.Object], id.Needle)
 		}
 	}
@@ -139,17 +139,44 @@ func (s *Service) listGroupMembers(ctx context.Context, owners []verifiedID, gro
 				owner.markPending("an unacknowledged upload may have its content: %s", obstacle)
 			}
 		}
-		for batch := range slices.Chunk(groups, protocol.MaxOutcomeBatch) {
-			committed, err := callDirectory(ctx, directory, protocol.ListGroupLinks, batch)
-			if links = append(links, committed...); err != nil {
-				return nil, err
-			}
+		committed, err := listGroupLinks(ctx, directory, groups)
+		if err != nil {
+			return nil, err
+		}
+		for _, link := range append(links, committed...) {
+			linksByGroup[link.Object] = append(linksByGroup[link.Object], link)
+		}
+	}
+	return parseGroups(linksByGroup)
+}
+
+// listCommittedMembers is listGroupMembers for groups to which no writer reports.
+func (s *Service) listCommittedMembers(ctx context.Context, groups []cluster.NeedleKey) (map[cluster.NeedleKey][]objectid.ID, error) {
+	linksByGroup := map[cluster.NeedleKey][]metadata.CopyLink{}
+	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
+		links, err := listGroupLinks(ctx, directory, groups)
+		if err != nil {
+			return nil, err
 		}
 		for _, link := range links {
 			linksByGroup[link.Object] = append(linksByGroup[link.Object], link)
 		}
 	}
-	members = map[cluster.NeedleKey][]objectid.ID{}
+	return parseGroups(linksByGroup)
+}
+
+func listGroupLinks(ctx context.Context, directory *rpc.DirectoryClient, groups []cluster.NeedleKey) (links []metadata.CopyLink, _ error) {
+	for batch := range slices.Chunk(groups, protocol.MaxOutcomeBatch) {
+		committed, err := callDirectory(ctx, directory, protocol.ListGroupLinks, batch)
+		if links = append(links, committed...); err != nil {
+			return nil, err
+		}
+	}
+	return links, nil
+}
+
+func parseGroups(linksByGroup map[cluster.NeedleKey][]metadata.CopyLink) (map[cluster.NeedleKey][]objectid.ID, error) {
+	members := map[cluster.NeedleKey][]objectid.ID{}
 	for group, links := range linksByGroup {
 		ids, err := parseCopyIDs(links)
 		if members[group] = ids; err != nil {

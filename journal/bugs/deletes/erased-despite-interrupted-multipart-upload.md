@@ -1,6 +1,6 @@
-# `erased` ignores some earlier attempts of a multipart upload
+# `erased` ignored other attempts of a multipart upload
 
-Status: narrowed
+Status: fixed
 
 **Found by** a model testing the name table.
 
@@ -8,12 +8,17 @@ Status: narrowed
 
 **Cause.** [Links](s3-erased-despite-repeated-put.md) come from a replaced row, and a repeat with another upload ID replaces none.
 
-**Fix.** The table's leader records the parts that an abort or a completion leaves unused in the groups of their checksums. An equal object then stays `pending` until they are erased.
+**Fix.** The table's leader records the parts that an abort or a completion leaves unused: in the groups of their checksums, and in the *upload group* of their key.
+It links a key's object to that group if the key has an open upload or has ever had unused parts, which a tombstone in the table shows. It also does so when an upload of an existing key begins.
+The check of a linked object is `pending` while the key has an open upload, or such a part is not erased, and names them.
 A takedown of a key also takes down the parts of its open uploads, prints their IDs, and aborts those uploads.
 
-**What remains.** An aborted attempt with other part sizes matches no checksum, and an erasure by ID does not know the key, so it finds no open upload either.
-Both need a lasting record from an object to its key's uploads, which was not built. Waiting for every unused part instead would keep all erasures `pending` in a cluster with regular aborts.
+**What failed.** The checksums alone missed other part sizes, and an erasure by ID found no open upload.
 
-**Cost.** A record in both directories for each unused part, so an abort needs their commit. A takedown of a key scans for uploads, and ends one that is in progress.
+**Rejected.** Waiting for every unused part would keep all erasures `pending` in a cluster with regular aborts. A direct link to the parts would let `erase` purge the trash of the object that an open upload later becomes.
 
-**Tests.** `TestOnlyAbortedAndUnusedPartsAreRecordedInTheirContentGroups` and `TestS3API/takedown-uploads`; `TestAbortedUploadIsFoundFromARepeatWithOtherPartSizes` is expected to fail.
+**Cost.** Two records for each unused part, so an abort needs the directories. So does each later write of that key, and the start of an upload of an existing key: each adds a permanent link, and a round trip between the sites.
+Every S3 write reads a tombstone and a prefix of the table. The check of a linked object scans its bucket's open uploads, and also waits for uploads of other content.
+Only an object's first ID has the link. Uploads that earlier builds aborted, and those of an earlier bucket of the same name, are in no upload group.
+
+**Tests.** `TestAbortedUploadIsFoundFromARepeatWithOtherPartSizes`, `TestErasureWaitsForTheOtherUploadsOfItsKey`, `TestOnlyAbortedAndUnusedPartsAreRecordedInTheirContentGroups` and `TestS3API/takedown-uploads`.

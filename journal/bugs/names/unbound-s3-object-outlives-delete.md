@@ -17,6 +17,10 @@ In two runs with rollbacks and rebuilds of a directory under load, all 15 object
 - A gateway that is only paused takes the cancellation for a fence, and binds the discarded object.
 - After a rollback of both sites, acknowledged writes have no receipts, and their names may yet return.
 
+A log that the gateway syncs before each attempt, and again before its answer, was built and run in process. It passed the test of the crash, but discarded an acknowledged object in another:
+the gateway and both tables returned with disks from during the write, and the tables' current disks came back later. Until then that state equals the one after a crash, so only keeping the object is safe in both.
+The log would also cost each PUT two syncs, and cover neither a crash before the first attempt nor a lost gateway.
+
 A full fix needs a permanent row for each cancellation, which every binding checks, and proof that the group has lost no entry since the needle's append.
 
 **Cost.** One table write for each failed upload.
