@@ -11,7 +11,20 @@ import (
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/tenants"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
+
+// Preloader is a download that can verify its later segments before the response's header.
+type Preloader interface {
+	PreloadSegments(timeout time.Duration, mayLeaveEarly bool) error
+}
+
+// PreloadContent precedes SendContent for a request that began at startedAt, so that unreadable content gets a status
+// instead of a reset.
+func (s *Server) PreloadContent(content Preloader, startedAt clock.Instant, status int, selected objects.Range, size int64) error {
+	mayLeaveEarly := status == fasthttp.StatusPartialContent && selected.End == size // a player asks for the rest of a clip
+	return content.PreloadSegments(s.PreloadTimeout-s.Clock.Now().Sub(startedAt), mayLeaveEarly)
+}
 
 // SendContent makes content, which has the selected bytes of an object of size bytes, the body of a response whose status
 // and Content-Type are set.

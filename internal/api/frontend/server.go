@@ -39,6 +39,8 @@ type Server struct {
 	SelectAPI func(*fasthttp.RequestCtx) API
 	// HTTP configures the listener.
 	HTTP httpserver.Options
+	// PreloadTimeout counts from the start of a download. It is well below the 3 s that the balancers allow for a header.
+	PreloadTimeout time.Duration
 
 	traffic    *traffic
 	logLimiter *rate.Limiter
@@ -53,6 +55,7 @@ func New(options gateway.Options) (*Server, error) {
 	}
 	config := options.Config
 	s := &Server{Service: service, traffic: newTraffic(options.Registerer, service.Tenants.GetTenantName), logLimiter: rate.NewLimiter(failureLogsPerSecond, failureLogBurst)}
+	s.PreloadTimeout = time.Second
 	s.HTTP = httpserver.Options{
 		Handle: s.handleRequest, Admit: s.admitBody, HandleMalformed: s.handleMalformed, Scheduler: options.Scheduler, CheckLink: service.Link.CheckLink,
 		MaxConnections: config.MaxConnections, HeaderTimeout: config.HeaderTimeout.Get(), IdleTimeout: config.IdleTimeout.Get(),

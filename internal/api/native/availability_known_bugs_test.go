@@ -17,6 +17,9 @@ func TestUnreadableEndOfAnObjectOfOneNeedleGetsAStatus(t *testing.T) {
 		store.flipByte(stored.id.Needle, 11<<20)
 	}
 	require.Equal(t, http.StatusServiceUnavailable, f.getObject(stored).status)
+	for _, selected := range []string{"bytes=0-12000000", "bytes=5000000-"} {
+		require.Equal(t, http.StatusServiceUnavailable, f.getObject(stored, "Range", selected).status, selected)
+	}
 
 	received, err := f.trySend(http.MethodGet, stored.path, nil, "Range", "bytes=0-")
 	require.Less(t, len(received.body), len(stored.content))

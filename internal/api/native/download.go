@@ -50,10 +50,7 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	if err != nil {
 		return err
 	}
-	if status == fasthttp.StatusOK { // a player asks for a range, and often leaves before its end
-		err = download.PreloadSegments(g.preloadTimeout - g.Clock.Now().Sub(startedAt))
-	}
-	if err == nil {
+	if err = g.PreloadContent(download, startedAt, status, selected, id.Size); err == nil {
 		cacheControl, err = g.renewCacheControl(request, grant)
 	}
 	if err != nil {

@@ -211,7 +211,7 @@ func (f *fixture) newAPI(options gateway.Options) (*Gateway, error) {
 	fallback.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { panic("injected") })
 	f.fallbackMux = fallback
 	api := New(server, fallback)
-	api.preloadTimeout = time.Hour // no result depends on the machine's load
+	api.PreloadTimeout = time.Hour // no result depends on the machine's load
 	server.SelectAPI = func(*fasthttp.RequestCtx) frontend.API { return api }
 	return api, nil
 }

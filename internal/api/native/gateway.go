@@ -3,7 +3,6 @@ package native
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
@@ -17,16 +16,13 @@ type Gateway struct {
 	*frontend.Server
 	fallback     fasthttp.RequestHandler
 	cacheControl []byte
-	// preloadTimeout counts from the start of a download. It is well below the 3 s that the balancers allow for a header.
-	preloadTimeout time.Duration
 }
 
 // New returns the API. fallback serves every path that is none of its endpoints.
 func New(server *frontend.Server, fallback http.Handler) *Gateway {
 	return &Gateway{
-		Server:         server,
-		preloadTimeout: time.Second,
-		fallback:       fasthttpadaptor.NewFastHTTPHandler(auth.AssignRequestID(fallback)),
-		cacheControl:   frontend.FormatPublicCacheControl(server.Config.MaxAge.Get(), server.Config.PurgedCacheMaxAge.Get()),
+		Server:       server,
+		fallback:     fasthttpadaptor.NewFastHTTPHandler(auth.AssignRequestID(fallback)),
+		cacheControl: frontend.FormatPublicCacheControl(server.Config.MaxAge.Get(), server.Config.PurgedCacheMaxAge.Get()),
 	}
 }

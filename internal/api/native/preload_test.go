@@ -7,6 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/latency/memory"
 )
 
@@ -14,11 +18,27 @@ func TestPreloadedSegmentsAreReadOnceAndReleasedInOrder(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, heldLocally)
 	p := f.openPlayer(f.uploadObject(manifest.PartSize), 0)
-	require.NoError(t, p.PreloadSegments(time.Hour))
+	require.NoError(t, p.PreloadSegments(time.Hour, false))
 	require.EqualValues(t, 4, f.stores[0].diskReadCount.Load())
 	p.readUntil(manifest.PartSize)
 	require.EqualValues(t, 4, f.stores[0].diskReadCount.Load())
 	require.Less(t, f.getUsed("clip_read_memory"), 2*memory.SegmentSize)
+}
+
+func TestPreloadOfANamedObjectFindsTheUnreadableEndOfItsLastPart(t *testing.T) {
+	t.Parallel()
+	const partSize = 12 << 20
+	f := newFixture(t, fixtureOptions{})
+	first, last := f.uploadObject(1), f.uploadObject(partSize)
+	for _, store := range f.fakeWriter.stores {
+		store.flipByte(last.id.Needle, partSize-1)
+	}
+	service := &named.Service{Objects: f.Objects}
+	download, err := service.OpenContent(t.Context(), "", names.Object{IDs: []objectid.ID{first.id, last.id}}, objects.Range{Start: 1, End: 1 + partSize})
+	require.NoError(t, err)
+	defer download.Close()
+	require.NoError(t, download.PreloadSegments(time.Hour, true))
+	require.Error(t, download.PreloadSegments(time.Hour, false))
 }
 
 func TestPreloadTakesNoContendedMemory(t *testing.T) {
@@ -27,7 +47,7 @@ func TestPreloadTakesNoContendedMemory(t *testing.T) {
 	f.occupyReadMemory()
 	p := f.openPlayer(f.uploadObject(manifest.PartSize), 0)
 	usedBytes := f.getUsed("clip_read_memory")
-	require.NoError(t, p.PreloadSegments(time.Hour))
+	require.NoError(t, p.PreloadSegments(time.Hour, false))
 	require.Equal(t, usedBytes, f.getUsed("clip_read_memory"))
 	p.readUntil(manifest.PartSize)
 }
@@ -38,7 +58,7 @@ func TestPreloadLeavesSlowSegmentsToTheDownload(t *testing.T) {
 	p := f.openPlayer(f.uploadObject(manifest.PartSize), 0)
 	f.stores[0].isCold.Store(true)
 	f.stores[0].pause.setClosed(true)
-	require.NoError(t, p.PreloadSegments(10*time.Millisecond))
+	require.NoError(t, p.PreloadSegments(10*time.Millisecond, false))
 	require.EqualValues(t, 1, f.stores[0].diskReadCount.Load())
 	f.stores[0].pause.setClosed(false)
 	p.readUntil(manifest.PartSize)

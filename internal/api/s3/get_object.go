@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/named"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 // overridePrefix starts the query parameters that replace a stored header in one response.
@@ -39,14 +40,15 @@ func (r *request) checkObjectExists() error {
 
 // getObject serves GetObject and HeadObject.
 func (r *request) getObject() error {
-	err := r.sendCurrentObject()
+	startedAt := r.server.Clock.Now()
+	err := r.sendCurrentObject(startedAt)
 	if errors.Is(err, named.ErrContentDeleted) {
-		return r.sendCurrentObject()
+		return r.sendCurrentObject(startedAt)
 	}
 	return err
 }
 
-func (r *request) sendCurrentObject() error {
+func (r *request) sendCurrentObject(startedAt clock.Instant) error {
 	object, err := r.loadObject()
 	if err != nil {
 		return err
@@ -80,6 +82,10 @@ func (r *request) sendCurrentObject() error {
 	}
 	download, err := r.named.OpenContent(r.ctx, r.bucketName, object, read)
 	if err != nil {
+		return err
+	}
+	if err := r.server.PreloadContent(download, startedAt, status, selected, object.Size); err != nil {
+		download.Close()
 		return err
 	}
 	r.setObjectHeader(status, object, metadata)

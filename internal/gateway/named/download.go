@@ -3,6 +3,7 @@ package named
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -22,8 +23,9 @@ type Download struct {
 	// unopenedRange is relative to the start of unopenedIDs.
 	unopenedIDs   []objectid.ID
 	unopenedRange objects.Range
-	// current, which may be nil, has remainingBytes left.
+	// current, which may be nil, reads currentID and has remainingBytes left.
 	current        *objects.Download
+	currentID      objectid.ID
 	remainingBytes int64
 }
 
@@ -66,13 +68,25 @@ func (d *Download) openNextPart() (err error) {
 		if selected.Start >= selected.End {
 			continue
 		}
-		d.remainingBytes = selected.End - selected.Start
+		d.currentID, d.remainingBytes = id, selected.End-selected.Start
 		if d.current, err = d.service.Objects.OpenObject(d.ctx, id, selected); errors.Is(err, errcode.ErrDeleted) {
 			return d.service.classifyDeletedContent(d.ctx, d.bucketName, d.name, id)
 		}
 		return err
 	}
 	return errors.New("the range exceeds the object's parts")
+}
+
+// PreloadSegments does nothing for a range that continues in a further part.
+func (d *Download) PreloadSegments(timeout time.Duration, mayLeaveEarly bool) error {
+	if d.current == nil || d.unopenedRange.End > 0 {
+		return nil
+	}
+	err := d.current.PreloadSegments(timeout, mayLeaveEarly)
+	if errors.Is(err, errcode.ErrDeleted) {
+		return d.service.classifyDeletedContent(d.ctx, d.bucketName, d.name, d.currentID)
+	}
+	return err
 }
 
 // ReadPieces returns the next verified bytes, of which some must remain.

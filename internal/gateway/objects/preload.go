@@ -11,8 +11,10 @@ import (
 
 // PreloadSegments verifies the remaining segments of an object of one needle, so that a failure precedes the response's
 // status. It takes only spare memory, and ends after timeout. It leaves the other segments to ReadPieces.
-func (d *Download) PreloadSegments(timeout time.Duration) (err error) {
-	if d.id.IsManifest || d.currentRange.End >= d.unread.End || timeout <= 0 {
+// With mayLeaveEarly it reads nothing if that would take more than the one segment of a prefetch.
+func (d *Download) PreloadSegments(timeout time.Duration, mayLeaveEarly bool) (err error) {
+	if d.id.IsManifest || d.currentRange.End >= d.unread.End || timeout <= 0 ||
+		mayLeaveEarly && int64(d.planSegment(d.currentRange.End).Content.End()) < d.unread.End {
 		return nil
 	}
 	defer panics.Recover("request", &err)

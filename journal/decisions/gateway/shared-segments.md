@@ -25,7 +25,7 @@ Only the last was built.
 - The rate is estimated after each MiB, and the next segment is read once the current one lasts less than a second. A prefetch takes only spare memory, and
   a download releases its segment before it waits for the next, so downloads cannot deadlock.
 - If the spool fails, the download reads the segment again from the stores. It used to be reset.
-- The cost: an object of 6 to 16 MiB takes up to four reads, and a range of it can break off after its headers. A download without a range
+- The cost: an object of 6 to 16 MiB takes up to four reads, and a player's range of it can break off after its headers. Any other download
   [loads all segments first](../../bugs/gateway/download-breaks-off-from-6-mib.md), into spare memory.
 
 ## Result
