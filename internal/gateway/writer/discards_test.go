@@ -79,6 +79,19 @@ func TestSuccessiveHedgesBackOff(t *testing.T) {
 	})
 }
 
+func TestWaitForARelayDoesNotDelayTheSecondHedge(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		const relayDelay = time.Second
+		f.openBothVolumes()
+		f.runLocked(func() { f.linkIdleAt = time.Now().Add(relayDelay) })
+		f.setFault(storeFault{extraDelay: 2 * minHedgeDelay}, "b1")
+		f.setFault(storeFault{isPaused: true}, "b2")
+		retried := f.appendImages(1, 0)[0]
+		require.Less(t, retried.latency, relayDelay+2*stallTimeout)
+		f.requireEarlierAttempts(retried.key, firstAttemptKey, cluster.NeedleKey{Volume: 2})
+	})
+}
+
 func TestClipIsHedgedOnlyIfItsOtherStoresAreFaster(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		const clipBytes = 4 << 20

@@ -135,10 +135,22 @@ func (u *upload) getHedgeDelay(latest *attempt, now time.Time) time.Duration {
 }
 
 // getHedgeBackoff bounds the time that hedges waste, since each restarts the upload. A hedge runs for twice as long as the upload
-// had taken before it.
+// had taken before it. An earlier transfer counts at most as much as the hedge's own, since it may have waited for a new relay.
 func (u *upload) getHedgeBackoff(latest *attempt, now time.Time) time.Duration {
 	status := latest.status
-	return min(2*status.AppendedAt.Sub(u.attempts[0].status.AppendedAt), maxHedgeBackoff) - now.Sub(status.AppendedAt)
+	earlierTime := status.AppendedAt.Sub(u.attempts[0].status.AppendedAt)
+	for index, next := range u.attempts[1:] {
+		earlierTime -= max(getTransferTime(u.attempts[index].status, next.status.AppendedAt)-getTransferTime(status, now), 0)
+	}
+	return min(2*earlierTime, maxHedgeBackoff) - now.Sub(status.AppendedAt)
+}
+
+// getTransferTime returns how long entry had been on its way to the relay at end.
+func getTransferTime(entry replication.EntryStatus, end time.Time) time.Duration {
+	if !entry.DeliveredAt.IsZero() && entry.DeliveredAt.Before(end) {
+		end = entry.DeliveredAt
+	}
+	return end.Sub(entry.AppendedAt)
 }
 
 // getClipHedgeDelay returns the time until a clip's stores are late relative to its faster site, or to its transfer while neither site

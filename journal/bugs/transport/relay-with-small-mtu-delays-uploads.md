@@ -1,9 +1,12 @@
-# A relay that drops large packets still delays some uploads beyond 3 s
+# A relay that dropped large packets delayed some uploads beyond 3 s
 
-Status: open
+Status: fixed
 
 - **Found by:** a model that reran the script of an earlier fix.
-- **Symptom:** one node of the other site drops packets above 1,500 bytes. One to three of about 55 uploads get their 201 after 3 to 5 s. None fails.
-- **Frequency:** side by side, in 1 of 12 runs at `45d35b1d`, 3 of 12 at `006f01aa` and 2 of 12 at `b4963004`.
-- **Wrong guess:** the check before each hedge, which is new in version 5. The first runs, on a busy machine, had failed in 7 of 9 with the newest build and in 1 of 7 with `006f01aa`, so a contribution under load is not excluded.
-- **Cause:** unknown. No fix was tried, and no test shows it on every run.
+- **Symptom:** one node of the other site drops packets above 1,500 bytes. One to three of about 55 uploads got their 201 after 3 to 5 s, in about one run of six. None failed.
+- **Cause:** the first attempt waited 1 s for the replacement of its relay. It was then hedged into a volume with a store on the faulty node. A hedge runs for twice as long as the upload had taken before it,
+  so the third attempt began after 3.3 s. The stages in the log of a slow upload showed this.
+- **Wrong guess:** the check before each hedge, which is new in version 5.
+- **Fix:** an earlier transfer counts towards that backoff at most as much as the hedge's own. On a link that is slow for all attempts, nothing changes. In 24 runs the slowest upload took 2.1 s.
+- **Test:** `TestWaitForARelayDoesNotDelayTheSecondHedge`, whose upload took 3.3 s.
+- **Cost:** after a slow first transfer, a second hedge can start earlier.
