@@ -172,7 +172,7 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 		}
 	}
 	s.options.OnRoundTrip(frame.sentAt)
-	if lossCount == 0 && !frame.isDelayed {
+	if lossCount == 0 && !frame.isDelayed && s.window.canMeasureQueue(frame.byteCount, now) {
 		s.window.smoothRoundTrip(now.Sub(frame.sentAt))
 		s.window.limitBurst(now.Sub(frame.sentAt), frame.inFlightBytes)
 	}

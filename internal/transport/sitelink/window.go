@@ -92,6 +92,8 @@ type congestionWindow struct {
 	bufferDelay        time.Duration
 	current, previous  round
 	roundsWithoutQueue int
+	// largeReplyAt is the time of the latest reply to at least minLargeFrameBytes.
+	largeReplyAt time.Time
 	// raisedReplyCount replies in a row have shown a queue.
 	raisedReplyCount int
 	// smoothedRoundTrip and deviation follow RFC 6298.
@@ -134,13 +136,27 @@ func (w *congestionWindow) limitBurst(roundTrip time.Duration, inFlightBytes int
 	}
 }
 
+// canMeasureQueue is false for a small frame beside large ones. A link that serves each connection in turn lets it pass their queue.
+func (w *congestionWindow) canMeasureQueue(byteCount int, now time.Time) bool {
+	return byteCount >= minLargeFrameBytes || now.Sub(w.largeReplyAt) > sessionTimeout
+}
+
 // recordReply takes the reply to a frame of byteCount bytes, of which lossCount packets were retransmitted.
 func (w *congestionWindow) recordReply(sentAt, now time.Time, byteCount, lossCount int) {
+	if byteCount >= minLargeFrameBytes {
+		w.largeReplyAt = now
+	}
 	if lossCount == 0 {
-		w.recordRoundTrip(now.Sub(sentAt), now)
+		w.recordBaseSample(now.Sub(sentAt), now)
 	}
 	if w.current.byteCount += byteCount; sentAt.After(w.decreasedAt) {
 		w.current.lossCount += lossCount
+	}
+	if !w.canMeasureQueue(byteCount, now) {
+		return
+	}
+	if lossCount == 0 {
+		w.current.minRoundTrip = min(w.current.minRoundTrip, now.Sub(sentAt))
 	}
 	if !sentAt.Before(w.current.startedAt) && (w.current.minRoundTrip != noRoundTrip || w.isLossHigh()) {
 		w.adjustSize(now)
@@ -156,8 +172,7 @@ func (w *congestionWindow) smoothRoundTrip(roundTrip time.Duration) {
 	w.smoothedRoundTrip += (roundTrip - w.smoothedRoundTrip) / 16
 }
 
-func (w *congestionWindow) recordRoundTrip(roundTrip time.Duration, now time.Time) {
-	w.current.minRoundTrip = min(w.current.minRoundTrip, roundTrip)
+func (w *congestionWindow) recordBaseSample(roundTrip time.Duration, now time.Time) {
 	switch {
 	case !w.base.recordSample(roundTrip, now):
 	case w.isSaturated():
@@ -224,7 +239,8 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 			w.size *= min(max(float64(w.base.getTolerableRoundTrip())/float64(w.smoothedRoundTrip), 1), 1+maxGrowth)
 		}
 	default:
-		w.size = max(w.size*w.getGrowthFactor()+packetBytes/2, min(w.getCubicSize(now), 4*w.size))
+		// The curve is far above the window if the last decrease is old, or if there was none.
+		w.size = max(w.size*w.getGrowthFactor()+packetBytes/2, min(w.getCubicSize(now), (1+maxGrowth)*w.size))
 	}
 }
 

@@ -1,10 +1,14 @@
-# On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503.
+# On a link of 10 Mbit/s, the congestion window overshot, and a large upload could get 503.
 
-Status: open
+Status: fixed
 
 - **Found by:** a model testing the clients.
-- **Symptom:** an upload of 66 MiB takes 60 to 100 s instead of 55 s. On a machine without spare CPU time, a few got 503; one logged that it had made no progress for 30 s.
-- **Cause:** an instrumented build showed windows of 17 to 100 MB and up to 64 connections, many in TCP's backoff, while replies took seconds. A round is judged by its fastest reply, which may be a ping's. That this backoff causes the 30 s without progress is inferred, not observed.
-- **Fix:** none. Stopping the growth only before the first decrease still left windows of 22 MB. Stopping it while the mean round trip exceeds 1 s passes the test, but did not help on real processes and was undone: of six such uploads one got 503, and the others took 82 to 109 s. Without it, one of eleven got 503, and the others took 59 to 86 s. So the window's growth is not the only cause.
-- **Test:** `TestWindowStopsGrowingWhileRepliesTakeSeconds`, expected to fail.
-- **Cost:** none.
+- **Symptom:** an upload of 66 MiB took 60 to 107 s instead of 55 s, and a few got 503 after 30 s without progress. At 3 Mbit/s beside small uploads, one of 34 MiB got 503 after 198 s and 58 changes of its relay.
+- **Cause:** a log of each round showed windows of up to 100 MB, for two reasons.
+  - A round ended with any reply, and was judged by its fastest. A link that serves each connection in turn answers a ping at once while data waits for seconds, so there were ten rounds a second, and none showed a queue.
+  - Each round could quadruple the window, because the CUBIC curve is far above it before the first decrease, or long after the last.
+- **Fix:** for 5 s after the reply to a large frame, small frames neither end a round nor measure its queue. The curve adds at most a quarter in a round.
+  The upload of 66 MiB took 56 to 58 s in all of five runs, and the one at 3 Mbit/s succeeded in 109 s.
+- **What failed:** stopping the growth only before the first decrease left windows of 22 MB. Stopping it while the mean round trip exceeds 1 s did not help on real processes. Ignoring only pings left windows of 32 MB beside uploads of 1,000 bytes.
+- **Test:** `TestWindowStopsGrowingWhileRepliesTakeSeconds`.
+- **Cost:** a window that first fills a fast link takes more rounds to grow. The first burst still has 6 MiB, which delays other uploads by about 4 s at 10 Mbit/s.
