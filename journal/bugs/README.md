@@ -10,11 +10,9 @@ Models found, fixed and checked all of these.
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
-- [A relay that drops large packets still delays some uploads beyond 3 s](transport/relay-with-small-mtu-delays-uploads.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
-- [On a link of 10 Mbit/s, the congestion window overshoots, and a large upload can get 503](transport/window-exceeds-slow-link.md)
 
 ## Narrowed
 
@@ -551,6 +549,8 @@ Models found, fixed and checked all of these.
 - [Orderly restarts and full tables forgot live registers](uploads/register-log-drops-live-state.md)
 - [After a rollback of the whole cluster a volume ID was issued twice, and old tombstones deleted new objects](gateway/reissued-volume-inherits-tombstones.md)
 - [A relay that answered pings but received no data kept its uploads](transport/relay-mtu-stalls-uploads.md)
+- [A relay that dropped large packets delayed some uploads beyond 3 s](transport/relay-with-small-mtu-delays-uploads.md)
+- [On a link of 10 Mbit/s, the congestion window overshot, and a large upload could get 503](transport/window-exceeds-slow-link.md)
 - [A restarted gateway could not read from the other site without that site's directory](directory/remote-read-needs-remote-directory.md)
 - [Reads from the other site went to nodes without a gateway, and failed](store/remote-read-picks-store-only-peers.md)
 - [Reads from the other site kept two peers that answered with errors](gateway/remote-reads-keep-failing-peers.md)
