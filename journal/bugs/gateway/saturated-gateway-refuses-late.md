@@ -10,3 +10,17 @@ Status: narrowed
 - **Related:** after a restart of all processes under load, goodput [stayed at 41%](../../measurements/failure-runs.md) in one of three runs. The scheduler's model, stalled for 7 s with the same retries and timeouts, recovers at once. It has no cost for connections, which points to this backlog but does not prove it.
 - **Test:** `TestLongAcceptQueueDropsClosedConnectionsUnread`. `TestKnownBugsOfAnAcceptBacklog` is expected to fail.
 - **Cost:** one system call for each connection. While the queue is that long, a half-closed client gets a reset.
+
+## Two prototypes that leave the excess to the kernel
+
+Neither was kept. They ran the script on a busy machine, some runs with a longer overload, less CPU or a wider range of ports. 25 health checks had a timeout of 2 s.
+
+| build | runs | late uploads of 50 | uploads without a status | failed health checks | the client's sockets | its connects/s |
+|---|---|---|---|---|---|---|
+| unchanged | 7 | 15 to 39 | at most 1 | 6 to 12 | 6,000 to 7,000 | 11,700 to 11,900 |
+| from 1,024 queued connections on, a socket filter drops bare ACKs and segments that begin with `GET /v1/` | 7 | 0, and once 2 | 0 | 0 | 19,000 to 36,000 | 5,800 to 7,400 |
+| from 3,072 on, the listener is shut down for 100 ms, which resets its queue | 3 | 0 | 26 to 35 | 13 to 18 | 3,000 to 6,000 | 11,300 |
+
+- **The filter** mostly passes the script, but not at the script's load. A client that gives up keeps its port and retransmits, and the client's rate of connects fell by half, probably in the search for a free port.
+  A load balancer would bear that for all gateways. The filter cannot see the method under HTTPS either.
+- **The shutdown** refuses in time, but resets uploads that have sent their body, and fails most health checks. During a cut, the balancers would then withdraw the gateways that have to serve the reads.

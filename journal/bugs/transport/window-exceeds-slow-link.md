@@ -12,3 +12,4 @@ Status: fixed
 - **What failed:** stopping the growth only before the first decrease left windows of 22 MB. Stopping it while the mean round trip exceeds 1 s did not help on real processes. Ignoring only pings left windows of 32 MB beside uploads of 1,000 bytes.
 - **Test:** `TestWindowStopsGrowingWhileRepliesTakeSeconds`.
 - **Cost:** a window that first fills a fast link takes more rounds to grow. The first burst still has 6 MiB, which delays other uploads by about 4 s at 10 Mbit/s.
+  Three alternating runs of the link benchmark on a busy machine showed no clear change in `clean-17` or `loss-0.1-17`. In `narrow-mix` the clips' median was 25 to 30 s, against 23 to 25 s.

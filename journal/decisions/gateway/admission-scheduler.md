@@ -37,8 +37,8 @@ Wrong guesses:
 
 A restart of both sites serves no read for about 7 s even at 20 requests/s, because `rollback.Guard` waits 5 s for the nodes' marks.
 
-Not built: a socket filter on the listener that drops the first packet of reads. It would cost the process nothing, but the closed sockets of a
-balancer would keep retransmitting, and use up its ports.
+[Built and not kept](../../bugs/gateway/saturated-gateway-refuses-late.md): a socket filter on the listener that drops the first packet of reads. It costs the process nothing, but the closed sockets of a
+balancer keep retransmitting, and use up its ports.
 
 ## Result
 
