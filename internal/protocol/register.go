@@ -51,6 +51,8 @@ type RegisterState struct {
 	Lifetime time.Duration `cbor:"Lifetime,omitempty"`
 	// Uptime is the time since the holder loaded its log, which may have been an old copy.
 	Uptime time.Duration `cbor:"Uptime,omitempty"`
+	// HasRestarted is set if an earlier process wrote that log.
+	HasRestarted bool `cbor:"HasRestarted,omitempty"`
 	// IsRejoining is set until the holder's layout records its restart.
 	IsRejoining bool `cbor:"IsRejoining,omitempty"`
 	// From HoldingEpoch to LayoutEpoch, which is that of its layout, the holder has been a member and has seen no node

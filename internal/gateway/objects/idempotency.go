@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // maxUploadsPerRecord bounds the registers that the holder of one signed URL can create.
@@ -45,7 +46,17 @@ type IdempotencyRecord struct {
 }
 
 func (s *Service) openIdempotencyRecord(ctx context.Context, idempotency IdempotencyRecord) (*register.Register, error) {
-	return s.OpenRegister(ctx, idempotency.Name, idempotency.Lifetime)
+	opened, err := s.OpenRegister(ctx, idempotency.Name, idempotency.Lifetime)
+	opened.MaxAge = idempotency.getMaxAge(s.ExpiryClock.EstimateTime())
+	return opened, err
+}
+
+// getMaxAge returns register.Register.MaxAge. The Lifetime of a signed upload URL shrinks as that nears its expiry.
+func (r IdempotencyRecord) getMaxAge(now time.Time) time.Duration {
+	if r.IssuedUnix == 0 {
+		return r.Lifetime
+	}
+	return now.Sub(time.Unix(r.IssuedUnix, 0)) + protocol.ClockTolerance
 }
 
 // idempotencyState is the value of an idempotency record's register.

@@ -35,7 +35,7 @@ const locateRetryDelay, locateRetryTimeout = 50 * time.Millisecond, 1500 * time.
 
 // OpenRegister returns a register that is kept for lifetime after each change.
 func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (opened *register.Register, err error) {
-	opened = s.newRegister(name.Key, lifetime)
+	opened = s.newRegister(name, lifetime)
 	// A gateway that has just started may lack its peers or a layout.
 	for start := time.Now(); ; wakeup.Sleep(ctx, locateRetryDelay) {
 		if name.Site == s.Client.GetIdentity().Site {
@@ -49,8 +49,15 @@ func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime 
 	}
 }
 
-func (s *Service) newRegister(key protocol.RegisterKey, lifetime time.Duration) *register.Register {
-	return &register.Register{Key: key, Lifetime: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister)}
+func (s *Service) newRegister(name RegisterName, lifetime time.Duration) *register.Register {
+	return &register.Register{
+		Key: name.Key, Lifetime: lifetime, MaxAge: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister),
+		OpenRemoteCopy: func(ctx context.Context, lifetime time.Duration) (*register.Register, error) {
+			remote, err := s.openRelayedRegister(ctx, RegisterName{Site: name.Site.GetPeer(), Key: DeriveRegisterKey("remote copy", name.Key[:])}, lifetime)
+			remote.OpenRemoteCopy = nil
+			return remote, err
+		},
+	}
 }
 
 // openRelayedRegister is OpenRegister, but reaches the holders in the other site through a peer that is connected already.
@@ -60,7 +67,7 @@ func (s *Service) openRelayedRegister(ctx context.Context, name RegisterName, li
 	if name.Site == s.Client.GetIdentity().Site || len(peers) == 0 || !s.StoresOrigins.Load() {
 		return s.OpenRegister(ctx, name, lifetime)
 	}
-	opened := s.newRegister(name.Key, lifetime)
+	opened := s.newRegister(name, lifetime)
 	opened.Relay = func(ctx context.Context, request protocol.RegisterRequest) (protocol.RelayedAnswers, error) {
 		relayCtx, cancel := context.WithTimeout(ctx, locateTimeout)
 		defer cancel()

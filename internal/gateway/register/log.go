@@ -79,7 +79,8 @@ func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (cl
 		loaded.batch = firstBatch
 	}
 	t.log, l.loadedLogID = l, t.logID.Load()
-	t.isRejoining.Store(l.loadedLogID != newLogID)
+	t.hasRestarted = l.loadedLogID != newLogID
+	t.isRejoining.Store(t.hasRestarted)
 	for index := range t.uncheckedUnix {
 		t.uncheckedUnix[index].CompareAndSwap(0, t.startUnix)
 	}

@@ -61,26 +61,6 @@ func TestLossOfASiteOutlastsChangesOfTheLayout(t *testing.T) {
 	})
 }
 
-// The execution equals a power loss at the time of the copies. See "Old disks" in docs/use/guarantees.md.
-func TestUnwitnessedRollbackOfEveryLogLosesAValue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, oldDisks := newSite(t, 0), map[string]*vfs.Memory{}
-		s.settleLayout()
-		for name, node := range s.nodes {
-			oldDisks[name] = node.disk.CloneAfterPowerLoss(0, 0)
-		}
-		s.requireValues(t, 1, "first", "first")
-		time.Sleep(CallTimeout) // ends the late calls
-		for name, disk := range oldDisks {
-			s.startNode(name, disk)
-		}
-		s.settleLayout()
-		value, err := s.readChecked(0, 0)
-		require.NoError(t, err)
-		require.Empty(t, value)
-	})
-}
-
 func TestRestartedHoldersAreRefilled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 0)

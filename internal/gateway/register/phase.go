@@ -159,6 +159,15 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 			return phase{isRedirected: true}
 		}
 	}
+	if isAccept && result.isGranted {
+		r.awaitLastCopy(ctx, protocol.RegisterState{AcceptedEpoch: request.Epoch, Accepted: ballot, Value: value}, answers, len(failures), replies)
+	} else if !isAccept && result.isAnswered {
+		if lost, isLost := r.findLostChange(ctx, answers); isLost {
+			// It counts in no quorum, so the proposer writes it again, with a higher ballot.
+			answers, r.highestBallot = append(answers, answer{RegisterState: lost}), max(r.highestBallot, lost.Accepted)
+			result.isGranted = result.isGranted && ballot > lost.Accepted
+		}
+	}
 	if len(failures) > 0 && hasQuorums(quorums, failures, isTableFull) {
 		result.err = errors.Join(errTableFull, ErrUnused)
 	}

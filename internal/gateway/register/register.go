@@ -51,7 +51,12 @@ type Register struct {
 	Relay func(context.Context, protocol.RegisterRequest) (protocol.RelayedAnswers, error)
 	// Locate sends protocol.LocateRegister.
 	Locate func(context.Context, cluster.Endpoint, protocol.RegisterKey) (protocol.RegisterHolders, error)
+	// OpenRemoteCopy, unless nil, returns the register in the other site for changes that a holder has missed.
+	OpenRemoteCopy func(_ context.Context, lifetime time.Duration) (*Register, error)
+	// MaxAge bounds the time since the register's last change. A holder's earlier restart has lost none.
+	MaxAge time.Duration
 
+	remoteCopy    remoteCopyRead
 	highestBallot uint64
 	// preparedAt is when the last read or prepare began, and restart is what its answers leave unverified.
 	preparedAt time.Time

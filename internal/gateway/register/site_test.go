@@ -40,6 +40,8 @@ type site struct {
 	t           *testing.T
 	capacity    int
 	directories []ExchangePosition
+	// remote, unless nil, holds the remote copies.
+	remote *site
 	// syncDelay is a time.Duration that every sync takes.
 	syncDelay atomic.Int64
 	nodes     map[string]*testNode
@@ -163,6 +165,9 @@ func bindCall[Request, Response any](s *site, serve func(*Table, context.Context
 func (s *site) openRegister(index int) *Register {
 	r := &Register{Lifetime: time.Hour, Call: bindCall(s, (*Table).ServeRequest), Locate: bindCall(s, (*Table).LocateHolders)}
 	endian.PutUint64(r.Key[:], uint64(index+1)*0x9e3779b97f4a7c15)
+	if r.MaxAge = r.Lifetime; s.remote != nil {
+		r.OpenRemoteCopy = func(context.Context, time.Duration) (*Register, error) { return s.remote.openRegister(index), nil }
+	}
 	if layout := s.layout.Load(); layout != nil {
 		r.Holders = newPlacement(layout).locateHolders(r.Key)
 		return r

@@ -66,6 +66,8 @@ type Table struct {
 	uncheckedUnix [2]atomic.Int64
 	// isRejoining is protocol.RegisterState.IsRejoining.
 	isRejoining atomic.Bool
+	// hasRestarted is protocol.RegisterState.HasRestarted.
+	hasRestarted bool
 	// rollbackCheck is done once the log may vote. It is nil without a RollbackDetector.
 	rollbackCheck context.Context
 	// log is nil without OpenLog.
@@ -135,7 +137,7 @@ func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterReque
 		return protocol.RegisterState{}, err
 	}
 	state := t.exportState(&current)
-	if state.Uptime, state.IsRejoining = time.Since(t.startedAt), isRejoining; request.Ballot == 0 {
+	if state.Uptime, state.HasRestarted, state.IsRejoining = time.Since(t.startedAt), t.hasRestarted, isRejoining; request.Ballot == 0 {
 		if p := t.placement.Load(); p != nil {
 			state.LayoutEpoch, state.HoldingEpoch = p.GetEpoch(), max(p.holdingEpoch, t.continuousSinceEpoch.Load())
 		}

@@ -118,6 +118,7 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	if err = u.openRegister(ctx, name); err != nil {
 		return nil, err
 	}
+	u.register.MaxAge = 0 // its name is new
 	createState := func([]byte, bool) (_ []byte, err error) {
 		u.PriorLossUnix, err = u.register.GetPriorLossUnix(u.openedAt)
 		return objects.EncodeRecord(u.State), err

@@ -1,14 +1,16 @@
-# A signed path or key takes a second object after two holders return with old logs
+# A signed path or key takes a second object after holders return with old logs
 
 Status: narrowed
 
 - **Found by:** a model reviewing the journal. Two of a register's three holders started from old copies of their logs after both directories had restarted. Used paths and keys then took a second object.
-- **Cause:** only the memory of the two leaders held the position of each log.
-- **Fix:** from cluster version 5, each directory commits the positions. A copy is still undetected if neither has committed a later write: when both are lost or rolled back too, or within a report's interval.
-- **Why it remains:** the holders and directories then have the same bytes as after a power loss at the time of the copies. Only the needles differ, each of which names its register.
+- **Cause:** the third holder had missed the values, and only the memory of the two leaders held the position of each log.
+- **First fix:** from cluster version 5, each directory commits the positions. With both directories down during the uploads, 20 of 20 keys and paths still took a second object.
+- **Second fix:** a change that a holder misses gets a [remote copy](../../../docs/design/registers.md#old-logs) in the other site, which proposers read after a restart. It needs no directory. The same 20 then gave their first ID or 409.
+- **What remains:** no directory has the positions, and either every holder that accepted the value is old, lost or gone, or the other site's holders of the copy did not answer. In the first case all logs and directories have the same bytes as after a power loss at the time of the copies.
 - **Rejected, and not built:**
+  - A scan of the needles, each of which names its register. A needle precedes its proposal, so a power loss between the two leaves the same needle beside an empty register. Refusing it would refuse the retries of the uploads that an ordinary power loss interrupts. Adopting it could return an ID that its gateway is discarding.
+  - A remote copy of every change. It doubles the registers' memory, adds two round trips between the sites to each keyed upload, and is lost when both sites are rolled back.
   - Taking a log for lost when no directory has its position. After each restore of both directories with a restart of the nodes, every key would get 503 for a register's lifetime.
   - Committing the position before each acknowledgement. Keyed uploads would need a directory, and a loss of both would still go unnoticed.
-- **Left to try:** the stores could refute an empty register, as they do after a substitution. That scan would have to follow each restart of two holders, and cover a register's whole lifetime instead of 90 minutes.
-- **Cost:** up to one commit a second for each node that writes registers, and 200 a second in the largest cluster. One record stays for each log.
-- **Test:** `TestRegisterLogPositionSurvivesARestartOfTheDirectory`. `TestTwoOldLogsAreALossThoughNoDirectoryHasTheirPositions` is expected to fail.
+- **Cost:** each change waits up to 100 ms for the third holder, and without it for two round trips between the sites. For a register's lifetime after a restart, its first use reads the other site, while the body arrives. The directories take up to 200 more commits a second, and keep one record for each log.
+- **Test:** `TestRegisterLogPositionSurvivesARestartOfTheDirectory`, `TestTwoOldLogsHideNoValueThoughNoDirectoryHasTheirPositions`, `TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs` and `TestKeyThatAHolderHasMissedSurvivesTwoOldLogs`. `TestThreeOldLogsHideNoValueThoughNoDirectoryHasTheirPositions` is expected to fail.

@@ -29,6 +29,6 @@ Without a restart, an operation sends the same calls as before.
 
 | harmful | harmless, and must be served |
 |---|---|
-| A and C are copied, take a value that B misses, and start from the copies before any leader hears of it. The same holds if C is lost instead. | A and C restart, and nothing was written. |
+| All three are copied, take a value, and start from the copies before any leader hears of it. A value that one misses has a [remote copy](../../../docs/design/registers.md#old-logs). | They restart, and nothing was written. |
 
 A rebuilt directory that hears only from two empty nodes for a minute sees what it sees in a rebuilt site. It refuses, so that is a limit and no wrong answer.

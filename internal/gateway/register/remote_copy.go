@@ -1,0 +1,112 @@
+package register
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// A change that one holder has missed would be lost if the other two returned with old logs. The proposer therefore
+// copies it to a register of the other site, which later proposers read after a holder's restart. Both steps are skipped
+// if that register does not answer, so that it adds no cause of refusals.
+
+const (
+	// remoteCopyDelay is how long the last holder may take to accept before the remote copy is written too.
+	remoteCopyDelay = 100 * time.Millisecond
+	// remoteCopyTimeout bounds each read and write of a remote copy.
+	remoteCopyTimeout = operationTimeout
+	// A remote copy is the epoch and ballot of a chosen value, followed by that value.
+	remoteCopyHeaderSize = 16
+)
+
+// remoteCopyRead is the last read of a register's remote copy.
+type remoteCopyRead struct {
+	startedAt time.Time
+	state     protocol.RegisterState
+}
+
+func encodeRemoteCopy(state protocol.RegisterState) []byte {
+	return append(endian.AppendUint64(endian.AppendUint64(nil, state.AcceptedEpoch), state.Accepted), state.Value...)
+}
+
+// decodeRemoteCopy returns the zero state for an unused register.
+func decodeRemoteCopy(encoded []byte) protocol.RegisterState {
+	if len(encoded) < remoteCopyHeaderSize {
+		return protocol.RegisterState{}
+	}
+	return protocol.RegisterState{AcceptedEpoch: endian.Uint64(encoded), Accepted: endian.Uint64(encoded[8:]), Value: encoded[remoteCopyHeaderSize:]}
+}
+
+// awaitLastCopy returns once each holder has accepted chosen, or its remote copy has been written or has failed. It takes
+// the answers so far, and the channel of the other holders' replies.
+func (r *Register) awaitLastCopy(ctx context.Context, chosen protocol.RegisterState, answers []answer, failureCount int, replies <-chan answer) {
+	hasAccepted := func(a answer) bool { return a.err == nil && compareAccepted(a.RegisterState, chosen) == 0 }
+	missingCount := cap(replies) - countAnswers(answers, hasAccepted)
+	if r.OpenRemoteCopy == nil || missingCount == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, remoteCopyTimeout)
+	defer cancel()
+	openCopy, lifetime := r.OpenRemoteCopy, r.Lifetime
+	writer := time.AfterFunc(remoteCopyDelay, func() {
+		defer cancel()
+		if remote, err := openCopy(ctx, lifetime); err == nil {
+			_ = writeRemoteCopy(ctx, remote, chosen) // the value is chosen regardless
+		}
+	})
+	defer writer.Stop()
+	for pendingCount := cap(replies) - len(answers) - failureCount; missingCount > 0; pendingCount-- {
+		if pendingCount < missingCount && writer.Stop() {
+			writer.Reset(0)
+		}
+		select {
+		case reply := <-replies:
+			if hasAccepted(reply) {
+				missingCount--
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func writeRemoteCopy(ctx context.Context, remote *Register, chosen protocol.RegisterState) error {
+	_, err := remote.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) {
+		if compareAccepted(decodeRemoteCopy(current), chosen) >= 0 {
+			return current, nil
+		}
+		return encodeRemoteCopy(chosen), nil
+	})
+	return err
+}
+
+// findLostChange returns the remote copy, and whether it is later than all answers to a read or prepare.
+func (r *Register) findLostChange(ctx context.Context, answers []answer) (_ protocol.RegisterState, isLost bool) {
+	latest := selectValue(answers)
+	hasRestartWithin := func(age time.Duration) bool {
+		return slices.ContainsFunc(answers, func(a answer) bool { return a.HasRestarted && a.Uptime < age })
+	}
+	// Each restart begins an epoch, so the proposer of a later value has already read the copy.
+	isAfterRestarts := len(latest.Value) > 0 && latest.AcceptedEpoch == r.Holders.Epoch && !slices.ContainsFunc(answers, func(a answer) bool { return a.IsRejoining })
+	if r.OpenRemoteCopy == nil || isAfterRestarts || !hasRestartWithin(r.MaxAge) {
+		return protocol.RegisterState{}, false
+	}
+	if age := time.Since(r.remoteCopy.startedAt); age > contentionTimeout || hasRestartWithin(age) {
+		r.remoteCopy = remoteCopyRead{time.Now(), r.readRemoteCopy(ctx)}
+	}
+	return r.remoteCopy.state, compareAccepted(r.remoteCopy.state, latest.RegisterState) > 0
+}
+
+// readRemoteCopy returns the zero state after a failure. Any holder's value will do, since each was chosen in r.
+func (r *Register) readRemoteCopy(ctx context.Context) protocol.RegisterState {
+	ctx, cancel := context.WithTimeout(ctx, remoteCopyTimeout)
+	defer cancel()
+	remote, err := r.OpenRemoteCopy(ctx, r.Lifetime)
+	if err != nil {
+		return protocol.RegisterState{}
+	}
+	read, _ := remote.awaitAnswers(ctx, func() uint64 { return 0 })
+	return decodeRemoteCopy(read.value)
+}

@@ -1,0 +1,145 @@
+package register
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+)
+
+// newSiteWithRemote returns a site whose directories know no log's position.
+func newSiteWithRemote(t *testing.T, seed uint64) *site {
+	s := newSite(t, seed, answerAsNewLeader, answerAsNewLeader)
+	s.remote = newSite(t, seed)
+	s.settleLayout()
+	s.remote.settleLayout()
+	return s
+}
+
+// copyLogs returns a function that restarts the named nodes with their present logs.
+func (s *site) copyLogs(names ...string) (rollBack func()) {
+	oldDisks := map[string]*vfs.Memory{}
+	for _, name := range names {
+		oldDisks[name] = s.nodes[name].disk.CloneAfterPowerLoss(0, 0)
+	}
+	return func() {
+		for name, disk := range oldDisks {
+			s.nodes[name].stopDetector()
+			s.startNode(name, disk)
+			s.nodes[name].StartRevision = s.layout.Load().Revision
+		}
+	}
+}
+
+func (s *site) setSilent(isSilent bool, names ...string) {
+	for _, name := range names {
+		s.nodes[name].isSilent.Store(isSilent)
+	}
+}
+
+// requireNoOtherValue expects register 0 to keep the value "first", or to be refused.
+func (s *site) requireNoOtherValue(t require.TestingT) {
+	if value, err := s.readChecked(0, 0); err == nil {
+		require.Equal(t, "first", value)
+	}
+}
+
+func TestTwoOldLogsHideNoValueThoughNoDirectoryHasTheirPositions(t *testing.T) {
+	for _, settlesLayout := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSiteWithRemote(t, 0)
+			rollBack := s.copyLogs("0", "1")
+			s.setSilent(true, "2")
+			s.requireValues(t, 3, "first", "first")
+			s.setSilent(false, "2")
+			if rollBack(); settlesLayout {
+				s.settleLayout()
+			}
+			s.requireValues(t, 3, "second", "first")
+			s.remote.setSilent(true, s.remote.listNames()...) // the holders have the values again
+			s.requireValues(t, 3, "third", "first")
+		})
+	}
+}
+
+func TestThreeOldLogsHideNoValueThoughNoDirectoryHasTheirPositions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiteWithRemote(t, 0)
+		rollBack := s.copyLogs(s.listNames()...)
+		s.requireValues(t, 1, "first", "first")
+		rollBack()
+		s.settleLayout()
+		knownbug.ExpectFailure(t, "two-old-register-logs-reuse-path", s.requireNoOtherValue)
+	})
+}
+
+// Concurrent proposers increment a counter. Each round, one holder may miss their changes, and two lose them.
+func TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs(t *testing.T) {
+	for seed := range uint64(30) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSiteWithRemote(t, seed)
+			var returned sync.Map
+			increment := func() {
+				next, err := s.openRegister(0).UpdateValue(t.Context(), func(current []byte, _ bool) ([]byte, error) {
+					count, _ := strconv.Atoi(string(current))
+					return strconv.AppendInt(nil, int64(count+1), 10), nil
+				})
+				if assert.NoError(t, err, "seed %d", seed) {
+					_, isRepeated := returned.LoadOrStore(string(next), true)
+					assert.False(t, isRepeated, "seed %d returned %s twice", seed, next)
+				}
+			}
+			for range 6 {
+				names, intact := s.listNames(), s.drawNumber(holderCount)
+				rollBack, silent := s.copyLogs(names[(intact+1)%holderCount], names[(intact+2)%holderCount]), names[s.drawNumber(holderCount)]
+				s.setSilent(true, silent)
+				var proposers sync.WaitGroup
+				proposers.Go(increment)
+				proposers.Go(increment)
+				proposers.Wait()
+				s.setSilent(false, silent)
+				rollBack()
+				s.settleLayout()
+			}
+		})
+	}
+}
+
+func TestRemoteCopyIsUnusedWithoutAFaultWithinMaxAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0)
+		s.settleLayout()
+		for index := range 2 {
+			r := s.openRegister(index)
+			r.OpenRemoteCopy = func(context.Context, time.Duration) (*Register, error) {
+				assert.Fail(t, "the remote copy was opened", "register %d", index)
+				return nil, ErrNoLayout
+			}
+			_, err := setOnce(t.Context(), r, "first")
+			require.NoError(t, err)
+			s.cutPower(s.listNames()...)
+			time.Sleep(r.MaxAge)
+		}
+	})
+}
+
+func TestSilentRemoteSiteRefusesNoChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiteWithRemote(t, 0)
+		s.copyLogs("0")()
+		s.settleLayout()
+		s.remote.setSilent(true, s.remote.listNames()...)
+		s.setSilent(true, "2")
+		startedAt := time.Now()
+		s.requireValues(t, 1, "first", "first")
+		require.InDelta(t, 2*remoteCopyTimeout, time.Since(startedAt), float64(remoteCopyTimeout))
+	})
+}
