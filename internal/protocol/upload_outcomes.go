@@ -23,7 +23,7 @@ var (
 	ReplicateLoser = NewNodeMethod[LosingObject, Empty]("ReplicateLoser", AllowNodes)
 )
 
-// LosingObject is an object whose idempotency record has chosen another.
+// LosingObject is an object whose idempotency record has chosen another, or the chain of chunks of a completed upload.
 type LosingObject struct {
 	// ID is unsigned.
 	ID string `cbor:"ID"`

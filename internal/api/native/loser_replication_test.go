@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -59,4 +61,22 @@ func TestOtherSiteDiscardsTheObjectOfARefusedRepeat(t *testing.T) {
 	f.setDirectoryFailing(true)
 	f.repeatUntilDiscarded("34", http.StatusUnprocessableEntity)
 	require.False(t, f.isAppendDeleted(0))
+}
+
+func TestOtherSiteDiscardsTheChunksOfACompletionWithoutADirectory(t *testing.T) {
+	f := newReplicatingFixture(t)
+	f.confirmClock()
+	var chunks []cluster.NeedleKey
+	// A stall of the test's process can time out one replication.
+	waittest.WaitUntil(t, "site B has discarded a chunk", func() (hasDiscard bool) {
+		f.setDirectoryFailing(false)
+		location := f.createTusUpload(signedurl.UploadsPath)
+		f.startPatch(location, 0, "1").readResponse().requireOffset(t, 1)
+		chunks = append(chunks, cluster.NeedleKey{Volume: f.fakeWriter.volume, Sequence: cluster.Sequence(f.fakeWriter.appendCount.Load() - 1)})
+		f.setDirectoryFailing(true)
+		require.Equal(t, http.StatusNoContent, f.startPatch(location, 1, "2").readResponse().status)
+		f.directories[1].withLock(func() { hasDiscard = len(f.directories[1].deleteBatches) > 0 })
+		return hasDiscard
+	})
+	f.directories[1].withLock(func() { require.Subset(t, chunks, f.directories[1].deleteBatches[0]) })
 }

@@ -23,14 +23,32 @@ func (s *UploadReconciler) replicateLoser(ctx context.Context, object *proposedO
 	if object.holders == nil && time.Duration(chosen.ProposedUnix-object.storedUnix)*time.Second < getProofLifetime(object.idempotency.Lifetime) {
 		loser.Discards = object.needles
 	}
-	if loser.Winner == nil && loser.Discards == nil || s.service.GetClusterVersion() < cluster.Version5 || s.service.Link.CheckLink() != nil {
+	if loser.Winner != nil || loser.Discards != nil {
+		s.service.sendLoser(ctx, loser)
+	}
+}
+
+// DiscardChunks deletes the chunks of a completed upload, which would otherwise keep its object's erasure pending until
+// they expire. If the directories do not commit that, gateways of the other site do, in case this site is lost.
+func (s *Service) DiscardChunks(ctx context.Context, chunks []objectid.ID) {
+	var needles []cluster.NeedleKey
+	for _, chunk := range chunks {
+		needles = append(needles, chunk.Needle)
+	}
+	if len(needles) > 0 && !s.Deletion.DiscardNeedlesDurably(ctx, needles...) {
+		s.sendLoser(ctx, protocol.LosingObject{ID: chunks[0].FormatUnsigned(), Discards: needles})
+	}
+}
+
+func (s *Service) sendLoser(ctx context.Context, loser protocol.LosingObject) {
+	if s.GetClusterVersion() < cluster.Version5 || s.Link.CheckLink() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, peer := range s.service.Link.ListPeerGateways() {
-		calls.Go(func() { _, _ = rpc.Call(ctx, s.service.Client, peer, protocol.ReplicateLoser, loser) }) // this process keeps trying too
+	for _, peer := range s.Link.ListPeerGateways() {
+		calls.Go(func() { _, _ = rpc.Call(ctx, s.Client, peer, protocol.ReplicateLoser, loser) }) // this process keeps trying too
 	}
 	calls.Wait()
 }

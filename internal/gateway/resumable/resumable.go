@@ -328,13 +328,7 @@ func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk 
 			return err
 		}
 	}
-	var needles []cluster.NeedleKey
-	for _, chunk := range chunks {
-		needles = append(needles, chunk.Needle)
-	}
-	if len(needles) > 0 { // after a crash, the chunks would keep the object's erasure pending until they expire
-		u.objects.Deletion.DiscardNeedlesDurably(ctx, needles...)
-	}
+	u.objects.DiscardChunks(ctx, chunks)
 	return nil
 }
 
