@@ -234,10 +234,12 @@ func TestLosingProposalStaysIfItsHoldersForgetARepeat(t *testing.T) {
 	for _, isIdempotencyRecordLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("slot lost ", isIdempotencyRecordLost), func(t *testing.T) {
 			f := newIdempotencyFixture(t)
+			advanceClock := f.stopMonotonicClock()
 			var firstAccept atomic.Pointer[protocol.RegisterRequest]
 			fillIdempotencyRecord := sync.OnceFunc(func() {
 				if isIdempotencyRecordLost {
 					f.resetRegisters() // another gateway may have confirmed and returned the ID
+					advanceClock(register.RestartSilence)
 				}
 				prepare := *firstAccept.Load()
 				prepare.Value, prepare.LogID = nil, 0

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -166,10 +167,21 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *i
 	if err != nil || chosen.ObjectID == own.ObjectID {
 		return chosen, err
 	}
+	if p.isPromptlyOverruled(object) {
+		object.holders = nil
+	}
 	if isRevoked, err := p.service.revokeExpiredObject(ctx, p.register, chosen); !isRevoked {
 		return chosen, err
 	}
 	return p.chooseObject(ctx, stored, own, object)
+}
+
+// isPromptlyOverruled must follow the choice of another object. It reports whether that came too soon after the proposal
+// of object for a holder to have forgotten its vote. Holders keep register.RestartSilence from cluster version 5.
+func (p *Proposal) isPromptlyOverruled(object *proposedObject) bool {
+	const maxDuration = register.RestartSilence * 9 / 10 // the clocks' rates may differ
+	return object.holders != nil && object.holders.Epoch == p.register.Holders.Epoch &&
+		p.service.Clock.Now().Sub(object.proposedAt) < maxDuration && p.service.GetClusterVersion() >= cluster.Version5
 }
 
 // chooseObject fills an empty idempotency record with own. It makes an earlier object irrevocable if the upload may return its ID.
@@ -195,6 +207,9 @@ func (p *Proposal) chooseObject(ctx context.Context, stored objectid.ID, own *id
 			_, clockErr := s.ExpiryClock.GetTime()
 			own.IsTimeUnconfirmed = clockErr != nil
 			*record = *own
+			if object.holders == nil {
+				object.proposedAt = s.Clock.Now()
+			}
 			if object.holders == nil || holders.Epoch < object.holders.Epoch {
 				object.holders = &holders
 			}

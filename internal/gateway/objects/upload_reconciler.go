@@ -42,8 +42,10 @@ type proposedObject struct {
 	storedAt   time.Time
 	// storedUnix is the wall time of storedAt.
 	storedUnix int64
-	// holders are those of the first proposal, or nil if no holder has been sent the ID.
+	// holders are those of the first proposal, or nil if the record has certainly never chosen the ID.
 	holders *protocol.RegisterHolders
+	// proposedAt precedes the first proposal, if there was one.
+	proposedAt clock.Instant
 	// unlinkedWinner is the record's object of the same content, until the directories have linked the two.
 	unlinkedWinner *cluster.NeedleKey
 	// isAdopted is set if a gateway of the other site has stored it.

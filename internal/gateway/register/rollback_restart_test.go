@@ -52,3 +52,15 @@ func TestOldLogIsDetectedAfterRestartsDuringACut(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedHolderGivesNoVoteWithinRestartSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0, newTestDirectory(0))
+		s.settleLayout()
+		s.cutPower("0")
+		r := s.openRegister(0)
+		state, err := s.nodes["0"].table.Load().ServeRequest(t.Context(), protocol.RegisterRequest{Key: r.Key, Epoch: r.Holders.Epoch})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, state.Uptime, RestartSilence)
+	})
+}
