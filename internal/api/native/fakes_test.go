@@ -289,8 +289,6 @@ type fakeWriter struct {
 	appendCount, failingAppend atomic.Int64
 	// clipQueueDelay is a time.Duration.
 	clipQueueDelay atomic.Int64
-	// hasImageVolumes is set by OpenImageVolumes.
-	hasImageVolumes atomic.Bool
 }
 
 func (*fakeWriter) CountFailedVolumes() uint64 { return 0 }
@@ -304,8 +302,6 @@ func (w *fakeWriter) GetQueueDelay(contentLength int) time.Duration {
 	}
 	return 0
 }
-
-func (w *fakeWriter) OpenImageVolumes() { w.hasImageVolumes.Store(true) }
 
 func (*fakeWriter) Run(context.Context) {}
 

@@ -25,7 +25,6 @@ func TestTusUploadOfTwoRequestsCompletesWithoutADirectory(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)
 	f.startPatch(location, 0, "1").readResponse().requireOffset(t, 1)
-	require.True(t, f.fakeWriter.hasImageVolumes.Load(), "the marker needs an open volume")
 	f.setDirectoryFailing(true)
 	completed := f.startPatch(location, 1, "2").readResponse()
 	require.Equal(t, http.StatusNoContent, completed.status)

@@ -53,7 +53,6 @@ func (o *uploadOutcome) DeferOutcome() *ledger.Entry {
 // StoreChunk is StoreObject for a chunk of the resumable upload owner.
 func (u *Upload) StoreChunk(idempotency IdempotencyRecord, owner uint64, content Content) (objectid.ID, error) {
 	u.origin = newUploadOrigin(idempotency, owner)
-	u.service.Writer.OpenImageVolumes() // for the marker of a completion without a directory
 	return u.StoreObject(content)
 }
 

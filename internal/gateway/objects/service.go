@@ -36,7 +36,6 @@ const (
 type NeedleWriter interface {
 	Append(ctx context.Context, builder *needle.RecordBuilder) (writer.Receipt, error)
 	GetQueueDelay(contentLength int) time.Duration
-	OpenImageVolumes()
 }
 
 // Options are the service's settings and dependencies.

@@ -8,9 +8,10 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
-func TestOnlyAManifestNeedsTheDirectory(t *testing.T) {
+func TestManifestIsAppendedToAnOpenVolumeWithoutADirectory(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
 		f.runLocked(func() { f.directoryErr = errcode.Errorf(errcode.Unavailable, "injected outage") })
@@ -19,6 +20,6 @@ func TestOnlyAManifestNeedsTheDirectory(t *testing.T) {
 		defer builder.Release()
 		builder.Header.Kind = needle.KindManifest
 		_, err := f.Append(t.Context(), builder)
-		require.Equal(t, errcode.Unavailable, errcode.GetCode(err), "error: %v", err)
+		knownbug.ExpectFailure(t, "large-upload-needs-directory", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

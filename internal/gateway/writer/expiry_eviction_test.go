@@ -29,6 +29,6 @@ func TestEvictedPoolFinishesItsAppends(t *testing.T) {
 		time.Sleep(time.Second)
 		var openVolumes dto.Metric
 		assert.NoError(t, f.metrics.openVolumes.Write(&openVolumes))
-		assert.EqualValues(t, 2*maxExpiringPools, openVolumes.GetGauge().GetValue())
+		assert.EqualValues(t, 2*maxExpiringPools+2, openVolumes.GetGauge().GetValue(), "two are for images")
 	})
 }

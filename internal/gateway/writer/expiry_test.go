@@ -1,14 +1,17 @@
 package writer
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestNoObjectOutlivesItsVolumeAndPoolsAreBounded(t *testing.T) {
@@ -34,12 +37,15 @@ func TestObjectsThatExpireTogetherShareVolumes(t *testing.T) {
 			_, err := f.Append(t.Context(), builder)
 			require.NoError(t, err)
 			f.runLocked(func() {
-				require.GreaterOrEqual(t, f.requests[len(f.requests)-1].ExpiresUnix, builder.Header.ExpiresUnix)
+				latest := slices.MaxFunc(f.requests, func(a, b protocol.AllocateVolumeRequest) int { return cmp.Compare(a.ExpiresUnix, b.ExpiresUnix) })
+				require.GreaterOrEqual(t, latest.ExpiresUnix, builder.Header.ExpiresUnix)
 			})
 			builder.Release()
 			time.Sleep(10 * time.Minute)
 		}
-		f.runLocked(func() { require.LessOrEqual(t, len(f.requests), 8, "a primary and a spare for each 9.1 hours") })
+		f.runLocked(func() {
+			require.LessOrEqual(t, len(f.requests), 8+2, "a primary and a spare for each 9.1 hours, and for images")
+		})
 	})
 }
 
@@ -51,8 +57,8 @@ func TestExpiredVolumesAreClosedBeforeTheDefaultRemovalDelayEnds(t *testing.T) {
 		_, err := f.Append(t.Context(), builder)
 		require.NoError(t, err)
 		time.Sleep(time.Until(time.Unix(int64(f.expiring.pools[0].expiresUnix), 0)) - time.Second)
-		f.assertVolumeCounts(2, 0)
+		f.assertVolumeCounts(4, 0) // two are for images
 		time.Sleep(3 * time.Second)
-		f.assertVolumeCounts(2, 2)
+		f.assertVolumeCounts(4, 2)
 	})
 }

@@ -132,12 +132,6 @@ func (w *Writer) getPool(contentLength int) *volumePool {
 	return w.images
 }
 
-// OpenImageVolumes opens volumes for images without a TTL in the background, and restarts their idle timeout.
-func (w *Writer) OpenImageVolumes() {
-	w.images.markUsed(time.Now())
-	w.images.needsMaintenance.Notify()
-}
-
 // CountFailedVolumes returns how many volumes a failed or stalled store has ended.
 func (w *Writer) CountFailedVolumes() uint64 { return w.failedVolumeCount.Load() }
 
@@ -184,6 +178,10 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	if err != nil {
 		u.discardAttempts()
 		return Receipt{}, err
+	}
+	if target != w.images { // without a directory, a tus completion of any class appends its marker there
+		w.images.markUsed(time.Now())
+		w.images.needsMaintenance.Notify()
 	}
 	return receipt, nil
 }

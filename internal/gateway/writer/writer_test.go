@@ -167,7 +167,7 @@ func TestAppendWaitsWhileTheVolumesBacklogDrains(t *testing.T) {
 		for range 9 {
 			<-finished
 		}
-		f.assertVolumeCounts(2, 0)
+		f.assertVolumeCounts(4, 0) // two are for images
 	})
 }
 

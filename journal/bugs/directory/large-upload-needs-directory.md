@@ -24,8 +24,6 @@ Every running process has the same bytes in both. Only a record outside those fi
 | The directory distrusts minimum lengths only after its own outage. | A gateway cannot tell that outage from a partition, of which the directory knows nothing. |
 | It never trusts a provisional length. | Each power loss then needs `admin compact --all --force`, which decides between A and B blindly. |
 
-**Tests.** `TestOnlyAManifestNeedsTheDirectory` asserts the refusal of a manifest.
+**Tests.** `TestManifestIsAppendedToAnOpenVolumeWithoutADirectory` is expected to fail. `TestManifestIsCommittedBeforeItsAcknowledgement` covers the commit.
 
 **Cost.** Such uploads fail once either directory has lacked a majority for 30 s.
-
-What remains gives only a retryable error. It is a [documented limit](../../../docs/use/guarantees.md#limits-of-availability), and `TestOnlyAManifestNeedsTheDirectory` now asserts that behaviour.
