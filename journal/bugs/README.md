@@ -17,7 +17,7 @@ Models found, fixed and checked all of these.
 ## Narrowed
 
 - [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
-- [A signed path or key takes a second object after two holders return with old logs](access/two-old-register-logs-reuse-path.md)
+- [A signed path or key takes a second object after holders return with old logs](access/two-old-register-logs-reuse-path.md)
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
@@ -32,18 +32,15 @@ Models found, fixed and checked all of these.
 - [A rebuilt survivor takes its state from the replaced site](operations/rebuilt-survivor-imports-replaced-site.md)
 - [Live objects answered 404 after both directories had lost their key](restore/bootstrap-denies-ids-of-stopped-holders.md)
 - [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
-- [A tus completion needs the directories if its gateway has no open volume for small objects without a TTL](uploads/tus-marker-needs-default-volume.md)
+- [The object of an upload that got 409 or 422 stays live](uploads/refused-upload-keeps-object.md)
 - [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
 - [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
 - [The proxies reset a download that paused for six minutes near its end](balancers/balancers-truncate-pause-near-end.md)
 - [The audit passed although the last acknowledged needle of the only surviving write replica was corrupt](store/corrupt-last-needle-raises-no-alarm.md)
 - [HAProxy closed the connections of refused uploads without a response](balancers/haproxy-drops-early-refusal.md)
-- [With one holder down, an overtaken repeat left a live duplicate](uploads/overlapping-repeat-keeps-duplicate.md)
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
-- [A register was taken for unused after its holders had lost their logs](uploads/registers-lost-with-their-holders.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
-- [A live duplicate outlasted its object's delete](uploads/tus-retry-leaves-live-duplicate.md)
 
 ## Only in unsupported configurations
 
@@ -289,6 +286,11 @@ Models found, fixed and checked all of these.
 - [A substitute's live tus uploads got 404 from the survivor and from the replaced site](uploads/survivor-asks-replaced-registers.md)
 - [A tus upload of several requests completed only while both directories had a majority](uploads/tus-completion-needs-directories.md)
 - [A gateway that stopped after a tus completion without a directory lost the links to its chunks](uploads/tus-links-lost-with-gateway.md)
+- [The chunks of a completed tus upload stayed live after the loss of its gateway's site](uploads/lost-site-keeps-tus-chunks.md)
+- [A live duplicate outlasted its object's delete](uploads/tus-retry-leaves-live-duplicate.md)
+- [A register was taken for unused after its holders had lost their logs](uploads/registers-lost-with-their-holders.md)
+- [With one holder down, an overtaken repeat left a live duplicate](uploads/overlapping-repeat-keeps-duplicate.md)
+- [A tus completion needed the directories if its gateway had no open volume for small objects without a TTL](uploads/tus-marker-needs-default-volume.md)
 - [A keyed or signed upload's duplicate outlasted the delete of an unreported winner](uploads/unreported-winner-keeps-duplicate.md)
 - [A small tenant's usage is wrong by several percent, without a warning](directory/small-tenant-usage-is-wrong.md)
 - [One damaged header could hide the intact needles of a file without a superblock](store/damaged-header-decides-salt.md)
