@@ -31,3 +31,15 @@ func TestRestoredDirectoryAwaitsTheFenceOfEveryEarlierGeneration(t *testing.T) {
 		require.Contains(t, fmt.Sprint(site.getStatus().Warnings), "generation 1")
 	})
 }
+
+func TestFencedGenerationHidesNoUnfencedOneFromARestoredDirectory(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		client := rpc.NewDirectoryClient(site.network.NewClient(cluster.SiteB, cluster.DirectoryRole), site.site, site.addresses)
+		records := metadata.Deployments{{Site: cluster.SiteB, IsFenced: true}, {Site: cluster.SiteB, Generation: 1}, {Site: cluster.SiteB, Generation: 2, IsActive: true}}
+		report := protocol.DeploymentReport{Deployments: records.MergeRecords(metadata.Deployment{Site: cluster.SiteA})}
+		response, err := rpc.CallDirectory(t.Context(), client, protocol.ExchangeDeployments, report)
+		require.NoError(t, err)
+		require.Equal(t, records, response.Deployments)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -44,8 +45,8 @@ func (c *Coordinator) mergeReport(ctx context.Context, report protocol.Deploymen
 			return err
 		}
 		return c.commitRecords(ctx, report.Deployments...)
-	case sender.IsFenced: // a replaced site speaks only for itself, so it cannot replace the survivor in turn
-		return c.commitRecords(ctx, sender, report.Deployments.GetCurrent(peerSite))
+	case sender.IsFenced: // a replaced site speaks only for its site's generations, so it cannot replace the survivor in turn
+		return c.commitRecords(ctx, slices.DeleteFunc(slices.Clone(report.Deployments), func(record metadata.Deployment) bool { return record.Site != peerSite })...)
 	}
 	return nil
 }
