@@ -20,7 +20,9 @@ const (
 // standby, so that a client prefers the nodes of the running sites.
 func (s *server) serveDirectoryContact(r *http.Request) (any, error) {
 	if s.client.GetCredentials().IsStandby() {
-		return nil, errcode.Errorf(errcode.Unavailable, "node %s belongs to a standby", s.NodeName)
+		if _, err := s.serveGenerations(r); err != nil { // the directory learns of the switch first
+			return nil, errcode.Errorf(errcode.Unavailable, "%v", err)
+		}
 	}
 	member, err := rpc.CallDirectory(r.Context(), s.Directory, protocol.GetMemberStatus, protocol.Empty{})
 	if err == nil && member.Leader == "" {
