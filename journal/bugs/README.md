@@ -51,6 +51,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [After a restore, a running fenced site made deletes skip the fence of another replaced generation](restore/fenced-site-hides-unfenced-generation.md)
 - [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [`accept-loss` in a substitute did not end while the survivor's holders were down](operations/accept-loss-waits-for-other-jobs.md)
