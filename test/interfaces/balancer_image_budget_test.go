@@ -9,32 +9,72 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
-// A gateway refuses a read after it has waited a second for the CPU, which is after the balancer's timeout for an image.
-func TestNginxLimitsTheRetriesOfImagesInAnOverload(t *testing.T) {
-	const readerCount, readsPerReader, burst = 100, 6, 100
-	findProgram(t, "nginx")
-	harness.RunInNetworkNamespace(t, func(network harness.Network) {
-		f := startFakeSites(t, network, "nginx", func(_ *fakeSites, response http.ResponseWriter, _ *http.Request) {
-			time.Sleep(time.Second)
-			response.Header().Set("Haystore-Overloaded", "1")
-			response.WriteHeader(http.StatusServiceUnavailable)
-		}, "rate=500r/s", "rate=1r/m")
-		var retryCount atomic.Int32
-		var readers sync.WaitGroup
-		for range readerCount {
-			readers.Go(func() {
-				for range readsPerReader {
-					if _, _, content := f.sendRequest(http.MethodGet, imagePath, nil); content == "other" {
-						retryCount.Add(1)
-					}
+const imageReaderCount, nginxRetryBurst = 100, 100
+
+// countRetriedImages returns how many reads the other site has served.
+func (f *fakeSites) countRetriedImages(readsPerReader int) int {
+	var retryCount atomic.Int32
+	var readers sync.WaitGroup
+	for range imageReaderCount {
+		readers.Go(func() {
+			for range readsPerReader {
+				if _, _, content := f.sendRequest(http.MethodGet, imagePath, nil); content == "other" {
+					retryCount.Add(1)
 				}
+			}
+		})
+	}
+	readers.Wait()
+	return int(retryCount.Load())
+}
+
+// refuseImageLate is a gateway that refuses a read after it has waited a second for the CPU, which is after the balancer's timeout for an image.
+func refuseImageLate(_ *fakeSites, response http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == imagePath {
+		time.Sleep(time.Second)
+		response.Header().Set("Haystore-Overloaded", "1")
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+func TestBalancersLimitTheRetriesOfImagesInAnOverload(t *testing.T) {
+	findProgram(t, "nginx")
+	findProgram(t, "haproxy")
+	// Each budget ends after its first reads. The longer timeouts keep a stall of the test from looking like a silent site.
+	replacements := map[string][]string{
+		"nginx":   {"rate=500r/s", "rate=1r/m", "read_timeout 300ms", "read_timeout 5s", "_timeout 50ms", "_timeout 1s"},
+		"haproxy": {"div(5),add(100)", "mul(0),add(10)", "rate(2s)", "rate(1h)", "rate(200ms)", "rate(5s)", "connect 50ms", "connect 1s", "fall 2", "fall 1000"},
+	}
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		for program := range harness.BalancerFiles {
+			t.Run(program+"/overload", func(t *testing.T) {
+				f := startFakeSites(t, network, program, refuseImageLate, replacements[program]...)
+				require.Less(t, f.countRetriedImages(6), 2*nginxRetryBurst)
+			})
+			t.Run(program+"/dark site", func(t *testing.T) {
+				f := startFakeSites(t, network, program, refuseImageLate, replacements[program]...)
+				f.dropReplies(cluster.SiteA)
+				require.Equal(t, 2*imageReaderCount, f.countRetriedImages(2))
 			})
 		}
-		readers.Wait()
-		knownbug.ExpectFailure(t, "balancer-retry-budget-misses-images", func(t require.TestingT) { require.Less(t, int(retryCount.Load()), 2*burst) })
+	})
+}
+
+func TestNginxLimitsTheRetriesOfImagesWhileHealthChecksAreSlow(t *testing.T) {
+	findProgram(t, "nginx")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		f := startFakeSites(t, network, "nginx", func(f *fakeSites, response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/slow-readyz" {
+				time.Sleep(time.Second)
+			}
+			refuseImageLate(f, response, request)
+		}, "rate=500r/s", "rate=1r/m", "haystore_checks/readyz", "haystore_checks/slow-readyz")
+		retryCount := f.countRetriedImages(6)
+		knownbug.ExpectFailure(t, "balancer-retry-budget-misses-images", func(t require.TestingT) { require.Less(t, retryCount, 2*nginxRetryBurst) })
 	})
 }

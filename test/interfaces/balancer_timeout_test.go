@@ -73,17 +73,30 @@ func TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady(t *testing.T) {
 	})
 }
 
-func TestHAProxyRefusesUploadsBeforeItsChecksFail(t *testing.T) {
+// startHAProxyBeforeDeadGateways disables the checks, so that the gateways stay in the pool for writes.
+func startHAProxyBeforeDeadGateways(t *testing.T, replacements ...string) *fakeSites {
 	findProgram(t, "haproxy")
 	closedURL := fmt.Sprint("http://127.0.0.1:", harness.ReservePorts(t))
 	var gateways []clusterfile.Process
 	for index := range 6 {
 		gateways = append(gateways, clusterfile.Process{Name: fmt.Sprintf("%s-node-%d", cluster.Site(index/3), index%3), URL: closedURL})
 	}
-	// Without checks, the dead gateways stay in the pool for writes.
-	f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", "check fall 4", "no-check fall 4", " track nearest_site_writes/", " # ")}
-	statusLine := f.sendRawUpload(5)
-	require.Contains(t, statusLine, " 503 ")
+	replacements = append(replacements, "check fall 4", "no-check fall 4", " track nearest_site_writes/", " # ")
+	f := &fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", replacements...)}
+	require.Contains(t, f.sendRawUpload(5), " 503 ")
+	return f
+}
+
+func TestHAProxyRefusesUploadsBeforeItsChecksFail(t *testing.T) {
+	f := startHAProxyBeforeDeadGateways(t)
+	for range 100 {
+		require.Contains(t, f.sendRawUpload(4<<20), " 503 ")
+	}
+}
+
+func TestHAProxyRefusesTheFirstUploadToADeadSite(t *testing.T) {
+	// HAProxy forgets each failure at once, so every upload is the first.
+	f, statusLine := startHAProxyBeforeDeadGateways(t, "unreachable_unix) lt 10", "unreachable_unix) lt 0"), " 503 "
 	for attempt := 0; attempt < 1000 && statusLine != ""; attempt++ {
 		statusLine = f.sendRawUpload(4 << 20)
 		require.Regexp(t, `^$| 503 `, statusLine)
@@ -102,4 +115,22 @@ func (f *fakeSites) sendRawUpload(size int) (statusLine string) {
 	statusLine, err = bufio.NewReader(conn).ReadString('\n')
 	require.NotErrorIs(f.t, err, os.ErrDeadlineExceeded)
 	return statusLine
+}
+
+func TestNginxDoesNotWaitForTheAddressOfAnUnlistedHolder(t *testing.T) {
+	findProgram(t, "nginx")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		t.Run("nginx", func(t *testing.T) {
+			silentResolver, err := net.ListenPacket("udp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer silentResolver.Close()
+			// These directives are in the http block.
+			directives := fmt.Sprintf("resolver %s; resolver_timeout 1h; limit_req_zone ", silentResolver.LocalAddr())
+			f := startFakeSites(t, network, "nginx", func(_ *fakeSites, response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set("Haystore-Gateway", "unlisted")
+			}, "limit_req_zone ", directives)
+			status, _, _ := f.sendRequest(http.MethodGet, imagePath, nil)
+			require.Equal(t, http.StatusOK, status)
+		})
+	})
 }

@@ -30,8 +30,9 @@ func TestCDNPassesRangesAndConditionsOfPrivateReads(t *testing.T) {
 	id := c.UploadObject(gatewayURL, 500).ID
 	signedPath, err := store.CreateReadURL(t.Context(), client.ID(id), time.Hour)
 	require.NoError(t, err)
-	for expected, field := range map[int][2]string{
-		http.StatusPartialContent: {"Range", "bytes=0-1"}, http.StatusNotModified: {"If-None-Match", "*"}, http.StatusPreconditionFailed: {"If-Match", `"other"`},
+	for field, expected := range map[[2]string]int{
+		{"Range", "bytes=0-1"}: http.StatusPartialContent, {"If-None-Match", "*"}: http.StatusNotModified, {"If-Match", `"other"`}: http.StatusPreconditionFailed,
+		{"If-Modified-Since", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)}: http.StatusNotModified,
 	} {
 		for _, path := range []string{signedPath, "/v1/objects/" + id} {
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+path, nil)

@@ -45,6 +45,22 @@ func TestCDNAnswersUnusualRequests(t *testing.T) {
 			require.Equal(t, expected, response.StatusCode, header)
 		}
 	})
+	t.Run("requests that a gateway accepts", func(t *testing.T) {
+		url, path := startCDNBeforeGateway(t, c), "/v1/objects/"+c.UploadObject(c.Sites[0].Nodes[0].URL, 500).ID
+		assert.Contains(t, sendHalfClosedRequest(t, url, "GET "+path+" HTTP/1.1\r\nHost: cdn\r\n\r\n"), " 200 ")
+		for expected, header := range map[int]http.Header{
+			http.StatusOK:          {"Cookie": {strings.Repeat("a", 12<<10)}},
+			http.StatusNotModified: {"If-Modified-Since": {time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)}},
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+path, nil)
+			require.NoError(t, err)
+			request.Header = header
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			assert.Equal(t, expected, response.StatusCode)
+		}
+	})
 	t.Run("errors and HEAD of a cached object", func(t *testing.T) {
 		f := startCDN(t, c, 0, func(*cdnFixture) {})
 		cacheControl := f.assertStatus(f.url+f.path, http.StatusOK).Get("Cache-Control")
