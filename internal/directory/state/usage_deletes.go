@@ -86,9 +86,7 @@ func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample
 			sample.CheckedCount, sample.RepeatCount = sample.CheckedCount+1, sample.RepeatCount+1
 		}
 	}
-	for key, usage := range unchecked {
-		unchecked[key] = DeleteSample{CheckedCount: sample.CheckedCount, RepeatCount: sample.RepeatCount, Unchecked: usage}.estimateUncertainty()
-	}
+	// The checked deletes may be another tenant's, so they say nothing certain about these.
 	t.addTenantUncertainty(unchecked.ListCounters())
 	return selected
 }

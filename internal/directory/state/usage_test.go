@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // newUsageReport settles the first needles of a volume, which are objects of 10 bytes, in one range each.
@@ -76,6 +78,39 @@ func TestRepeatedDeleteOfManyVolumesCountsOnce(t *testing.T) {
 	machine.Now = machine.Now.Add(time.Second)
 	machine.MustApply(newObjectDeletes(deleted...))
 	require.Greater(t, requireObjectCount(t, machine, 1000).Uncertainty.ObjectCount, int64(500), "most were unchecked")
+}
+
+// deleteAgainAfterOtherDeletes returns a directory with 1,000 live objects of 2,000, after a repeat that was not checked.
+func deleteAgainAfterOtherDeletes(t *testing.T) *statetest.Machine {
+	machine, _ := statetest.NewPair(t)
+	var deleted []objectid.ID
+	for range 1000 {
+		report, ids := newUsageReport(machine.MustApply(state.CreateVolume{}).Volume, 2)
+		machine.MustApply(report)
+		deleted = append(deleted, ids[0])
+	}
+	for batch := range slices.Chunk(deleted, 250) {
+		machine.Now = machine.Now.Add(time.Second)
+		machine.MustApply(newObjectDeletes(batch...))
+	}
+	machine.MustApply(newObjectDeletes(deleted[:750]...))
+	return machine
+}
+
+func TestUncheckedDeletesMarkTheTenantsUsageAsAnEstimate(t *testing.T) {
+	var uncertainCount int64
+	require.NoError(t, deleteAgainAfterOtherDeletes(t).ScanUsageCounters(state.UncertaintyGeneration, func(_ metadata.UsageKey, usage metadata.Usage) {
+		uncertainCount += usage.ObjectCount
+	}))
+	require.GreaterOrEqual(t, uncertainCount, int64(700))
+}
+
+func TestRepeatedDeleteAfterOtherDeletesCountsOnce(t *testing.T) {
+	machine, objectCount := deleteAgainAfterOtherDeletes(t), int64(0)
+	status, err := machine.GetUsageStatus()
+	require.NoError(t, err)
+	require.NoError(t, machine.ScanUsageCounters(status.Generation, func(_ metadata.UsageKey, usage metadata.Usage) { objectCount += usage.ObjectCount }))
+	knownbug.ExpectFailure(t, "repeated-deletes-lower-usage", func(t require.TestingT) { require.EqualValues(t, 1000, objectCount) })
 }
 
 func TestRecountIsExactUnderConcurrentReportsAndDeletes(t *testing.T) {
