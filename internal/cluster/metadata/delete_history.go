@@ -47,5 +47,14 @@ func (b *SyncBatch) MarkHistoryGap(now time.Time) {
 	isNewCluster := !hasTombstones && len(b.SyncRecords.Volumes) == 0 && cmp.Or(b.Sender.Origin, b.Sender.Incarnation) == b.Sender.Incarnation
 	if hasTombstones && b.ClusterVersion < cluster.Version4 || b.Page != nil && !b.Sender.IsImported && !isNewCluster {
 		b.SyncRecords.HistoryStartUnixMilli = max(b.SyncRecords.HistoryStartUnixMilli, now.UnixMilli()+1)
+		b.FeedLossUnixMilli = nil
 	}
+}
+
+// GetFeedLossUnixMilli returns the time before which the sender's feed of deletes may lack one, or zero.
+func (b *SyncBatch) GetFeedLossUnixMilli() int64 {
+	if b.FeedLossUnixMilli == nil {
+		return b.SyncRecords.HistoryStartUnixMilli
+	}
+	return *b.FeedLossUnixMilli
 }

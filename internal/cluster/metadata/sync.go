@@ -119,4 +119,7 @@ type SyncBatch struct {
 	FollowsUnconfirmed bool `cbor:"FollowsUnconfirmed,omitempty" since:"5"`
 	// WallUnix is set by the receiver. It dates all but the tombstones, for which the command has the elapsed time.
 	WallUnix int64 `cbor:"WallUnix,omitempty" since:"5"`
+	// FeedLossUnixMilli is the latest loss in the sender's feed of deletes, which the receiver adopts so that each accepts
+	// the other's cursors. If it is nil, SyncRecords.HistoryStartUnixMilli counts as a loss, although a trim also moves it.
+	FeedLossUnixMilli *int64 `cbor:"FeedLossUnixMilli,omitempty" since:"5"`
 }

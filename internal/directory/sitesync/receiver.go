@@ -32,8 +32,15 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, sequencer *
 	if err == nil && (request.IsRepair || request.Page != nil && local.GetMeta().Origin != 0) {
 		request.SyncRecords, err = local.SelectNewSyncRecords(request.SyncRecords)
 	}
-	if err == nil && (isChanged || request.Page != nil || !request.SyncRecords.IsEmpty()) {
-		if err = commitBatch(ctx, local, sequencer, request); err == nil {
+	var summary state.HistorySummary
+	if err == nil {
+		err = local.View(func(view state.View) (err error) {
+			summary, err = view.GetHistorySummary()
+			return err
+		})
+	}
+	if err == nil && (isChanged || request.Page != nil || !request.SyncRecords.IsEmpty() || request.GetFeedLossUnixMilli() > summary.LossUnixMilli) {
+		if err = commitBatch(ctx, local, sequencer, request, summary); err == nil {
 			err = local.Group.AwaitAppliedQuorum(ctx)
 		}
 	}
@@ -44,15 +51,7 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, sequencer *
 	return protocol.PushSyncRecordsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.SyncRecords, nil
 }
 
-func commitBatch(ctx context.Context, local *replicated.State, sequencer *PushSequencer, request metadata.SyncBatch) error {
-	var summary state.HistorySummary
-	err := local.View(func(view state.View) (err error) {
-		summary, err = view.GetHistorySummary()
-		return err
-	})
-	if err != nil {
-		return err
-	}
+func commitBatch(ctx context.Context, local *replicated.State, sequencer *PushSequencer, request metadata.SyncBatch, summary state.HistorySummary) error {
 	return sequencer.CommitPush(ctx, request, summary.FeedHeads[request.Sender.Incarnation.GetSite()].Sequence, func(onQueued func()) error {
 		_, err := local.ProposeWithCallback(ctx, state.ImportSyncRecords(request), onQueued)
 		return err

@@ -88,12 +88,15 @@ func (s *Sender) runSession(ctx context.Context) error {
 	return group.Wait()
 }
 
-// pushSyncRecords sets request.Sender and request.ClusterVersion.
+// pushSyncRecords sets request.Sender, request.ClusterVersion and request.FeedLossUnixMilli.
 func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
 	// The mirror of Meta may be older than the view from which the sync records were read.
 	err := s.local.View(func(view state.View) error {
 		meta, err := view.GetMeta()
 		request.Sender, request.ClusterVersion = meta.GetIdentity(), meta.ClusterVersion
+		if err == nil {
+			request.FeedLossUnixMilli, err = view.ExportFeedLoss()
+		}
 		return err
 	})
 	if err != nil {

@@ -81,6 +81,10 @@ func (t *transaction) beginHistory() {
 
 // mergeHistory derives each key from its record, so that a repeated import changes nothing. It returns the new records.
 func (t *transaction) mergeHistory(syncRecords metadata.SyncRecords) (added []metadata.DeleteRecord) {
+	return t.mergeHistoryAndLoss(syncRecords, syncRecords.HistoryStartUnixMilli)
+}
+
+func (t *transaction) mergeHistoryAndLoss(syncRecords metadata.SyncRecords, lossUnixMilli int64) (added []metadata.DeleteRecord) {
 	previous, err := t.view.GetHistorySummary()
 	t.recordError(err)
 	summary := previous
@@ -103,10 +107,19 @@ func (t *transaction) mergeHistory(syncRecords metadata.SyncRecords) (added []me
 		}
 	}
 	summary.StartUnixMilli = max(summary.StartUnixMilli, syncRecords.HistoryStartUnixMilli)
-	if summary.LossUnixMilli = max(summary.LossUnixMilli, syncRecords.HistoryStartUnixMilli); summary != previous {
+	if summary.LossUnixMilli = max(summary.LossUnixMilli, lossUnixMilli); summary != previous {
 		t.setRecord(makeKey(prefixHistorySummary), summary)
 	}
 	return added
+}
+
+// ExportFeedLoss returns metadata.SyncBatch.FeedLossUnixMilli, which is nil before cluster version 5.
+func (v View) ExportFeedLoss() (*int64, error) {
+	if meta, err := v.GetMeta(); err != nil || meta.ClusterVersion < cluster.Version5 {
+		return nil, err
+	}
+	summary, err := v.GetHistorySummary()
+	return &summary.LossUnixMilli, err
 }
 
 // MakeHistoryKey returns a key that precedes the records from a metadata.DeleteRecord.LatestUnixMilli on.

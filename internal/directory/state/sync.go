@@ -86,7 +86,7 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	t.mergeSkippedStores(c.SyncRecords.SkippedStores)
 	t.mergeKnownDisks(c.SyncRecords.KnownDisks)
 	t.mergeCopyLinks(c.SyncRecords.CopyLinks)
-	t.mergeHistory(c.SyncRecords)
+	t.mergeHistoryAndLoss(c.SyncRecords, (*metadata.SyncBatch)(&c).GetFeedLossUnixMilli())
 	t.mergeTenancy(c.SyncRecords.Tenancy)
 	t.importUsage(c.SyncRecords.Usage)
 	if c.Page != nil {

@@ -109,6 +109,12 @@ func (m *Machine) AddStore(name string, process cluster.ProcessID, disk cluster.
 	m.MustApply(state.ReportShards{Process: process, Disk: disk, CompletesInventory: true})
 }
 
+func (m *Machine) mustExportFeedLoss() *int64 {
+	lossUnixMilli, err := m.ExportFeedLoss()
+	require.NoError(m.t, err)
+	return lossUnixMilli
+}
+
 // SendScanPage sends the next page of a full scan, and reports whether the receiver has imported everything.
 func (m *Machine) SendScanPage(receiver *Machine, maxBytes int) bool {
 	meta := receiver.MustGetMeta()
@@ -116,7 +122,7 @@ func (m *Machine) SendScanPage(receiver *Machine, maxBytes int) bool {
 	syncRecords, end, err := m.ReadScanPage(page.Start, maxBytes)
 	require.NoError(m.t, err)
 	page.End = end
-	receiver.MustApply(state.ImportSyncRecords{Sender: m.MustGetMeta().GetIdentity(), SyncRecords: syncRecords, Page: &page})
+	receiver.MustApply(state.ImportSyncRecords{Sender: m.MustGetMeta().GetIdentity(), SyncRecords: syncRecords, Page: &page, FeedLossUnixMilli: m.mustExportFeedLoss()})
 	return receiver.MustGetMeta().IsImported()
 }
 
@@ -133,7 +139,7 @@ func (m *Machine) SendOutbox(receiver *Machine) {
 	meta := m.MustGetMeta()
 	syncRecords, end, err := m.ReadOutbox(meta.OutboxStart, 1<<30)
 	require.NoError(m.t, err)
-	receiver.MustApply(state.ImportSyncRecords{Sender: meta.GetIdentity(), SyncRecords: syncRecords})
+	receiver.MustApply(state.ImportSyncRecords{Sender: meta.GetIdentity(), SyncRecords: syncRecords, FeedLossUnixMilli: m.mustExportFeedLoss()})
 	m.MustApply(state.TrimOutbox{Peer: receiver.MustGetMeta().Incarnation, End: end})
 }
 
