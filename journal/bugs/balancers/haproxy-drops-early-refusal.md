@@ -7,7 +7,7 @@ Status: narrowed
 **Cause.** The inner hop answers 503 and closes with the body unread. If the outer hop's next write fails before it has read that response, HAProxy 2.6.12 drops the client (termination state `SD`). The configuration of `4475eda`, with one hop, answered every such upload.
 
 **Fix.** The outer hop answers 503 itself while no gateway is ready. After all gateways of the nearest site die, their checks take some seconds to fail, and 97 of 226 uploads of 4 MB had their connection closed meanwhile.
-So once a write has reached no gateway, writes take a single hop for 10 s, which sends nothing before it has connected.
+So once a write has reached no gateway, writes take a single hop for 10 s, which sends nothing before it has connected. Then 1 of 383 such uploads lost its 503, against 94 of 378.
 
 **Still open.** The uploads that arrive before that first failure can still lose their 503. Nothing is stored, and a client can retry. `http_request_forward_body` sends no response after a write error, unless the whole request is buffered for a retry. These were tried:
 
