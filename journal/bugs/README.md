@@ -11,7 +11,6 @@ Models found, fixed and checked all of these.
 - [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
-- [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 
 ## Narrowed
@@ -19,6 +18,7 @@ Models found, fixed and checked all of these.
 - [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [A signed path or key takes a second object after holders return with old logs](access/two-old-register-logs-reuse-path.md)
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
+- [Repeated deletes lower a tenant's usage in a large site](access/repeated-deletes-lower-usage.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
@@ -38,6 +38,7 @@ Models found, fixed and checked all of these.
 - [The proxies reset a download that paused for six minutes near its end](balancers/balancers-truncate-pause-near-end.md)
 - [The audit passed although the last acknowledged needle of the only surviving write replica was corrupt](store/corrupt-last-needle-raises-no-alarm.md)
 - [HAProxy closed the connections of refused uploads without a response](balancers/haproxy-drops-early-refusal.md)
+- [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
@@ -53,6 +54,7 @@ Models found, fixed and checked all of these.
 
 - [After a restore, a running fenced site made deletes skip the fence of another replaced generation](restore/fenced-site-hides-unfenced-generation.md)
 - [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
+- [One site answered 410 to every new cursor of the other's feed](deletes/feed-refuses-cursors-of-other-site.md)
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [`accept-loss` in a substitute did not end while the survivor's holders were down](operations/accept-loss-waits-for-other-jobs.md)
 - [`accept-loss` gave up a needle that the other site could decode](directory/accept-loss-ignores-decodable-needle.md)
@@ -91,6 +93,7 @@ Models found, fixed and checked all of these.
 - [`tenant create` failed without site a's gateways, and its repetition was refused](access/tenant-create-fails-without-gateways-of-a.md)
 - [An attribute at the start of a token file's line is a token with all scopes](access/token-file-takes-attribute-as-token.md)
 - [Objects behind a slow upload count twice after a gateway's pause or a rebuild](access/unsettled-usage-counts-twice.md)
+- [The nginx cache refused a large cookie, and missed two kinds of 304](balancers/cdn-refuses-large-cookie.md)
 - [Behind a balancer, the Go client kept reading from the other site](balancers/client-keeps-holders-of-other-site.md)
 - [HAProxy failed every read by ID that had `Expect: 100-continue`](balancers/haproxy-fails-read-with-expect.md)
 - [Behind HAProxy, nobody could delete at a full site, or take an object down during a cut](balancers/haproxy-full-site-refuses-deletes.md)
@@ -99,6 +102,7 @@ Models found, fixed and checked all of these.
 - [nginx acknowledged writes to its internal path, and stored nothing](balancers/nginx-acknowledges-lookup-path.md)
 - [nginx dropped metadata whose name has a dot](balancers/nginx-drops-dotted-metadata.md)
 - [nginx repeated S3 writes that a gateway had already applied](balancers/nginx-repeats-s3-put.md)
+- [With a resolver, nginx waited for DNS if a holder was not listed](balancers/nginx-resolves-unlisted-holder.md)
 - [After a site's loss, nginx waited 30 s for one dark gateway of the other site](balancers/nginx-waits-for-dark-gateway-of-other-site.md)
 - [`--fallback-url` was ignored with a cluster file](clients/cluster-file-ignores-fallback-url.md)
 - [With its own transport, the Go client could not read a gzip object](clients/custom-transport-cannot-read-gzip.md)
