@@ -39,6 +39,18 @@ func listRepeatLinks(texts, replacedTexts []string) (links []metadata.CopyLink) 
 	return links
 }
 
+// listConcatenationLinks links the first of several parts to their whole content, which a failed PUT may have stored as one object.
+func listConcatenationLinks(texts []string) []metadata.CopyLink {
+	if len(texts) < 2 {
+		return nil
+	}
+	ids, size := parseContent(texts)
+	if size == 0 || size > objectid.MaxSize {
+		return nil
+	}
+	return []metadata.CopyLink{{Object: ids[0].Needle, CopyID: metadata.NewConcatenationID(size, combineChecksums(ids)).FormatUnsigned()}}
+}
+
 // listUnusedPartLinks records the unbound parts of an ended multipart upload in their content groups. A repeat of that
 // upload replaces none of their rows.
 func listUnusedPartLinks(texts []string, isBound map[string]bool) (links []metadata.CopyLink) {

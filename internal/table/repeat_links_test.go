@@ -30,11 +30,11 @@ func newLink(id, replaced objectid.ID) metadata.CopyLink {
 	return metadata.CopyLink{Object: id.Needle, CopyID: replaced.FormatUnsigned()}
 }
 
-// listLinks is listAllLinks without the links to upload groups.
+// listLinks is listAllLinks without the links to groups.
 func (f *fixture) listLinks() []metadata.CopyLink {
 	return slices.DeleteFunc(f.listAllLinks(), func(link metadata.CopyLink) bool {
 		id, err := objectid.Parse(link.CopyID)
-		return err == nil && metadata.IsUploadGroup(id)
+		return err == nil && id.Needle.Volume == metadata.ChunkGroupVolume
 	})
 }
 
@@ -234,5 +234,24 @@ func TestFirstUploadOfAKeyAndItsOverwriteNeedNoLink(t *testing.T) {
 		f.uploadParts(newContentID(1, 1))
 		require.NoError(t, f.putID(f.clients[0], newContentID(2, 2), names.Condition{}))
 		require.Empty(t, f.listAllLinks())
+	})
+}
+
+func TestMultipartObjectIsLinkedToItsWholeContent(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		ids := []objectid.ID{newContentID(0, needle.UpdateChecksum(0, []byte("a"))), newContentID(1, needle.UpdateChecksum(0, []byte("b")))}
+		parts := []names.Part{{Number: 1, ID: ids[0]}, {Number: 2, ID: ids[1]}}
+		require.NoError(t, f.clients[0].CompleteUpload(t.Context(), f.bucket, f.startUpload(ids...), names.Object{Name: "key"}, parts, names.Condition{}))
+		require.Equal(t, []metadata.CopyLink{newLink(ids[0], metadata.NewConcatenationID(2, needle.UpdateChecksum(0, []byte("ab"))))}, f.listAllLinks())
+	})
+}
+
+func TestRemovalOfAnUploadReturnsEachPartOnce(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.putID(f.clients[0], newContentID(0, 1), names.Condition{}))
+		parts := []objectid.ID{newContentID(1, 2), newContentID(2, 2)}
+		ids, err := f.clients[0].RemoveUpload(t.Context(), f.bucket, "key", f.startUpload(parts...))
+		require.NoError(t, err)
+		require.Equal(t, parts, ids)
 	})
 }

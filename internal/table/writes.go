@@ -138,6 +138,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		}
 		replaceRow(previous, row)
 		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, listRepeatLinks(row.ObjectIDs, previous.ObjectIDs)...)
+		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, listConcatenationLinks(row.ObjectIDs)...)
 		for _, id := range row.ObjectIDs {
 			isBound[id] = true
 		}

@@ -12,6 +12,7 @@ Models found, fixed and checked all of these.
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
+- [An empty S3 object is served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
 
 ## Narrowed
 
@@ -52,6 +53,9 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [`erase` always failed for thousands of equal parts](deletes/erase-fails-on-equal-upload-parts.md)
+- [`erased` ignored a failed PUT with the content of a multipart object](deletes/erased-despite-refused-put-of-multipart-object.md)
+- [A takedown during a multipart upload omitted its last parts](names/takedown-omits-parts-in-flight.md)
 - [After a restore, a running fenced site made deletes skip the fence of another replaced generation](restore/fenced-site-hides-unfenced-generation.md)
 - [A process whose VM was rolled back with its memory could seal a volume too short, or delete acknowledged objects](directory/memory-rollback-seals-short.md)
 - [One site answered 410 to every new cursor of the other's feed](deletes/feed-refuses-cursors-of-other-site.md)

@@ -3,12 +3,15 @@ package interfaces
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -16,7 +19,11 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	const name = "s3://takedown/videos/1.mp4"
 	etag := f.putText("videos/1.mp4", "text")
 	originalID := f.getFirstID("videos/1.mp4")
+	f.putText("empty", "")
 	f.cluster.SetLinkCut([2]bool{true, true})
+	f.takeDownUntil("s3://takedown/empty", ",pending,")
+	emptyStatus := f.sendSigned("HEAD", "/empty", "").status
+	knownbug.ExpectFailure(t, "takedown-in-cut-serves-empty-object", func(t require.TestingT) { require.Equal(t, 404, emptyStatus) })
 	f.takeDownUntil(name, ",pending,deleted in each site")
 	for _, f.urls[1] = range f.urls {
 		harness.WaitUntil(t, "the key is not found", func() error {
@@ -32,7 +39,7 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 		f.sendSigned("GET", "/videos/1.mp4?partNumber=2", "").requireResult(404, "NoSuchKey")
 	}
 	harness.WaitUntil(t, "the listing omits the key", func() error {
-		if listing := f.sendSigned("GET", "?list-type=2", ""); !strings.Contains(listing.body, "<KeyCount>0</KeyCount>") {
+		if listing := f.sendSigned("GET", "?list-type=2&prefix=videos", ""); !strings.Contains(listing.body, "<KeyCount>0</KeyCount>") {
 			return fmt.Errorf("status is %d, and the body %q", listing.status, listing.body)
 		}
 		return nil
@@ -49,6 +56,7 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	for range 2 { // the second run finds no key
 		f.takeDownKey(name, originalID, placeholderID)
 	}
+	f.takeDownKey("s3://takedown/empty")
 	require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
 	require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<KeyCount>0</KeyCount>")
 }
@@ -138,6 +146,21 @@ func checkS3TakedownOfOpenUploads(t *testing.T, f *s3Fixture) {
 	require.Contains(t, f.sendSigned("GET", otherPath, "").body, "<PartNumber>1</PartNumber>")
 	f.takeDownKey("s3://takedown-uploads/key2", otherPartID) // it has no object
 	f.sendSigned("GET", otherPath, "").requireResult(404, "NoSuchUpload")
+
+	// The takedown covers the parts that arrive between its listing and its abort.
+	path, _ = startUpload("key3")
+	var acknowledgedCount atomic.Int64
+	var senders sync.WaitGroup
+	for sender := range 4 {
+		senders.Go(func() {
+			for number := 2 + sender; number < 1000 && f.sendSigned("PUT", fmt.Sprint(path, "&partNumber=", number), "text").status == 200; number += 4 {
+				acknowledgedCount.Add(1)
+			}
+		})
+	}
+	ids := strings.Fields(f.takeDownUntil("s3://takedown-uploads/key3", ",deleted,"))
+	senders.Wait()
+	require.Greater(t, int64(len(ids)), acknowledgedCount.Load())
 }
 
 func checkS3DeletedPart(t *testing.T, f *s3Fixture) {

@@ -44,6 +44,19 @@ func GetUnusedPartGroup(group objectid.ID) cluster.NeedleKey {
 	return NewGroupKey(ContentGroupVolume, uint32(group.Needle.Sequence))
 }
 
+// concatenationMediaCode tells a NewConcatenationID from the other copies in ChunkGroupVolume.
+const concatenationMediaCode = 2
+
+// NewConcatenationID returns the copy that stands for the unacknowledged uploads of a multipart object's whole content.
+func NewConcatenationID(size int64, checksum uint32) objectid.ID {
+	return objectid.ID{Needle: NewGroupKey(ChunkGroupVolume, checksum), MediaCode: concatenationMediaCode, Size: size, Checksum: checksum}
+}
+
+// IsConcatenation reports whether id is a result of NewConcatenationID.
+func IsConcatenation(id objectid.ID) bool {
+	return id.Needle.Volume == ChunkGroupVolume && id.MediaCode == concatenationMediaCode
+}
+
 // firstTakedownGroupVolume and the next 2^32 volumes have the groups of NewTakedownGroupKey. No directory issues them.
 const firstTakedownGroupVolume cluster.VolumeID = 1 << 33
 

@@ -1,6 +1,7 @@
 package named
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,16 +158,14 @@ func (t Trash) takeDownUploads(ctx context.Context, row *takenDownRow) (isDelete
 		return true, nil
 	}
 	name := row.object.Name
-	page, err := t.Names.ListUploads(ctx, row.bucket, names.ListQuery{Prefix: name, Limit: names.MaxPageSize})
+	page, err := t.Names.ListUploads(ctx, row.bucket, names.ListQuery{Prefix: name + "\x00", Limit: names.MaxPageSize}) // omits longer names
 	if err != nil {
 		return false, err
 	}
 	for _, upload := range page.Items {
-		if upload.Name == name { // longer names follow name
-			row.uploadIDs = append(row.uploadIDs, upload.ID)
-		}
+		row.uploadIDs = append(row.uploadIDs, upload.ID)
 	}
-	row.hasMoreUploads = page.IsTruncated && len(row.uploadIDs) == len(page.Items)
+	row.hasMoreUploads = page.IsTruncated
 	idsByUpload := make([][]objectid.ID, len(row.uploadIDs))
 	err = visitUploads(row.uploadIDs, func(index int, uploadID string) error {
 		parts, _, err := t.Names.ListParts(ctx, row.bucket, name, uploadID, 0, names.MaxPartNumber)
@@ -201,6 +200,23 @@ func visitUploads(uploadIDs []string, visit func(index int, uploadID string) err
 	return calls.Wait()
 }
 
+// abortUploads also takes down the parts that the uploads have got since takeDownUploads.
+func (t Trash) abortUploads(ctx context.Context, row *takenDownRow) error {
+	idsByUpload := make([][]objectid.ID, len(row.uploadIDs))
+	abortErr := visitUploads(row.uploadIDs, func(index int, uploadID string) (err error) {
+		idsByUpload[index], err = t.Names.RemoveUpload(ctx, row.bucket, row.object.Name, uploadID)
+		return err
+	})
+	ids, err := t.SignIDs(slices.Concat(idsByUpload...))
+	if err != nil {
+		return err
+	}
+	if isDeleted, err := t.takeDownParts(ctx, row, ids); err != nil || isDeleted {
+		return cmp.Or(abortErr, err)
+	}
+	return fmt.Errorf("the last parts of its uploads are pending: %s", row.outcome.Detail)
+}
+
 // deleteRow is the last step of advanceRows. It reports an error only in the outcome.
 func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bool, _ error) {
 	if row.absence != nil && len(row.ids) == 0 && len(row.uploadIDs) == 0 {
@@ -212,10 +228,7 @@ func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bo
 	err := row.absence
 	if !errors.Is(err, names.ErrBucketNotFound) {
 		err = t.Names.RunWrite(ctx, func(ctx context.Context) error {
-			err := visitUploads(row.uploadIDs, func(_ int, uploadID string) error {
-				return t.Names.AbortUpload(ctx, row.bucket, row.object.Name, uploadID)
-			})
-			if err != nil {
+			if err := t.abortUploads(ctx, row); err != nil {
 				return err
 			} else if row.hasMoreUploads {
 				return fmt.Errorf("a run aborts at most %d open multipart uploads, so try again", len(row.uploadIDs))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/named"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
@@ -53,7 +55,7 @@ func (s *slowTable) DeleteObject(ctx context.Context, _ names.Bucket, name strin
 func (s *slowTable) ListUploads(ctx context.Context, _ names.Bucket, query names.ListQuery) (page names.Page[names.Upload], _ error) {
 	err := s.runCall(ctx, func() {
 		matches := slices.DeleteFunc(slices.Clone(s.uploads), func(upload names.Upload) bool {
-			return upload.Name < query.Prefix || upload.Name == query.After && upload.ID <= query.AfterUploadID
+			return !strings.HasPrefix(upload.Name+"\x00", query.Prefix) || upload.Name == query.After && upload.ID <= query.AfterUploadID
 		})
 		page.Items, page.IsTruncated = matches[:min(len(matches), query.Limit)], len(matches) > query.Limit
 	})
@@ -64,8 +66,8 @@ func (s *slowTable) ListParts(ctx context.Context, _ names.Bucket, _, _ string, 
 	return nil, false, s.runCall(ctx, func() {})
 }
 
-func (s *slowTable) AbortUpload(ctx context.Context, _ names.Bucket, name, uploadID string) error {
-	return s.runCall(ctx, func() {
+func (s *slowTable) RemoveUpload(ctx context.Context, _ names.Bucket, name, uploadID string) ([]objectid.ID, error) {
+	return nil, s.runCall(ctx, func() {
 		s.uploads = slices.DeleteFunc(s.uploads, func(upload names.Upload) bool { return upload.Name == name && upload.ID == uploadID })
 	})
 }
@@ -73,6 +75,7 @@ func (s *slowTable) AbortUpload(ctx context.Context, _ names.Bucket, name, uploa
 func TestTakedownAbortsManyOpenUploads(t *testing.T) {
 	for uploadCount, expectedStates := range map[int][]string{
 		200:                   {protocol.ObjectDeleted},
+		names.MaxPageSize:     {protocol.ObjectDeleted},
 		names.MaxPageSize + 1: {protocol.ObjectPending, protocol.ObjectDeleted},
 	} {
 		synctest.Test(t, func(t *testing.T) {

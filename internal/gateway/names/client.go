@@ -128,11 +128,17 @@ func (c *Client) readPair(ctx context.Context, pair *pairClient, request protoco
 
 // writeRows returns the one-based index of the first false condition, or zero if the write has taken effect.
 func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (failedCondition int, _ error) {
+	outcome, err := c.writeLinkedRows(ctx, request)
+	return outcome.FailedCondition, err
+}
+
+// writeLinkedRows returns the outcome also if the commit of its links fails.
+func (c *Client) writeLinkedRows(ctx context.Context, request protocol.TableWrite) (protocol.WriteOutcome, error) {
 	outcome, err := c.sendWrite(ctx, request)
 	if err == nil && len(outcome.RepeatLinks) > 0 && c.commitLinks != nil {
 		err = c.commitLinks(ctx, outcome.RepeatLinks)
 	}
-	return outcome.FailedCondition, err
+	return outcome, err
 }
 
 func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite) (none protocol.WriteOutcome, _ error) {

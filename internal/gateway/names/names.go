@@ -155,4 +155,6 @@ type Table interface {
 	// removes the upload. It derives object.IDs and object.Size from parts.
 	CompleteUpload(ctx context.Context, bucket Bucket, uploadID string, object Object, parts []Part, condition Condition) error
 	AbortUpload(ctx context.Context, bucket Bucket, name, uploadID string) error
+	// RemoveUpload is AbortUpload, and returns the unsigned IDs of the parts that it has removed, also with some errors.
+	RemoveUpload(ctx context.Context, bucket Bucket, name, uploadID string) ([]objectid.ID, error)
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -133,17 +134,28 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket Bucket, uploadID str
 	return c.commitTransaction(ctx, bucket, t)
 }
 
-// AbortUpload implements Table. It ignores the fence, because it also follows the deletion of a bucket.
+// AbortUpload implements Table.
 func (c *Client) AbortUpload(ctx context.Context, bucket Bucket, name, uploadID string) error {
+	_, err := c.RemoveUpload(ctx, bucket, name, uploadID)
+	return err
+}
+
+// RemoveUpload implements Table. It ignores the fence, because it also follows the deletion of a bucket.
+func (c *Client) RemoveUpload(ctx context.Context, bucket Bucket, name, uploadID string) (partIDs []objectid.ID, _ error) {
 	condition := newUploadCondition(bucket, name, uploadID)
-	failedCondition, err := c.writeRows(ctx, protocol.TableWrite{
+	outcome, err := c.writeLinkedRows(ctx, protocol.TableWrite{
 		Hash: hashName(bucket.Name, name), Conditions: []protocol.TableCondition{condition}, GuardKey: makeObjectKey(bucket.Name, name),
 		DeletePrefix: makePartPrefix(uploadID), Rows: []protocol.TableRow{{Key: condition.Key, IsDeleted: true}}, UploadGroup: newUploadGroup(bucket, name),
 	})
-	if failedCondition != 0 {
-		return ErrUploadNotFound
+	if outcome.FailedCondition != 0 {
+		return nil, ErrUploadNotFound
 	}
-	return err
+	for _, link := range outcome.RepeatLinks {
+		if id, err := objectid.Parse(link.CopyID); err == nil && link.Object == metadata.NewGroupKey(metadata.ContentGroupVolume, id.Checksum) {
+			partIDs = append(partIDs, id)
+		}
+	}
+	return partIDs, err
 }
 
 func (c *Client) abortAllUploads(ctx context.Context, bucket Bucket) error {

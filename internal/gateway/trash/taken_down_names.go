@@ -33,15 +33,21 @@ func (s *Service) ListTakenDownIDs(ctx context.Context, names []string) (map[str
 	}
 	idsByName := map[string][]objectid.ID{}
 	for index, name := range names {
-		var ids []objectid.ID
-		for _, id := range members[groups[index]] {
-			signed, err := s.Objects.SignRecordedID(id.FormatUnsigned())
-			if err != nil {
-				return nil, err
-			}
-			ids = append(ids, signed)
+		if idsByName[name], err = s.SignIDs(members[groups[index]]); err != nil {
+			return nil, err
 		}
-		idsByName[name] = ids
 	}
 	return idsByName, nil
+}
+
+// SignIDs completes the unsigned IDs of links.
+func (s *Service) SignIDs(unsigned []objectid.ID) (ids []objectid.ID, _ error) {
+	for _, id := range unsigned {
+		signed, err := s.Objects.SignRecordedID(id.FormatUnsigned())
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, signed)
+	}
+	return ids, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -21,8 +22,12 @@ func getContentGroup(id objectid.ID) cluster.NeedleKey {
 	return metadata.NewGroupKey(metadata.ContentGroupVolume, id.Checksum)
 }
 
+func getInUseGroup(id objectid.ID) cluster.NeedleKey {
+	return metadata.NewGroupKey(metadata.InUseGroupVolume, id.Checksum)
+}
+
 func newInUseLink(id objectid.ID) metadata.CopyLink {
-	return metadata.CopyLink{Object: metadata.NewGroupKey(metadata.InUseGroupVolume, id.Checksum), CopyID: id.FormatUnsigned()}
+	return metadata.CopyLink{Object: getInUseGroup(id), CopyID: id.FormatUnsigned()}
 }
 
 // ConfirmInUse records that the application has the IDs, so that they keep no erasure of the same content pending.
@@ -32,7 +37,7 @@ func (s *Service) ConfirmInUse(ctx context.Context, texts []string) ([]protocol.
 	commits.SetLimit(maxConcurrentVolumes)
 	for _, id := range verified {
 		id.outcome.State = protocol.ObjectInUse
-		commits.Go(func() error { return s.Objects.Deletion.CommitCopies(ctx, newInUseLink(id.ID).Object, id.ID) })
+		commits.Go(func() error { return s.Objects.Deletion.CommitCopies(ctx, getInUseGroup(id.ID), id.ID) })
 	}
 	return outcomes, cmp.Or(commits.Wait(), err)
 }
@@ -46,24 +51,26 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 	}
 	chunkGroups := map[cluster.NeedleKey][]cluster.NeedleKey{}
 	for _, link := range links {
-		if id, err := objectid.Parse(link.CopyID); err == nil && id.Needle.Volume == metadata.ChunkGroupVolume && !metadata.IsUploadGroup(id) {
+		if id, err := objectid.Parse(link.CopyID); err == nil && id.Needle.Volume == metadata.ChunkGroupVolume && !metadata.IsUploadGroup(id) && !metadata.IsConcatenation(id) {
 			chunkGroups[link.Object] = append(chunkGroups[link.Object], id.Needle)
 		}
 	}
 	markerGroups := listUnlinkedMarkerGroups(erased, links)
+	erased = append(erased, listConcatenations(erased, links)...)
 	var groups []cluster.NeedleKey
 	for _, id := range erased {
-		groups = append(append(groups, getContentGroup(id.ID), newInUseLink(id.ID).Object), chunkGroups[id.Needle]...)
+		groups = append(append(groups, getContentGroup(id.ID), getInUseGroup(id.ID)), chunkGroups[id.Needle]...)
 		groups = append(append(groups, listPartGroups(id.ID)...), markerGroups[id.Needle]...)
 	}
 	members, err := s.listGroupMembers(ctx, erased, groups)
 	if err != nil {
 		return err
 	}
-	var candidates, owners []verifiedID
-	for _, owner := range erased {
+	var candidates []verifiedID
+	outcomesByID, matchesByOwner := map[objectid.ID]*protocol.ObjectOutcome{}, make([][]objectid.ID, len(erased))
+	for index, owner := range erased {
 		matches := slices.DeleteFunc(slices.Clone(members[getContentGroup(owner.ID)]), func(id objectid.ID) bool {
-			return id.Needle == owner.Needle || id.Size != owner.Size || id.Tenant != owner.Tenant || slices.Contains(members[newInUseLink(id).Object], id)
+			return id.Needle == owner.Needle || id.Size != owner.Size || id.Tenant != owner.Tenant || slices.Contains(members[getInUseGroup(id)], id)
 		})
 		for _, group := range chunkGroups[owner.Needle] {
 			matches = append(matches, members[group]...)
@@ -72,18 +79,44 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 			s.checkMarkers(ctx, owner, group, members[group])
 		}
 		for _, id := range matches {
-			candidates, owners = append(candidates, verifiedID{id, &protocol.ObjectOutcome{}}), append(owners, owner)
+			if outcomesByID[id] == nil { // owners with equal content share their candidates
+				outcomesByID[id] = &protocol.ObjectOutcome{}
+				candidates = append(candidates, verifiedID{id, outcomesByID[id]})
+			}
 		}
+		matchesByOwner[index] = matches
 	}
 	if _, err := s.checkObjects(ctx, candidates, true); err != nil {
 		return err
 	}
-	for index, candidate := range candidates {
-		if err := s.reportCandidate(owners[index], candidate); err != nil {
-			return err
+	for index, owner := range erased {
+		for _, id := range slices.Backward(matchesByOwner[index]) {
+			if outcome := outcomesByID[id]; outcome.State != protocol.ObjectErased {
+				if err := s.reportCandidate(owner, verifiedID{id, outcome}); err != nil {
+					return err
+				}
+				break
+			}
 		}
 	}
 	return s.checkUnacknowledgedParts(ctx, erased, members)
+}
+
+// listConcatenations returns the owners that are the first parts of multipart objects, with the size and checksum of all parts.
+func listConcatenations(owners []verifiedID, links []metadata.CopyLink) (concatenations []verifiedID) {
+	for _, link := range links {
+		content, err := objectid.Parse(link.CopyID)
+		if err != nil || !metadata.IsConcatenation(content) {
+			continue
+		}
+		for _, owner := range owners {
+			if owner.Needle == link.Object {
+				owner.Size, owner.Checksum, owner.IsManifest = content.Size, content.Checksum, content.Size > manifest.PartSize
+				concatenations = append(concatenations, owner)
+			}
+		}
+	}
+	return concatenations
 }
 
 // reportCandidate makes owner pending unless candidate is erased.
@@ -165,8 +198,12 @@ func (s *Service) listCommittedMembers(ctx context.Context, groups []cluster.Nee
 	return parseGroups(linksByGroup)
 }
 
+// listGroupLinks requests each of groups once, because the response repeats the links of a repeated group.
 func listGroupLinks(ctx context.Context, directory *rpc.DirectoryClient, groups []cluster.NeedleKey) (links []metadata.CopyLink, _ error) {
-	for batch := range slices.Chunk(groups, protocol.MaxOutcomeBatch) {
+	groups = slices.SortedFunc(slices.Values(groups), func(left, right cluster.NeedleKey) int {
+		return cmp.Or(cmp.Compare(left.Volume, right.Volume), cmp.Compare(left.Sequence, right.Sequence))
+	})
+	for batch := range slices.Chunk(slices.Compact(groups), protocol.MaxOutcomeBatch) {
 		committed, err := callDirectory(ctx, directory, protocol.ListGroupLinks, batch)
 		if links = append(links, committed...); err != nil {
 			return nil, err

@@ -2,7 +2,9 @@ package trash
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,6 +38,8 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 	}
 	owner, live, chunkGroup := newID(erasedVolume, 10), newID(liveVolume, 10), objects.NewChunkGroupID(7)
 	owner.Needle.Sequence = 0
+	whole := newID(liveVolume, 30)
+	whole.Checksum = 43
 	foreign := live
 	foreign.Tenant = 7
 	newLinks := func(group cluster.NeedleKey, id objectid.ID) []metadata.CopyLink {
@@ -61,6 +65,7 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 		"erased match":     {fakeOutcomes{links: newLinks(contentGroup, newID(erasedVolume, 10))}, ""},
 		"deleted match":    {fakeOutcomes{links: newLinks(contentGroup, newID(blockedVolume, 10))}, "injected obstacle"},
 		"other size":       {fakeOutcomes{links: newLinks(contentGroup, newID(liveVolume, 11))}, ""},
+		"whole content":    {fakeOutcomes{links: newLinks(getContentGroup(whole), whole)}, "does not justify a delete"},
 		"other tenant":     {fakeOutcomes{links: newLinks(contentGroup, foreign)}, ""},
 		"live chunk":       {fakeOutcomes{links: newLinks(chunkGroup.Needle, newID(liveVolume, 5))}, "left a chunk"},
 		"erased chunk":     {fakeOutcomes{links: newLinks(chunkGroup.Needle, newID(erasedVolume, 5))}, ""},
@@ -93,9 +98,48 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 				return &routes.Key{Signer: objectid.NewSigner(cluster.Key{})}, nil
 			}
 			outcome := &protocol.ObjectOutcome{State: protocol.ObjectErased}
-			require.NoError(t, s.checkUnacknowledged(t.Context(), []verifiedID{{owner, outcome}}, newLinks(owner.Needle, chunkGroup)))
+			links := append(newLinks(owner.Needle, chunkGroup), newLinks(owner.Needle, metadata.NewConcatenationID(whole.Size, whole.Checksum))...)
+			require.NoError(t, s.checkUnacknowledged(t.Context(), []verifiedID{{owner, outcome}}, links))
 			require.Equal(t, test.expectedDetail == "", outcome.State == protocol.ObjectErased)
 			require.Contains(t, outcome.Detail, test.expectedDetail)
 		})
 	}
+}
+
+func TestObjectsWithEqualContentShareTheCheckOfTheirGroup(t *testing.T) {
+	var owners []verifiedID
+	var members []metadata.CopyLink
+	for sequence := range cluster.Sequence(5000) {
+		id := newLinkedID(sequence, objectid.NamedMediaCode)
+		if members = append(members, metadata.CopyLink{Object: getContentGroup(id), CopyID: id.FormatUnsigned()}); sequence < 200 {
+			owners = append(owners, verifiedID{id, &protocol.ObjectOutcome{State: protocol.ObjectErased}})
+		}
+	}
+	var responseLinkCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewMemoryCluster(t)
+		endpoint, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+			rpc.Handle(server, protocol.ListUnsettledWriters, func(context.Context, protocol.VolumeIDList) (none protocol.UnsettledWriters, _ error) {
+				return none, nil
+			})
+			rpc.Handle(server, protocol.ListGroupLinks, func(_ context.Context, groups []cluster.NeedleKey) (links []metadata.CopyLink, _ error) {
+				for _, group := range groups {
+					if group == members[0].Object {
+						links = append(links, members...)
+					}
+				}
+				responseLinkCount.Add(int64(len(links)))
+				return links, nil
+			})
+			rpc.Handle(server, protocol.LocateDeleted, func(_ context.Context, request protocol.VolumeNeedles) (protocol.LocateDeletedResponse, error) {
+				return protocol.LocateDeletedResponse{Deleted: request.Needles}, nil
+			})
+			rpc.Handle(server, protocol.ListConcurrentVolumes, func(context.Context, cluster.VolumeID) (none protocol.ConcurrentVolumes, _ error) { return none, nil })
+		})
+		directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{endpoint.Address})
+		s := &Service{Objects: &objects.Service{}, Directory: directory, PeerDirectory: directory}
+		require.NoError(t, s.checkUnacknowledged(t.Context(), owners, nil))
+	})
+	require.Equal(t, protocol.ObjectErased, owners[0].outcome.State)
+	require.EqualValues(t, 2*len(members), responseLinkCount.Load())
 }

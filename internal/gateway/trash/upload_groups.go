@@ -48,7 +48,7 @@ func (s *Service) checkUploadGroups(ctx context.Context, verified []verifiedID, 
 			cause = fmt.Sprintf("the search for open multipart uploads of its key failed, so try again: %v", tableErr)
 		} else if isOpen {
 			cause = fmt.Sprintf("the open multipart upload %s of its key %q may have its content: wait for its completion, or abort it", upload.ID, upload.Name)
-		} else if cause, err = s.describeUnusedParts(ctx, members[partGroups[index]], ownersByGroup[group][0].Tenant); err != nil {
+		} else if cause, err = s.describeUnusedParts(ctx, partGroups[index], members[partGroups[index]], ownersByGroup[group][0].Tenant); err != nil {
 			return err
 		}
 		for _, owner := range ownersByGroup[group] {
@@ -60,11 +60,12 @@ func (s *Service) checkUploadGroups(ctx context.Context, verified []verifiedID, 
 	return nil
 }
 
-// describeUnusedParts returns "" if each of the tenant's ids is erased or confirmed in use.
-func (s *Service) describeUnusedParts(ctx context.Context, ids []objectid.ID, tenant cluster.TenantID) (cause string, _ error) {
+// describeUnusedParts returns "" if each of the tenant's ids, the members of partGroup, is erased or confirmed in use.
+func (s *Service) describeUnusedParts(ctx context.Context, partGroup cluster.NeedleKey, ids []objectid.ID, tenant cluster.TenantID) (cause string, _ error) {
 	var parts []verifiedID
 	for _, id := range ids {
-		if id.IsNamed() && id.Tenant == tenant { // the group has only 32 bits of a hash
+		// The group has only 32 bits of a hash, and shares them with the unacknowledged objects that have this checksum.
+		if id.IsNamed() && id.Tenant == tenant && getContentGroup(id) != partGroup {
 			parts = append(parts, verifiedID{id, &protocol.ObjectOutcome{}})
 		}
 	}

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** a model reading the fixes of cluster version 5. Another one saw it after a DeleteBucket.
+**Found by** a model reading the fixes of cluster version 5. Others saw it after a DeleteBucket, and after a cut.
 
 **How it showed.** A second run said `never_issued`, so a lost response lost the IDs. After a takedown during a cut and an overwrite, the repeat printed only the new ID: `erase --wait` exited with 0 while four nodes had the original.
 
