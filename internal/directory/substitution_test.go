@@ -111,6 +111,17 @@ func TestStandbyWithALowerVersionLimitIsRefused(t *testing.T) {
 	})
 }
 
+func TestStandbyWithoutStoresIsRefusedDespiteForce(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		a, _ := startCluster(t, newTestConfig(), 1, 2)
+		standby := a.newSite(cluster.SiteB, 1, 1)
+		standby.bootstrapDirectory()
+		time.Sleep(settlingTime)
+		_, err := a.trySubstitution(standby, false)
+		require.ErrorContains(t, err, "0 machines have a usable store")
+	})
+}
+
 func TestReplacedDirectoryRetiresItsNodes(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		a, b := startCluster(t, newTestConfig(), 1, 2)

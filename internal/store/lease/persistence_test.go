@@ -168,6 +168,7 @@ func TestRestoredDirectoryLearnsWhatOnlyTheDisksHave(t *testing.T) {
 			p.restartProcess()
 			p.runFor(time.Minute, func() { p.saveChanges(&p.disks[p.random.IntN(len(p.disks))]) })
 		}
+		require.Empty(t, p.machine.unreported, "a restarted store asks the other site before it reports")
 		reported := p.takeReports()
 		require.Subset(t, slices.Concat(backup, reported), expected, "seed %d", seed)
 		reportedCount += len(reported)
