@@ -201,7 +201,7 @@ type UploadGroup struct {
 	// Prefix starts the keys of the open uploads. A tombstone under Prefix itself means that one has left unused parts.
 	Prefix    []byte `cbor:"Prefix"`
 	ObjectKey []byte `cbor:"ObjectKey"`
-	// ID is unsigned, and satisfies metadata.IsUploadGroup.
+	// ID is unsigned, and satisfies IsUploadGroup.
 	ID string `cbor:"ID"`
 }
 

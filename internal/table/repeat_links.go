@@ -48,7 +48,7 @@ func listConcatenationLinks(texts []string) []metadata.CopyLink {
 	if size == 0 || size > objectid.MaxSize {
 		return nil
 	}
-	return []metadata.CopyLink{{Object: ids[0].Needle, CopyID: metadata.NewConcatenationID(size, combineChecksums(ids)).FormatUnsigned()}}
+	return []metadata.CopyLink{{Object: ids[0].Needle, CopyID: protocol.NewConcatenationID(size, combineChecksums(ids)).FormatUnsigned()}}
 }
 
 // listUnusedPartLinks records the unbound parts of an ended multipart upload in their content groups. A repeat of that

@@ -180,10 +180,10 @@ func TestOnlyAbortedAndUnusedPartsAreRecordedInTheirContentGroups(t *testing.T) 
 // upload, and its unused parts.
 func (f *fixture) findOtherUploads(id objectid.ID) (uploadID string, partIDs []string) {
 	for _, link := range f.listAllLinks() {
-		if group, err := objectid.Parse(link.CopyID); err == nil && link.Object == id.Needle && metadata.IsUploadGroup(group) {
+		if group, err := objectid.Parse(link.CopyID); err == nil && link.Object == id.Needle && protocol.IsUploadGroup(group) {
 			uploads, err := f.clients[1].FindOpenUploads(f.t.Context(), []objectid.ID{group})
 			require.NoError(f.t, err)
-			return uploads[group].ID, f.listContentGroup(uint32(metadata.GetUnusedPartGroup(group).Sequence))
+			return uploads[group].ID, f.listContentGroup(uint32(protocol.GetUnusedPartGroup(group).Sequence))
 		}
 	}
 	return "", nil
@@ -242,7 +242,7 @@ func TestMultipartObjectIsLinkedToItsWholeContent(t *testing.T) {
 		ids := []objectid.ID{newContentID(0, needle.UpdateChecksum(0, []byte("a"))), newContentID(1, needle.UpdateChecksum(0, []byte("b")))}
 		parts := []names.Part{{Number: 1, ID: ids[0]}, {Number: 2, ID: ids[1]}}
 		require.NoError(t, f.clients[0].CompleteUpload(t.Context(), f.bucket, f.startUpload(ids...), names.Object{Name: "key"}, parts, names.Condition{}))
-		require.Equal(t, []metadata.CopyLink{newLink(ids[0], metadata.NewConcatenationID(2, needle.UpdateChecksum(0, []byte("ab"))))}, f.listAllLinks())
+		require.Equal(t, []metadata.CopyLink{newLink(ids[0], protocol.NewConcatenationID(2, needle.UpdateChecksum(0, []byte("ab"))))}, f.listAllLinks())
 	})
 }
 

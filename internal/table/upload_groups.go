@@ -24,7 +24,7 @@ func linkUploadGroup(view state.View, request protocol.TableWrite, unusedParts [
 		return errcode.Errorf(errcode.Invalid, "UploadGroup.ID is %q: %v", group.ID, err)
 	}
 	for _, link := range unusedParts {
-		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, metadata.CopyLink{Object: metadata.GetUnusedPartGroup(groupID), CopyID: link.CopyID})
+		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, metadata.CopyLink{Object: protocol.GetUnusedPartGroup(groupID), CopyID: link.CopyID})
 	}
 	if len(unusedParts) > 0 {
 		write.Rows = append(write.Rows, protocol.TableRow{Key: group.Prefix, HashRange: request.Hash.GetRange(), IsDeleted: true})

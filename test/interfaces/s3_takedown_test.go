@@ -106,6 +106,7 @@ func (f *s3Fixture) getFirstID(key string) string {
 }
 
 // takeDownUntil repeats the takedown of name until its row continues with expectedText, and returns the rest of the output.
+// That run must succeed exactly if the row says "deleted".
 func (f *s3Fixture) takeDownUntil(name, expectedText string) (rest string) {
 	harness.WaitUntil(f.t, "the takedown prints "+expectedText, func() error {
 		output, err := f.cluster.GetShell().TryCommand("admin", "takedown", name)
@@ -113,6 +114,7 @@ func (f *s3Fixture) takeDownUntil(name, expectedText string) (rest string) {
 		if _, rest, isPrinted = strings.Cut(output, name+expectedText); !isPrinted {
 			return fmt.Errorf("output is %q: %w", output, err)
 		}
+		require.Equal(f.t, strings.HasPrefix(expectedText, ",deleted,"), err == nil, "output is %q, and the error %v", output, err)
 		return nil
 	})
 	return rest

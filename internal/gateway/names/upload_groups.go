@@ -3,13 +3,12 @@ package names
 import (
 	"context"
 
-	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
 func newUploadGroupID(bucket Bucket, name string) objectid.ID {
-	return metadata.NewUploadGroupID(bucket.ID, uint32(protocol.HashTableKey(makeUploadKey(bucket, name, ""))))
+	return protocol.NewUploadGroupID(bucket.ID, uint32(protocol.HashTableKey(makeUploadKey(bucket, name, ""))))
 }
 
 func newUploadGroup(bucket Bucket, name string) protocol.UploadGroup {
@@ -21,7 +20,7 @@ func newUploadGroup(bucket Bucket, name string) protocol.UploadGroup {
 func (c *Client) FindOpenUploads(ctx context.Context, groups []objectid.ID) (map[objectid.ID]Upload, error) {
 	isRequested, buckets := map[objectid.ID]bool{}, map[uint64]Bucket{}
 	for _, group := range groups {
-		bucketID := metadata.GetUploadBucketID(group)
+		bucketID := protocol.GetUploadBucketID(group)
 		isRequested[group], buckets[bucketID] = true, Bucket{ID: bucketID}
 	}
 	uploads := map[objectid.ID]Upload{}

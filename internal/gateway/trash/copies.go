@@ -89,7 +89,7 @@ func (s *Service) listLinkedCopies(ctx context.Context, ids []verifiedID, areBou
 func (s *Service) omitUnprovenRepeatLinks(ctx context.Context, ids []verifiedID, located protocol.LocateDeletedResponse) ([]metadata.CopyLink, error) {
 	isRepeatLink := func(link metadata.CopyLink) bool {
 		copied, err := objectid.Parse(link.CopyID)
-		return err == nil && copied.IsNamed() && !metadata.IsUploadGroup(copied)
+		return err == nil && copied.IsNamed() && !protocol.IsUploadGroup(copied)
 	}
 	hasRepeatLink, isUnproven := map[cluster.NeedleKey]bool{}, map[cluster.NeedleKey]bool{}
 	for _, link := range located.CopyLinks {

@@ -51,7 +51,7 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 	}
 	chunkGroups := map[cluster.NeedleKey][]cluster.NeedleKey{}
 	for _, link := range links {
-		if id, err := objectid.Parse(link.CopyID); err == nil && id.Needle.Volume == metadata.ChunkGroupVolume && !metadata.IsUploadGroup(id) && !metadata.IsConcatenation(id) {
+		if id, err := objectid.Parse(link.CopyID); err == nil && id.Needle.Volume == metadata.ChunkGroupVolume && !protocol.IsUploadGroup(id) && !protocol.IsConcatenation(id) {
 			chunkGroups[link.Object] = append(chunkGroups[link.Object], id.Needle)
 		}
 	}
@@ -106,7 +106,7 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 func listConcatenations(owners []verifiedID, links []metadata.CopyLink) (concatenations []verifiedID) {
 	for _, link := range links {
 		content, err := objectid.Parse(link.CopyID)
-		if err != nil || !metadata.IsConcatenation(content) {
+		if err != nil || !protocol.IsConcatenation(content) {
 			continue
 		}
 		for _, owner := range owners {

@@ -98,7 +98,7 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 				return &routes.Key{Signer: objectid.NewSigner(cluster.Key{})}, nil
 			}
 			outcome := &protocol.ObjectOutcome{State: protocol.ObjectErased}
-			links := append(newLinks(owner.Needle, chunkGroup), newLinks(owner.Needle, metadata.NewConcatenationID(whole.Size, whole.Checksum))...)
+			links := append(newLinks(owner.Needle, chunkGroup), newLinks(owner.Needle, protocol.NewConcatenationID(whole.Size, whole.Checksum))...)
 			require.NoError(t, s.checkUnacknowledged(t.Context(), []verifiedID{{owner, outcome}}, links))
 			require.Equal(t, test.expectedDetail == "", outcome.State == protocol.ObjectErased)
 			require.Contains(t, outcome.Detail, test.expectedDetail)

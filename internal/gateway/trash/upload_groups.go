@@ -27,9 +27,9 @@ func (s *Service) checkUploadGroups(ctx context.Context, verified []verifiedID, 
 	var groups []objectid.ID
 	var partGroups []cluster.NeedleKey
 	for _, link := range links {
-		if group, err := objectid.Parse(link.CopyID); err == nil && metadata.IsUploadGroup(group) && len(ownersByNeedle[link.Object]) > 0 {
+		if group, err := objectid.Parse(link.CopyID); err == nil && protocol.IsUploadGroup(group) && len(ownersByNeedle[link.Object]) > 0 {
 			if ownersByGroup[group] == nil {
-				groups, partGroups = append(groups, group), append(partGroups, metadata.GetUnusedPartGroup(group))
+				groups, partGroups = append(groups, group), append(partGroups, protocol.GetUnusedPartGroup(group))
 			}
 			ownersByGroup[group] = append(ownersByGroup[group], ownersByNeedle[link.Object]...)
 		}

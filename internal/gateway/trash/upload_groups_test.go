@@ -23,10 +23,10 @@ func TestErasureWaitsForTheOtherUploadsOfItsKey(t *testing.T) {
 	key := &routes.Key{Signer: objectid.NewSigner(cluster.Key{})}
 	owner, erased, live := newLinkedID(1, objectid.NamedMediaCode), newLinkedID(2, objectid.NamedMediaCode), newLinkedID(3, objectid.NamedMediaCode)
 	erased.Checksum, live.Checksum, live.Needle.Volume = 8, 9, 2
-	foreign, group := live, metadata.NewUploadGroupID(1<<63+5, 1<<31+6)
+	foreign, group := live, protocol.NewUploadGroupID(1<<63+5, 1<<31+6)
 	foreign.Tenant = 7
 	newPartLink := func(id objectid.ID) metadata.CopyLink {
-		return metadata.CopyLink{Object: metadata.GetUnusedPartGroup(group), CopyID: id.FormatUnsigned()}
+		return metadata.CopyLink{Object: protocol.GetUnusedPartGroup(group), CopyID: id.FormatUnsigned()}
 	}
 	for name, test := range map[string]struct {
 		links          []metadata.CopyLink
