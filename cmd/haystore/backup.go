@@ -70,7 +70,7 @@ The exit status is 1 if the backup may lack anything. The file then records that
 					}
 					totals.Omissions = append(totals.Omissions, fmt.Sprintf("it may lack names: %v", namesErr))
 				}
-				return errors.Join(backup.AppendEnd(buffered, totals.Omissions), buffered.Flush())
+				return errors.Join(checkReplacement(*path, totals), backup.AppendEnd(buffered, totals.Omissions), buffered.Flush())
 			})
 			if err != nil {
 				return fmt.Errorf("back up %s: %w", source, err)
@@ -87,6 +87,21 @@ The exit status is 1 if the backup may lack anything. The file then records that
 			return nil
 		})
 	})
+}
+
+// checkReplacement keeps a file at path that has more than the new backup.
+func checkReplacement(path string, totals backup.Totals) error {
+	earlier, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		defer earlier.Close()
+		err = totals.CheckReplacement(earlier)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is kept, so choose another --output: %w", path, err)
+	}
+	return nil
 }
 
 func printTableRowCount(output io.Writer, totals backup.Totals) {

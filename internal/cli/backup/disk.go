@@ -36,6 +36,11 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 			return err
 		}
 		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite, ClusterVersion: header.ClusterVersion}
+		meta, err := view.GetMeta()
+		if err != nil {
+			return err
+		}
+		totals.Omissions = listStateOmissions(meta, owner)
 		if member.UnreadTail != nil {
 			totals.Omissions = append(totals.Omissions, fmt.Sprintf("it may lack committed entries: %v", member.UnreadTail))
 		}
@@ -56,6 +61,17 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		})
 	})
 	return totals, err
+}
+
+// listStateOmissions describes a state that is known to be outdated.
+func listStateOmissions(meta state.Meta, owner identity.Identity) []string {
+	switch {
+	case meta.IsReplaced || meta.Deployments.GetCurrent(owner.Site).Generation > owner.Generation:
+		return []string{"this member's directory has been replaced, and lacks the later records"}
+	case !meta.IsImported():
+		return []string{"this member's directory was rolled back, and has not imported the other site's records"}
+	}
+	return nil
 }
 
 // applyCommands returns the tombstones that the commands add. It stops at one that cannot be applied, after which

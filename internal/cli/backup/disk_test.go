@@ -9,8 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 func TestOmittedCommandsAreCountedAndACorruptTableFailsTheBackup(t *testing.T) {
@@ -35,4 +38,12 @@ func TestOmittedCommandsAreCountedAndACorruptTableFailsTheBackup(t *testing.T) {
 	require.NoError(t, os.WriteFile(tables[0], table, 0o600))
 	_, _, err = applyCommands(consensus.StoppedMember{State: database.NewIndexedBatch()}, [][]byte{command})
 	require.ErrorContains(t, err, "checksum mismatch")
+}
+
+func TestDiskOfAFencedOrRolledBackMemberGivesAnIncompleteBackup(t *testing.T) {
+	owner, imported := identity.Identity{Site: cluster.SiteB}, metadata.ScanPosition{Complete: true}
+	require.Empty(t, listStateOmissions(state.Meta{Imported: imported, Origin: 1, Deployments: metadata.Deployments{{Site: cluster.SiteA, Generation: 1}}}, owner))
+	for _, meta := range []state.Meta{{Origin: 1}, {Imported: imported, IsReplaced: true}, {Imported: imported, Deployments: metadata.Deployments{{Site: cluster.SiteB, Generation: 1}}}} {
+		require.NotEmpty(t, listStateOmissions(meta, owner), "%+v", meta)
+	}
 }

@@ -40,6 +40,8 @@ type Totals struct {
 	NameLogProblems []string
 	// FormerlyPublicBuckets names the buckets whose public access the restore has removed.
 	FormerlyPublicBuckets []string
+	// header is that of a backup of a running directory.
+	header Header
 	// latestRecordUnix is the directory's time of the backup's latest volume or tombstone, or zero.
 	latestRecordUnix int64
 }
@@ -63,6 +65,10 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 		return totals, err
 	}
 	header.Keys, totals.KeyCount = keys.Keys, len(keys.Keys)
+	if keys.MayLackEarlierKeys && len(keys.LostKeys) > 0 {
+		totals.Omissions = append(totals.Omissions, "both directories are new, and lack the keys of volumes on the stores: "+
+			"restore an earlier backup, or give those volumes up with \"haystore admin confirm-new-cluster\"")
+	}
 	if reading, _ := own.ExchangeTime(ctx, cluster.Version4, sitetime.Count{}); reading.SiteUnixMilli != 0 {
 		header.limitStartTime(time.UnixMilli(reading.SiteUnixMilli))
 	}
@@ -78,7 +84,7 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 	header.addNodes(append(ownSite.Nodes, peerSite.Nodes...)...)
 	header.Cursors[own.Site], header.Cursors[own.Site.GetPeer()] = ownSite.Cursor, peerSite.Cursor
 	header.ClusterVersion, totals.UnlistedSite = ownSite.Versions.Committed, header.UnlistedSite
-	totals.ClusterVersion = header.ClusterVersion
+	totals.ClusterVersion, totals.header = header.ClusterVersion, header
 	err = writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
 		totals.VolumeCount, err = copyScan(writePage, func(start metadata.ScanPosition) (metadata.SyncRecords, metadata.ScanPosition, error) {
 			if header.ClusterVersion < cluster.Version3 {
