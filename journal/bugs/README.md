@@ -53,6 +53,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [The backup of an empty, fenced or rolled-back directory counted as complete](restore/backup-of-outdated-directory-counts-as-complete.md)
 - [`erase` always failed for thousands of equal parts](deletes/erase-fails-on-equal-upload-parts.md)
 - [`erased` ignored a failed PUT with the content of a multipart object](deletes/erased-despite-refused-put-of-multipart-object.md)
 - [A takedown during a multipart upload omitted its last parts](names/takedown-omits-parts-in-flight.md)
