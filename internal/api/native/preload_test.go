@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/named"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
@@ -49,6 +51,22 @@ func TestPreloadTakesNoContendedMemory(t *testing.T) {
 	usedBytes := f.getUsed("clip_read_memory")
 	require.NoError(t, p.PreloadSegments(time.Hour, false))
 	require.Equal(t, usedBytes, f.getUsed("clip_read_memory"))
+	p.readUntil(manifest.PartSize)
+}
+
+func TestPausedDownloadReturnsItsPreloadedSegmentsWithoutASpool(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *gateway.Config) { config.ReadMemory, config.SpoolSize = 64*units.MiB, 0 }})
+	p := f.openPlayer(f.uploadObject(manifest.PartSize), 0)
+	firstSegmentBytes := f.getUsed("clip_read_memory")
+	require.NoError(t, p.PreloadSegments(time.Hour, false))
+	require.Greater(t, f.getUsed("clip_read_memory"), firstSegmentBytes)
+	preloadedBytes := f.getUsed("clip_read_memory")
+	f.occupyReadMemory()
+	f.occupyReadMemory()
+	otherBytes := f.getUsed("clip_read_memory") - preloadedBytes
+	require.False(t, p.trySpill(0))
+	require.Equal(t, firstSegmentBytes+otherBytes, f.getUsed("clip_read_memory"))
 	p.readUntil(manifest.PartSize)
 }
 

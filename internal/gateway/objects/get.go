@@ -230,9 +230,7 @@ func (d *Download) SpillToSpool(unsentLength int) bool {
 	if d.hasSpoolFailed {
 		return false
 	}
-	for index := range d.preloaded {
-		d.preloaded[index].spill(d.service.Spool)
-	}
+	d.spillPreloaded()
 	d.spillPrefetched(d.service.Spool)
 	if unsentLength == 0 && d.unread.Start == d.currentRange.End {
 		d.current.release()

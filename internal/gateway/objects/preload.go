@@ -33,6 +33,17 @@ func (d *Download) PreloadSegments(timeout time.Duration, mayLeaveEarly bool) (e
 	return nil
 }
 
+// spillPreloaded frees contended memory also if the spool fails. ReadPieces then reads those segments again.
+func (d *Download) spillPreloaded() {
+	for index := range d.preloaded {
+		loaded := &d.preloaded[index]
+		if loaded.spill(d.service.Spool); loaded.isInMemory && loaded.grant.IsContended() {
+			d.releasePreloaded(d.id.Size)
+			return
+		}
+	}
+}
+
 // releasePreloaded releases the preloaded segments that begin at or before offset.
 func (d *Download) releasePreloaded(offset int64) {
 	for ; len(d.preloaded) > 0 && int64(d.preloaded[0].query.Content.Offset) <= offset; d.preloaded = d.preloaded[1:] {
