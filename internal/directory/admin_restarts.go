@@ -135,15 +135,39 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	if err := l.CheckUploadsWithout(disks, audit); err != nil {
 		reasons = append(reasons, err.Error())
 	}
+	var incompleteVolumes []cluster.VolumeID
 	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.UnderReplicatedVolume) bool {
 		if remainder.IsUnreadable() {
 			reasons = append(reasons, fmt.Sprintf("volume %s would be unreadable in this site", remainder.Volume))
+		} else if remainder.MissingCount > 0 {
+			incompleteVolumes = append(incompleteVolumes, remainder.Volume)
 		}
 		return len(reasons) < maxRestartReasons
 	})
+	if err == nil && len(reasons) == 0 {
+		reasons, err = l.listSoleReplicaObstacles(incompleteVolumes, disks)
+	}
 	if len(reasons) > 0 && len(reservedDisks) > 0 {
 		reasons = append(reasons, "nodes that are reserved for a restart count as stopped")
 	}
+	return reasons, err
+}
+
+// listSoleReplicaObstacles names those of the volumes that have a needle only on disks.
+func (l *leader) listSoleReplicaObstacles(ids []cluster.VolumeID, disks []cluster.DiskID) (reasons []string, err error) {
+	err = l.state.View(func(view state.View) error {
+		for _, id := range ids {
+			volume, volumeErr := view.GetVolume(id)
+			tombstones, err := view.GetTombstones(id, 0)
+			if err := cmp.Or(volumeErr, err); err != nil {
+				return err
+			}
+			if volume != nil && len(reasons) < maxRestartReasons && planner.HasSoleReplicaOn(volume, tombstones, disks) {
+				reasons = append(reasons, fmt.Sprintf("a copy of volume %s has needles that no other copy in this site has", id))
+			}
+		}
+		return nil
+	})
 	return reasons, err
 }
 

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -141,5 +143,35 @@ func TestRackWithHalfOfAStripeRestartsSequentially(t *testing.T) {
 				return mustCall(site, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: rack}).RequiresSequentialRestart == (shardCount == 3)
 			})
 		}
+	})
+}
+
+func TestOnlyHolderOfANeedleIsUnsafeToRestart(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startCluster(t, newTestConfig(), 1, 5)
+		id := site.nodes[0].writeVolume().ID
+		site.awaitVolume(id, "replicated")
+		var holders []*fakeNode
+		for _, stored := range site.getVolume(id).Shards {
+			holders = append(holders, site.findNode(stored.Machine))
+		}
+		for _, node := range site.nodes {
+			node.editLocked(func() { node.omittedNeedles = metadata.NewNeedleSet(roaring.BitmapOf(7)) })
+		}
+		holders[0].stop()
+		holders[1].stop()
+		waittest.WaitUntil(t, "two new replicas omit needle 7", func() bool { return len(site.listFiles(id)) == 2 })
+		time.Sleep(time.Second) // virtual, for the commit
+		site.interceptJobs(func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		holders[0].startProcess()
+		time.Sleep(10 * time.Second) // virtual, for the inventory
+		request := protocol.CheckRestartRequest{Name: holders[0].node.Name}
+		require.Contains(t, fmt.Sprint(mustCall(site, protocol.CheckRestart, request).Reasons), "has needles that no other copy in this site has")
+
+		site.deleteRange(id, 7, 8)
+		waittest.WaitUntil(t, "the restart is safe", func() bool { return mustCall(site, protocol.CheckRestart, request).Safe })
 	})
 }

@@ -82,6 +82,22 @@ func listRecordedNeedles(volume *state.Volume, stored state.Shard) *roaring.Bitm
 	return needles
 }
 
+// HasSoleReplicaOn reports whether the replicas on disks have a live needle that all other replicas omit.
+func HasSoleReplicaOn(volume *state.Volume, tombstones *roaring.Bitmap, disks []cluster.DiskID) bool {
+	held, heldElsewhere := roaring.New(), roaring.New()
+	for _, stored := range volume.Shards {
+		switch {
+		case stored.Stripe != nil || !volume.IsComplete(stored):
+		case slices.Contains(disks, stored.Disk):
+			held.Or(listRecordedNeedles(volume, stored))
+		default:
+			heldElsewhere.Or(listRecordedNeedles(volume, stored))
+		}
+	}
+	held.AndNot(roaring.Or(heldElsewhere, tombstones))
+	return volume.FindStripe() == nil && countBelow(held, volume.FinalLength) > 0
+}
+
 // PlanTailDismissal returns the command that ends the alarm for needles that seem never to have been acknowledged, or
 // nil. A short write replica may only have been rolled back, so a job of the other site must have missed them too, and
 // no shard in either site's record may hold them.
