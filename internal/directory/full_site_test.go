@@ -14,7 +14,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -308,21 +307,44 @@ func TestRepairsAfterTheLossOfAllNodesLeaveSpaceForUploads(t *testing.T) {
 }
 
 func TestDegradedStripeIsCompactedAlthoughOnlyItsHoldersHaveSpace(t *testing.T) {
-	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		site := startSiteWithSmallVolumes(t, 7)
-		id, holders, others := site.writeStripe()
-		site.setFreeBytes(volumeBytes/4, holders...)
-		site.setFreeBytes(0, others...)
-		holders[0].stop()
-		site.awaitJobsWithoutSpace("repair", 1)
-		generation := site.getVolume(id).Shards[0].Info.Generation
-		for start := cluster.Sequence(0); start < 100; start += 10 {
-			site.deleteRange(id, start, start+3)
-		}
-		time.Sleep(30 * time.Second) // virtual
-		isCompacted := slices.ContainsFunc(site.getVolume(id).Shards, func(stored protocol.ShardStatus) bool { return stored.Info.Generation > generation })
-		knownbug.ExpectFailure(t, "degraded-stripes-never-compacted", func(t require.TestingT) { require.True(t, isCompacted) })
-	})
+	for name, test := range map[string]struct {
+		rangeLength, rangeStep cluster.Sequence
+		drainsSpareNode        bool
+	}{"even garbage": {3, 10, false}, "garbage only in the lost fragment": {25, 100, false}, "five machines": {3, 10, true}} {
+		t.Run(name, func(t *testing.T) {
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				site := startSiteWithSmallVolumes(t, 7)
+				id, holders, others := site.writeStripe()
+				spareDrain := protocol.DrainNodeRequest{Name: others[0].node.Name, Draining: test.drainsSpareNode, Force: test.drainsSpareNode}
+				mustCall(site, protocol.DrainNode, spareDrain)
+				site.setFreeBytes(volumeBytes/4, holders...)
+				site.setFreeBytes(0, others...)
+				holders[0].stop()
+				site.awaitJobsWithoutSpace("repair", 1)
+				generation := site.getVolume(id).Shards[0].Info.Generation
+				for start := cluster.Sequence(0); start < 100; start += test.rangeStep {
+					site.deleteRange(id, start, start+test.rangeLength)
+				}
+				waittest.WaitUntil(t, "five new fragments have replaced the old ones", func() bool {
+					fileCounts := map[uint32]int{}
+					for _, file := range site.listFiles(id) {
+						fileCounts[file.Info.Generation]++
+					}
+					require.GreaterOrEqual(t, max(fileCounts[generation], fileCounts[generation+1]), 5)
+					return fileCounts[generation] == 0
+				})
+				site.awaitStatus("the sixth fragment waits for space", func(status protocol.SiteStatus) bool {
+					return status.Volumes.Degraded == 1 && status.Jobs.NoSpaceCounts["repair"] == 1
+				})
+
+				spareDrain.Draining, spareDrain.Force = false, false
+				mustCall(site, protocol.DrainNode, spareDrain)
+				site.setFreeBytes(volumeBytes/5, others...) // less than an old fragment, and within the space of uploads
+				waittest.WaitUntil(t, "the new stripe has its sixth fragment", func() bool { return len(site.listUnderReplicated()) == 0 })
+				require.Len(t, site.listFiles(id), cluster.StripeFragments)
+			})
+		})
+	}
 }
 
 func TestDeletesLetADegradedStripeBeRepairedInAFullSiteOfSixMachines(t *testing.T) {

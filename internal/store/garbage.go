@@ -3,8 +3,10 @@ package store
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -18,12 +20,22 @@ func (s *Store) measureGarbage(ctx context.Context, request protocol.MeasureGarb
 	if shard == nil {
 		return measured, errcode.ErrNotHeld
 	}
-	for sequence, extent := range shard.GetIndex().IterateFrom(0) {
-		record := metadata.GarbageMeasurement{TotalBytes: extent.Length, MaxRecordBytes: extent.Length}
-		if extent.Length > 0 && garbage.Contains(uint32(sequence)) {
-			record.GarbageCount, record.GarbageBytes = 1, extent.Length
+	indexes := []*index.Index{shard.GetIndex()}
+	if shard.GetInfo().Form == cluster.ParityFragment {
+		stripeIndexes, err := shard.LoadStripeIndexesForeground()
+		if err != nil {
+			return measured, err
 		}
-		measured = measured.Add(record)
+		indexes = stripeIndexes[:]
+	}
+	for _, needles := range indexes {
+		for sequence, extent := range needles.IterateFrom(0) {
+			record := metadata.GarbageMeasurement{TotalBytes: extent.Length, MaxRecordBytes: extent.Length}
+			if extent.Length > 0 && garbage.Contains(uint32(sequence)) {
+				record.GarbageCount, record.GarbageBytes = 1, extent.Length
+			}
+			measured = measured.Add(record)
+		}
 	}
 	return measured, nil
 }

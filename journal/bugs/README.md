@@ -23,7 +23,6 @@ Models found, fixed and checked all of these.
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
-- [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
 - [The download of an unreadable object of 6 to 16 MiB can be reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
 - [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
@@ -168,6 +167,7 @@ Models found, fixed and checked all of these.
 - [`HaystorePanic` fires without a panic](directory/panic-alert-fires-without-panic.md)
 - [A rack's restart moves the whole flash tier to hard disks](directory/rack-restart-empties-flash.md)
 - [After the loss of all its nodes, repairs fill a smaller site and stop uploads](directory/repairs-of-empty-site-keep-no-reserve.md)
+- [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A full site of six machines that loses one never recovers, whatever is deleted](directory/six-machine-site-never-compacts.md)
 - [A store that crashes 6.5 s after each start stays healthy, and fires no alert](directory/slower-crash-loop-is-not-reported.md)
 - [Stopped gateways pause the repair of a dead store](directory/stopped-gateways-pause-repair.md)
@@ -573,6 +573,7 @@ Models found, fixed and checked all of these.
 - [A removed gateway acknowledged deletes, which `recover --since` omitted](directory/removed-gateway-acknowledges-deletes.md)
 - [Reservations during a drain covered both replicas of a volume](store/reservation-ignores-running-job.md)
 - [`safe-to-restart` and `drain` approved steps that ended the quorum, the reads or the uploads](operations/restart-check-counts-dead-member.md)
+- [`safe-to-restart` approved the only node of a site that had a needle](operations/restart-check-counts-incomplete-replica.md)
 - [`safe-to-restart` counted a holder of registers that had just stopped](operations/restart-check-counts-stopped-holder.md)
 - [A restart hid an old register log from the leader that could refute it](uploads/restart-hides-old-register-log.md)
 - [The restart of any node kept the unsettled duplicates of its whole site](uploads/restart-keeps-duplicates-of-site.md)

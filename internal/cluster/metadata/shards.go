@@ -13,7 +13,7 @@ const (
 	// moves, compaction, and the recovery of a stripe with fewer than four fragments.
 	BuildReplicas JobKind = iota
 	// BuildStripe writes six targets as a new stripe without the deleted needles. It serves conversion and the
-	// compaction of a stripe.
+	// compaction of a stripe. From cluster version 5 on, the last one or two parity fragments may have no target.
 	BuildStripe
 	// RebuildFragments restores fragments of an existing stripe byte for byte. It serves repair and moves.
 	RebuildFragments

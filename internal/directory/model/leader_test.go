@@ -80,7 +80,7 @@ func (w *world) newPlannerInput(id cluster.Site) planner.Input {
 	// The zero deadline and age make every erasure and conversion due.
 	input := planner.Input{
 		Policy: planner.Policy{CompactGarbageShare: 1}, Now: time.Unix(nowUnix, 0), History: s.history,
-		Volume: s.loadRecord(), Tombstones: w.deleted.toBitmap(), Disks: map[cluster.DiskID]planner.Disk{},
+		Volume: s.loadRecord(), Tombstones: w.deleted.toBitmap(), Disks: map[cluster.DiskID]planner.Disk{}, CanBuildPartialStripes: true,
 	}
 	for _, m := range s.listMachines() {
 		if !m.isLost && !m.isContested {
@@ -134,6 +134,11 @@ func (w *world) addLeaderSteps(steps *stepList, id cluster.Site, rules ruleSet) 
 	}
 	if decision.Removal != nil {
 		*steps = append(*steps, step{"remove", id, -1, func(w *world) string { return w.removeShards(id, input, decision, rules) }})
+	}
+	for job := decision.Job; job != nil && w.prefersPartialStripes; job = job.Fallback {
+		if job.Kind == metadata.BuildStripe && len(job.Targets) < cluster.StripeFragments {
+			decision.Job = job
+		}
 	}
 	if decision.Job != nil {
 		steps.addSiteStep("run "+string(decision.Job.Purpose), id, func(w *world, _ *site) { w.runJob(id, decision.Job) })
@@ -253,7 +258,8 @@ func (s *site) proveRemoval(input planner.Input, decision planner.Decision, rule
 }
 
 // removeShards checks that each acknowledged needle that was intact in a removed shard keeps its full redundancy in
-// the site, and that none becomes impossible to decode.
+// the site, and that none becomes impossible to decode. If the witnesses are a stripe that lacks parity, they must be
+// intact and at least as many as the fragments of the removed shard's stripe.
 func (w *world) removeShards(id cluster.Site, input planner.Input, decision planner.Decision, rules ruleSet) (violation string) {
 	s := &w.sites[id]
 	proof := s.proveRemoval(input, decision, rules)
@@ -264,16 +270,25 @@ func (w *world) removeShards(id cluster.Site, input planner.Input, decision plan
 		}
 	}
 	before := listObtainable(s.listAllFiles())
-	var removed needleMask
+	original, witnessCount := *s, len(decision.Removal.Witnesses)
+	var removed [cluster.StripeFragments + 1]needleMask // indexed by the required number of fragments
 	for _, stored := range proof.Removable {
 		m := s.findMachine(stored.Disk)
 		if f := m.findFile(stored.ID); f != nil && !s.hasTwin(f) {
-			removed |= f.listIntact()
+			requiredCount := cluster.StripeFragments
+			if f.stripe != nil && witnessCount >= cluster.DataFragments {
+				requiredCount = max(witnessCount, original.countFragments(f.stripe))
+			}
+			removed[requiredCount] |= f.listIntact()
 		}
 		m.removeFile(stored.ID)
 		s.editRecord(func(volume *state.Volume) { volume.ForgetShards(stored.GetKey()) })
 	}
-	if endangered := (removed&^s.listRedundant(true) | before&^listObtainable(s.listAllFiles())) & w.listLiveNeedles(); endangered != 0 {
+	endangered := before &^ listObtainable(s.listAllFiles())
+	for requiredCount := cluster.DataFragments; requiredCount < len(removed); requiredCount++ {
+		endangered |= removed[requiredCount] &^ s.listRedundantWith(requiredCount, true)
+	}
+	if endangered &= w.listLiveNeedles(); endangered != 0 {
 		return fmt.Sprintf("%s: needles %03b", unsafeRemoval, endangered)
 	}
 	return ""

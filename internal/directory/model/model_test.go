@@ -183,3 +183,12 @@ func TestReplicatedVolumeSurvivesEverySequenceOfFaults(t *testing.T) {
 func TestStripedVolumeSurvivesEverySequenceOfFaults(t *testing.T) {
 	searchWithinBounds(t, func(faultBudget int) map[string]*world { return listHealedWorlds(maxMachines, faultBudget) }, bound{1, false}, bound{2, true})
 }
+
+func TestPartialStripeSurvivesEverySequenceOfFaults(t *testing.T) {
+	searchWithinBounds(t, func(faultBudget int) map[string]*world {
+		w := newHealedWorld(maxMachines, true, faultBudget)
+		lost := &w.sites[0].machines[1]
+		lost.isStopped, lost.isLost, w.deleted, w.prefersPartialStripes = true, true, 1, true
+		return map[string]*world{"lost data fragment and garbage": w}
+	}, bound{1, true})
+}

@@ -216,6 +216,8 @@ type world struct {
 	faultBudget       int
 	// hasFixedOrder makes the system always take its first enabled step. Faults and returns still come at every point.
 	hasFixedOrder bool
+	// prefersPartialStripes runs the fallback that builds fewer than six fragments, whenever a job has one.
+	prefersPartialStripes bool
 }
 
 func (w *world) listLiveNeedles() needleMask { return newPrefixMask(w.acknowledgedCount) &^ w.deleted }
@@ -250,7 +252,25 @@ func listObtainable(files []file) (needles needleMask) {
 
 // listRedundant returns the needles that running machines hold in two replicas or a whole stripe. Bits that have
 // flipped unnoticed count only if seesCorruption is set.
-func (s *site) listRedundant(seesCorruption bool) (needles needleMask) {
+func (s *site) listRedundant(seesCorruption bool) needleMask {
+	return s.listRedundantWith(cluster.StripeFragments, seesCorruption)
+}
+
+// countFragments counts the intact fragments of stripe on the machines that are not lost.
+func (s *site) countFragments(stripe *cluster.Stripe) int {
+	var fragments uint8
+	for _, m := range s.listMachines() {
+		for _, f := range m.listFiles() {
+			if f.stripe == stripe && !m.isLost && !f.isUnreadable && f.corrupt == 0 {
+				fragments |= 1 << f.fragment
+			}
+		}
+	}
+	return bits.OnesCount8(fragments)
+}
+
+// listRedundantWith is listRedundant for stripes of at least fragmentCount fragments.
+func (s *site) listRedundantWith(fragmentCount int, seesCorruption bool) (needles needleMask) {
 	var replicated needleMask
 	fragments := map[*cluster.Stripe]uint8{}
 	for _, m := range s.listMachines() {
@@ -264,7 +284,7 @@ func (s *site) listRedundant(seesCorruption bool) (needles needleMask) {
 			case f.stripe == nil:
 				held |= f.listIntact()
 			case f.corrupt == 0:
-				if fragments[f.stripe] |= 1 << f.fragment; bits.OnesCount8(fragments[f.stripe]) == cluster.StripeFragments {
+				if fragments[f.stripe] |= 1 << f.fragment; bits.OnesCount8(fragments[f.stripe]) >= fragmentCount {
 					needles |= f.written
 				}
 			}

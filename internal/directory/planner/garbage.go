@@ -121,15 +121,35 @@ func CountUnpurgedDeletes(input *Input) int64 {
 	return (&layout{Input: input}).countUnpurged(active, input.Tombstones)
 }
 
+// findParityForLostData returns a kept parity fragment if a data fragment is lost. It has the indexes of all four.
+func (l *layout) findParityForLostData() (_ state.Shard, isFound bool) {
+	index := slices.IndexFunc(l.kept, func(stored state.Shard) bool { return stored.Fragment >= cluster.DataFragments })
+	if index < 0 || len(l.listDataFragments()) == cluster.DataFragments {
+		return state.Shard{}, false
+	}
+	return l.kept[index], true
+}
+
+// countKeptGarbage returns how many needles a rewrite of the kept shards drops, including those that only parity encodes.
+func (l *layout) countKeptGarbage() int64 {
+	if parity, isFound := l.findParityForLostData(); isFound {
+		return l.countEncodedGarbage(parity, l.purgeable)
+	}
+	return l.countGarbage(l.kept, l.purgeable)
+}
+
+// countEncodedGarbage is countShardGarbage, but also covers parity, which encodes the needles of all data fragments.
+func (l *layout) countEncodedGarbage(stored state.Shard, deleted *roaring.Bitmap) int64 {
+	if stored.Fragment >= cluster.DataFragments {
+		stored.Stripe, stored.End = nil, stored.GetVolumeLength()
+	}
+	return l.countShardGarbage(stored, deleted)
+}
+
 // getMeasurement returns what is known about the bytes of the kept shards.
 func (l *layout) getMeasurement() metadata.GarbageMeasurement {
 	// A greater count is that of a replica which a repair or move has replaced.
-	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept, l.purgeable) {
-		if !l.isFull() && measured.TotalBytes > 0 { // extrapolate to the lost data fragments
-			totalBytes := max(l.getSizeBytes(), measured.TotalBytes)
-			measured.GarbageBytes = int64(float64(measured.GarbageBytes) * float64(totalBytes) / float64(measured.TotalBytes))
-			measured.TotalBytes = totalBytes
-		}
+	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countKeptGarbage() {
 		return measured
 	}
 	return metadata.GarbageMeasurement{TotalBytes: l.getSizeBytes(), MaxRecordBytes: needle.MaxContentLength}
@@ -140,17 +160,20 @@ func (l *layout) isWorthCompacting(garbageBytes, totalBytes int64) bool {
 }
 
 // listShardsToMeasure returns the data fragments or the replica with most garbage, once the deletes since the last
-// measurement may have made a compaction worthwhile. The directory knows no needle's size. The surviving data
-// fragments of a degraded stripe stand for all four.
+// measurement may have made a compaction worthwhile. The directory knows no needle's size. A stripe that has lost
+// a data fragment is measured at a parity fragment.
 func (l *layout) listShardsToMeasure() []state.Shard {
-	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept, l.purgeable)
+	measured, garbageCount := l.getMeasurement(), l.countKeptGarbage()
+	parity, hasLostData := l.findParityForLostData()
 	maxNewBytes := (garbageCount - measured.GarbageCount) * measured.MaxRecordBytes
 	switch {
 	case len(l.kept) < l.requiredCount || !l.isSettled() || float64(maxNewBytes) < max(measurementTolerance*float64(measured.TotalBytes), 1) ||
 		!l.isWorthCompacting(measured.GarbageBytes+maxNewBytes, measured.TotalBytes):
 		return nil
+	case hasLostData:
+		return []state.Shard{parity}
 	case l.stripe != nil:
-		return l.filterKept(func(stored state.Shard) bool { return stored.Fragment < cluster.DataFragments })
+		return l.listDataFragments()
 	}
 	return l.filterKept(func(stored state.Shard) bool { return l.countShardGarbage(stored, l.purgeable) == garbageCount })[:1]
 }

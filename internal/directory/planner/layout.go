@@ -98,6 +98,28 @@ func (l *layout) countShards(filter func(Disk) bool) int {
 	return len(machines)
 }
 
+// isSupersededFragment reports whether stored is a fragment of an earlier generation than the layout's stripe.
+func (l *layout) isSupersededFragment(stored state.Shard) bool {
+	return l.stripe != nil && stored.Stripe != nil && !stored.IsInLayout(l.stripe) && len(l.kept) > 0 && stored.Generation < l.kept[0].Generation
+}
+
+// hasMoreFragmentsThanKept reports whether stripe may survive more losses than the kept fragments. A damaged fragment
+// counts, because most of it still decodes. So does a lost one that may return, if the kept ones have no redundancy.
+func (l *layout) hasMoreFragmentsThanKept(stripe *cluster.Stripe) bool {
+	fragments := map[uint8]bool{}
+	for _, stored := range l.Volume.Shards {
+		disk := l.Disks[stored.Disk]
+		if stored.IsInLayout(stripe) && (disk.Availability != Lost || len(l.kept) <= l.requiredCount && !disk.IsAbandoned) {
+			fragments[stored.Fragment] = true
+		}
+	}
+	return len(fragments) > len(l.kept)
+}
+
+func (l *layout) listDataFragments() []state.Shard {
+	return l.filterKept(func(stored state.Shard) bool { return stored.Stripe != nil && stored.Fragment < cluster.DataFragments })
+}
+
 func isAvailable(disk Disk) bool { return disk.Availability == Available }
 
 func (l *layout) describeUnderReplication() *protocol.UnderReplicatedVolume {
@@ -116,6 +138,9 @@ func (l *layout) isSettled() bool {
 // getSizeBytes estimates the size of one replica.
 func (l *layout) getSizeBytes() (sizeBytes int64) {
 	for _, stored := range l.Volume.Shards {
+		if l.isSupersededFragment(stored) {
+			continue
+		}
 		if stored.Stripe != nil {
 			stored.SizeBytes *= cluster.DataFragments
 		}

@@ -96,8 +96,8 @@ type Input struct {
 	IsDemotionUrgent bool
 	// CanPurgeInPlace is set from cluster version 4 on.
 	CanPurgeInPlace bool
-	// RecordsSharedMachines is set from cluster version 5 on.
-	RecordsSharedMachines bool
+	// RecordsSharedMachines and CanBuildPartialStripes are set from cluster version 5 on.
+	RecordsSharedMachines, CanBuildPartialStripes bool
 	// LostVolumesExceedSpace is set if the sum of all volumes' Decision.LostVolumeBytes exceeds the site's free space.
 	LostVolumesExceedSpace bool
 	// KeepsRecord prevents the drop of the volume.

@@ -66,12 +66,8 @@ func (l *layout) countUnpurged(shards []state.Shard, deleted *roaring.Bitmap) in
 	return l.countGarbage(shards, deleted)
 }
 
-// hasUnpurged also covers parity, which encodes the needles of all data fragments.
 func (l *layout) hasUnpurged(stored state.Shard, deleted *roaring.Bitmap) bool {
-	if stored.Fragment >= cluster.DataFragments {
-		stored.Stripe, stored.End = nil, stored.GetVolumeLength()
-	}
-	return l.countShardGarbage(stored, deleted) > int64(stored.Purged.Count)
+	return l.countEncodedGarbage(stored, deleted) > int64(stored.Purged.Count)
 }
 
 // hasPendingErasure reports whether one of shards has yet to purge some of the volume's markCount marked needles.

@@ -17,10 +17,15 @@ import (
 // removals that rely on each other's candidate, at most one keeps its permit, even if two leaders run them.
 type Removal struct {
 	Candidates []state.Shard
-	// Witnesses is two replicas or a whole stripe, on distinct machines, or else empty.
+	// Witnesses is two replicas or a stripe with all its data fragments, on distinct machines, or else empty. If the stripe
+	// lacks parity, each candidate is blank or belongs to an earlier stripe that has no more fragments.
 	Witnesses []state.Shard
 	// Trash, unless nil, has the deleted needles for which a candidate is kept too.
 	Trash *roaring.Bitmap
+}
+
+func (r Removal) hasPartialStripe() bool {
+	return len(r.Witnesses) >= cluster.DataFragments && len(r.Witnesses) < cluster.StripeFragments
 }
 
 // Inspections has the answers of the stores. A shard whose store did not answer has none.
@@ -49,7 +54,11 @@ func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Remo
 		if removal.Trash != nil && candidate.Generation >= volume.TrashFreeGeneration {
 			needed.Or(roaring.FastAnd(removal.Trash, inspection.Held.ToBitmap(), newRange(0, volume.FinalLength)))
 		}
-		if uncovered := roaring.AndNot(needed, redundant); !uncovered.IsEmpty() {
+		covered := redundant
+		if candidate.IsBlank() && removal.hasPartialStripe() { // the output of an aborted job may have more redundancy
+			covered = roaring.New()
+		}
+		if uncovered := roaring.AndNot(needed, covered); !uncovered.IsEmpty() {
 			proof.Obstacle = fmt.Sprintf("copy %s is kept, because it may hold needle %d, which lacks full redundancy", candidate.ID, uncovered.Minimum())
 			proof.HasStrandedTrash = proof.HasStrandedTrash || roaring.AndNot(uncovered, tombstones).IsEmpty()
 			continue
@@ -66,7 +75,7 @@ func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Remo
 	return proof
 }
 
-// listRedundantNeedles returns the needles that are in both replicas, or in a stripe that has all its fragments.
+// listRedundantNeedles returns the needles that are in both replicas, or in the data fragments of an intact stripe.
 func listRedundantNeedles(witnesses []state.Shard, inspections Inspections) *roaring.Bitmap {
 	redundant := roaring.New()
 	for index, witness := range witnesses {
@@ -129,13 +138,13 @@ func newRange(start, end cluster.Sequence) *roaring.Bitmap {
 // planRemoval returns nil if no surplus shard can be removed now. isPostponed is set if a store is about to settle.
 func (l *layout) planRemoval() (_ *Removal, isPostponed bool) {
 	var removal Removal
-	hasWitnesses := l.isFull() && l.isSettled()
+	hasWitnesses := l.isSettled() && (l.isFull() || slices.ContainsFunc(l.surplus, l.isReplacedByPartialStripe))
 	if hasWitnesses {
 		removal.Witnesses = l.kept
 	}
 	for _, stored := range l.surplus {
 		switch disk := l.Disks[stored.Disk]; {
-		case !isAvailable(disk) || disk.IsContested || !l.isFull() && !stored.IsBlank():
+		case !isAvailable(disk) || disk.IsContested || !l.isFull() && !stored.IsBlank() && !l.isReplacedByPartialStripe(stored):
 		case disk.IsSettled && (hasWitnesses || stored.IsBlank()):
 			removal.Candidates = append(removal.Candidates, stored)
 		default:
@@ -146,4 +155,10 @@ func (l *layout) planRemoval() (_ *Removal, isPostponed bool) {
 		return nil, isPostponed
 	}
 	return &removal, isPostponed
+}
+
+// isReplacedByPartialStripe reports whether the kept fragments, although they lack parity, survive as many losses as the stripe of stored.
+func (l *layout) isReplacedByPartialStripe(stored state.Shard) bool {
+	return l.CanBuildPartialStripes && !l.Now.Before(l.RepairsHeldUntil) && l.isSupersededFragment(stored) &&
+		len(l.listDataFragments()) == cluster.DataFragments && !l.hasMoreFragmentsThanKept(stored.Stripe)
 }

@@ -42,12 +42,15 @@ func (l *layout) planRepair() *Job {
 			job.Placement.Priority = space.Critical
 		}
 		if l.isSettled() && l.isCompactionDue() { // which would otherwise wait for the repair
-			job.Fallback = l.planShrinkingReplicas(urgency)
+			job.Fallback = chainFallbacks(l.planShrinkingReplicas(urgency), l.planPartialStripe(urgency))
 		}
 		return job
 	}
 	job := l.planFragmentRebuild(urgency)
-	if job.Fallback = l.planCriticalRepair(urgency); !l.hasForcedDrain() {
+	switch job.Fallback = l.planCriticalRepair(urgency); {
+	case l.isPartialStripe(): // its compaction would have taken that space
+		job.Placement.Priority = space.Critical
+	case !l.hasForcedDrain():
 		job.Placement.Priority = space.Background
 	}
 	return job
@@ -63,7 +66,13 @@ func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
 			job = replicas
 		}
 		compaction := l.planRewrite(metadata.BuildStripe, Repair, urgency)
-		compaction.Placement.Priority, compaction.Fallback, job = space.Critical, job, compaction
+		compaction.Placement.Priority = space.Critical
+		for _, stored := range l.surplus {
+			if stored.IsInLayout(l.stripe) { // a damaged fragment is replaced too
+				compaction.Placement.Replaced = append(compaction.Placement.Replaced, stored.Disk)
+			}
+		}
+		job = chainFallbacks(compaction, job, l.planPartialStripe(urgency))
 	}
 	if l.lacksRedundancy() {
 		rebuild := l.planFragmentRebuild(urgency)
@@ -83,8 +92,42 @@ func (l *layout) planShrinkingReplicas(urgency Urgency) *Job {
 	return job
 }
 
+// planPartialStripe compacts a degraded stripe into at least as many fragments as it has, which needs only its holders'
+// reserves. It returns nil unless the old fragments could then be removed.
+func (l *layout) planPartialStripe(urgency Urgency) *Job {
+	if !l.CanBuildPartialStripes || l.CannotRebuild || len(l.kept) < l.requiredCount || l.hasMoreFragmentsThanKept(l.stripe) {
+		return nil
+	}
+	job := l.planRewrite(metadata.BuildStripe, Repair, urgency)
+	job.Targets, job.MinTargetCount = job.Targets[:cluster.StripeFragments-1], len(l.kept)
+	job.Targets[job.MinTargetCount-1].Replaces, job.Placement.Priority = listIDs(l.Volume.Shards), space.Critical
+	return job
+}
+
+// isPartialStripe reports whether the record has all data fragments of the stripe, and no trace of its last parity fragment.
+func (l *layout) isPartialStripe() bool {
+	return l.CanBuildPartialStripes && len(l.listDataFragments()) == cluster.DataFragments && !slices.ContainsFunc(l.Volume.Shards, func(stored state.Shard) bool {
+		return stored.IsInLayout(l.stripe) && stored.Fragment == cluster.StripeFragments-1
+	})
+}
+
+// chainFallbacks makes each job that is not nil the Fallback of the previous one, and returns the first.
+func chainFallbacks(jobs ...*Job) (first *Job) {
+	for _, job := range slices.Backward(jobs) {
+		if job != nil {
+			job.Fallback, first = first, job
+		}
+	}
+	return first
+}
+
 func (l *layout) planFragmentRebuild(urgency Urgency) *Job {
 	job := l.newJob(metadata.RebuildFragments, Repair, urgency, l.kept)
+	for _, stored := range l.surplus {
+		if l.isSupersededFragment(stored) { // its removal may wait for this job
+			job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
+		}
+	}
 	for fragment := range uint8(cluster.StripeFragments) {
 		if slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return stored.Fragment == fragment }) {
 			continue

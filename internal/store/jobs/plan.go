@@ -65,14 +65,15 @@ func getAreaBytes(indexes []*index.Index) (areaBytes int64) {
 
 func validateJob(job protocol.Job, site cluster.Site) error {
 	if job.Kind > metadata.RebuildFragments || job.NeedleCount > cluster.MaxNeedleCount || len(job.Targets) == 0 || len(job.Targets) > cluster.StripeFragments ||
-		job.Kind == metadata.BuildStripe && len(job.Targets) != cluster.StripeFragments {
+		job.Kind == metadata.BuildStripe && len(job.Targets) < cluster.DataFragments {
 		return errcode.Errorf(errcode.Invalid, "job %s has kind %d, %d needles and %d targets", job.ID, job.Kind, job.NeedleCount, len(job.Targets))
 	}
 	for position, target := range job.Targets {
 		isRepeated := slices.ContainsFunc(job.Targets[:position], func(other metadata.JobTarget) bool {
 			return other.Shard == target.Shard || job.Kind != metadata.BuildReplicas && other.Fragment == target.Fragment
 		})
-		if isRepeated || target.Shard == 0 || target.Fragment >= cluster.StripeFragments || target.Endpoint.Site != site {
+		leavesGap := job.Kind == metadata.BuildStripe && int(target.Fragment) >= len(job.Targets)
+		if isRepeated || leavesGap || target.Shard == 0 || target.Fragment >= cluster.StripeFragments || target.Endpoint.Site != site {
 			return errcode.Errorf(errcode.Invalid, "job %s has an invalid or repeated target: copy %s, fragment %d, site %s",
 				job.ID, target.Shard, target.Fragment, target.Endpoint.Site)
 		}

@@ -40,7 +40,7 @@ func DecodeSamples(ctx context.Context, opener *source.Opener, job protocol.Job,
 	for _, offset := range slices.Compact(offsets) {
 		samples.Go(func() (err error) {
 			defer panics.Recover("job", &err)
-			if err := decodeSample(ctx, sources, stripe, index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
+			if err := decodeSample(ctx, sources, stripe, len(job.Targets), index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
 				return fmt.Errorf("trial decode at offset %d: %w", offset, err)
 			}
 			return nil
@@ -49,14 +49,14 @@ func DecodeSamples(ctx context.Context, opener *source.Opener, job protocol.Job,
 	return samples.Wait()
 }
 
-// decodeSample decodes a range of each data fragment from two others and both parities, as they are on the disks.
-func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Stripe, extent index.Extent) error {
+// decodeSample decodes a range of each data fragment with all parity among the first fragmentCount fragments, as they are on the disks.
+func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Stripe, fragmentCount int, extent index.Extent) error {
 	var (
 		pieces source.Window
 		stored erasure.Ranges
 		reads  errgroup.Group
 	)
-	for fragment := range pieces {
+	for fragment := range fragmentCount {
 		reads.Go(func() (err error) {
 			defer panics.Recover("job", &err)
 			pieces[fragment], err = sources.ReadFragment(ctx, stripe, fragment, extent)
@@ -67,9 +67,12 @@ func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Strip
 	err := reads.Wait()
 	defer pieces.Release()
 	decoded := make([]byte, extent.Length)
-	for fragment := 0; fragment < cluster.DataFragments && err == nil; fragment++ {
+	parityCount := fragmentCount - cluster.DataFragments
+	for fragment := 0; fragment < cluster.DataFragments && parityCount > 0 && err == nil; fragment++ {
 		inputs := stored
-		inputs[fragment], inputs[(fragment+1)%cluster.DataFragments] = nil, nil
+		for offset := range parityCount {
+			inputs[(fragment+offset)%cluster.DataFragments] = nil
+		}
 		if err = erasure.Decode(inputs, fragment, decoded); err == nil && !bytes.Equal(decoded, stored[fragment]) {
 			err = fmt.Errorf("fragment %d differs from its decoding", fragment)
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -64,6 +65,39 @@ func TestConversionStaysInItsSiteAndStoresLittleMoreThanParity(t *testing.T) {
 	}
 	require.LessOrEqual(t, float64(storedBytes), 1.525*float64(c.sumRecordBytes(3, 400)))
 	require.Zero(t, holders[0].countSourceBytes(source.OtherSite))
+}
+
+func TestPartialStripeIsMeasuredDecodedAndCompleted(t *testing.T) {
+	for _, fragmentCount := range []int{4, 5} {
+		t.Run(fmt.Sprint(fragmentCount), func(t *testing.T) {
+			c := newTestCluster(t)
+			c.generateRecords(40, 20_000)
+			oldHolders := c.addStripe(siteA)
+			c.destroyNode(oldHolders[0])
+			c.deleteNeedles(0, 1)
+			parity := oldHolders[5].getShard().GetReport()
+			request := protocol.MeasureGarbageRequest{
+				Shard:   metadata.ShardAddress{Disk: parity.Disk, Volume: testVolume, Shard: parity.Info.Shard},
+				Garbage: metadata.NewNeedleSet(roaring.BitmapOf(0, 1)),
+			}
+			measured, err := rpc.Call(t.Context(), c.caller, oldHolders[5].endpoint, protocol.MeasureGarbage, request)
+			require.NoError(t, err)
+			require.EqualValues(t, c.sumRecordBytes(), measured.TotalBytes)
+			require.EqualValues(t, c.sumRecordBytes()-c.sumRecordBytes(0, 1), measured.GarbageBytes)
+
+			holders := c.addNodes(siteA, cluster.StripeFragments)
+			require.NoError(t, c.runJob(c.newJob(metadata.BuildStripe, holders[:fragmentCount]...)))
+			for _, holder := range oldHolders[1:] {
+				c.destroyNode(holder)
+			}
+			require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, append(make([]*testNode, fragmentCount), holders[fragmentCount:]...)...)))
+			c.destroyNode(holders[0])
+			c.destroyNode(holders[1])
+			spare := c.addNodes(siteA, 1)[0]
+			require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, spare)))
+			c.requireNeedles(spare.getShard(), 0, 1)
+		})
+	}
 }
 
 func TestStripesOfTinyVolumes(t *testing.T) {
@@ -288,7 +322,8 @@ func TestMalformedJobsAreRefused(t *testing.T) {
 	holders := c.addNodes(siteA, 6)
 	for name, change := range map[string]func(*protocol.Job){
 		"unknown kind":           func(job *protocol.Job) { job.Kind = 9 },
-		"five fragments":         func(job *protocol.Job) { job.Targets = job.Targets[:5] },
+		"three fragments":        func(job *protocol.Job) { job.Targets = job.Targets[:3] },
+		"absent data fragment":   func(job *protocol.Job) { job.Targets = job.Targets[1:] },
 		"repeated fragment":      func(job *protocol.Job) { job.Targets[3].Fragment = 2 },
 		"fragment out of range":  func(job *protocol.Job) { job.Targets[3].Fragment = 6 },
 		"repeated copy":          func(job *protocol.Job) { job.Targets[3].Shard = job.Targets[0].Shard },

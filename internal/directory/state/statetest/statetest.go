@@ -147,7 +147,10 @@ const needleBytes = 1 << 20
 
 // MeasureGarbage answers protocol.MeasureGarbage for a shard whose needles are of equal size.
 func MeasureGarbage(shard metadata.ShardReport, garbage *roaring.Bitmap) metadata.GarbageMeasurement {
-	start, droppedCount := shard.Info.Stripe.Bounds[shard.Info.Fragment], int64(shard.DroppedCount)
+	start, droppedCount := cluster.Sequence(0), int64(shard.DroppedCount)
+	if shard.Info.Form == cluster.DataFragment {
+		start = shard.Info.Stripe.Bounds[shard.Info.Fragment]
+	}
 	garbageCount := int64(garbage.CardinalityInRange(uint64(start), uint64(shard.End))) - droppedCount
 	return metadata.GarbageMeasurement{
 		GarbageCount: garbageCount, GarbageBytes: garbageCount * needleBytes,
