@@ -56,6 +56,9 @@ type fakeNode struct {
 	// unreported holds closed and damaged shards.
 	unreported []metadata.ShardReport
 	hotVolumes []protocol.VolumeReadRate
+	// latestJob is reported as waiting for a slot while hasAdvancingJobs is set.
+	latestJob        cluster.JobID
+	hasAdvancingJobs bool
 	// interceptJob, if set, runs after a job has built its shards and decides its outcome.
 	interceptJob func(context.Context) error
 	// omittedNeedles are missing from the output of a job that has no complete source.
@@ -176,7 +179,9 @@ func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 			}
 		}
 		request = protocol.HeartbeatRequest{Node: n.node, Build: cmp.Or(n.build, cluster.GetBuild()), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes, IsIsolated: n.isIsolated}
-		request.UnixMilli = time.Now().UnixMilli()
+		if request.UnixMilli = time.Now().UnixMilli(); n.hasAdvancingJobs {
+			request.Jobs = []protocol.JobProgress{{ID: n.latestJob, PrecedingBytes: request.UnixMilli}}
+		}
 	})
 	return request
 }
@@ -290,6 +295,7 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 	assert.NoError(n.t, tombstones.UnmarshalBinary(job.Tombstones))
 	var intercept func(context.Context) error
 	n.editLocked(func() {
+		n.latestJob = job.ID
 		tombstones.Or(n.omittedNeedles.ToBitmap())
 		if intercept = n.interceptJob; !n.canSupply(job) && (n.omittedNeedles.IsZero() || !job.MayOmit) {
 			err = errcode.Errorf(errcode.Corrupt, "no source has all %d needles", job.NeedleCount)

@@ -151,6 +151,8 @@ type JobProgress struct {
 	ID         cluster.JobID `cbor:"ID"`
 	DoneBytes  int64         `cbor:"DoneBytes"`
 	TotalBytes int64         `cbor:"TotalBytes"`
+	// PrecedingBytes is zero unless the job waits for a slot. It is then the sum of DoneBytes of the jobs that hold the slots.
+	PrecedingBytes int64 `cbor:"PrecedingBytes,omitempty"`
 }
 
 // ScrubResult counts the work of one pass over a store's shards.

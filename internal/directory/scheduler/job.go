@@ -131,8 +131,8 @@ func (s *Scheduler) watchJob(ctx context.Context, job *runningJob) error {
 				return fmt.Errorf("disk %s of node %s is down or its store has restarted", target.ID, target.Node)
 			}
 		}
-		if progress := s.options.Fleet.GetJobProgress(job.targets[0].Node, job.record.ID); progress.DoneBytes != doneBytes {
-			doneBytes, progressAt = progress.DoneBytes, time.Now()
+		if progress := s.options.Fleet.GetJobProgress(job.targets[0].Node, job.record.ID); progress.DoneBytes+progress.PrecedingBytes != doneBytes {
+			doneBytes, progressAt = progress.DoneBytes+progress.PrecedingBytes, time.Now()
 		} else if time.Since(progressAt) > jobStallTimeout {
 			return fmt.Errorf("node %s has reported no progress for %s", job.targets[0].Node, jobStallTimeout)
 		}

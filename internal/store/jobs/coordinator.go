@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -21,10 +22,19 @@ import (
 // runningJob is a job that this store coordinates. Runner.mutex guards outputs.
 type runningJob struct {
 	ended <-chan struct{}
+	// slots is that of the job's jobResources.
+	slots   *semaphore.Weighted
+	hasSlot atomic.Bool
 	// outputs parallels the job's targets. It is empty until the job is planned.
 	outputs []*output
 	// scannedBytes counts what a job that may omit needles reads before it is planned.
 	scannedBytes atomic.Int64
+}
+
+func (j *runningJob) getProgress(id cluster.JobID) protocol.JobProgress {
+	doneBytes, totalBytes := sumProgress(j.outputs)
+	scannedBytes := j.scannedBytes.Load()
+	return protocol.JobProgress{ID: id, DoneBytes: scannedBytes + doneBytes, TotalBytes: scannedBytes + totalBytes}
 }
 
 func sumProgress(outputs []*output) (doneBytes, totalBytes int64) {
@@ -50,7 +60,7 @@ func (r *Runner) runJob(ctx context.Context, job protocol.Job, resources jobReso
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	running := &runningJob{ended: ctx.Done()}
+	running := &runningJob{ended: ctx.Done(), slots: resources.slots}
 	if err := r.addJob(job.ID, running); err != nil {
 		return protocol.JobResult{}, err
 	}
@@ -59,6 +69,7 @@ func (r *Runner) runJob(ctx context.Context, job protocol.Job, resources jobReso
 		return protocol.JobResult{}, err
 	}
 	defer resources.slots.Release(1)
+	running.hasSlot.Store(true)
 
 	start := time.Now()
 	result, err := r.executeJob(ctx, job, running, resources)

@@ -85,8 +85,12 @@ func (r *Runner) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for id, running := range r.jobs {
-		doneBytes, totalBytes := sumProgress(running.outputs)
-		scannedBytes := running.scannedBytes.Load()
-		request.Jobs = append(request.Jobs, protocol.JobProgress{ID: id, DoneBytes: scannedBytes + doneBytes, TotalBytes: scannedBytes + totalBytes})
+		progress := running.getProgress(id)
+		for otherID, other := range r.jobs {
+			if !running.hasSlot.Load() && other.slots == running.slots {
+				progress.PrecedingBytes += other.getProgress(otherID).DoneBytes
+			}
+		}
+		request.Jobs = append(request.Jobs, progress)
 	}
 }

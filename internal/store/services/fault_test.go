@@ -217,6 +217,36 @@ func TestInterruptedJobRemovesItsPartialOutput(t *testing.T) {
 	}
 }
 
+func TestQueuedJobReportsTheProgressOfTheJobsBeforeIt(t *testing.T) {
+	c := newTestCluster(t)
+	c.config.MaxJobs = 1
+	c.generateRecords(24, 10_000)
+	c.addReplica(siteA)
+	targets := c.addNodes(siteA, 2)
+	_, resume := targets[1].hangDisk(vfs.OpWrite)
+	first, second := c.newJob(metadata.BuildReplicas, targets...), c.newJob(metadata.BuildReplicas, targets[0])
+	first.MayOmit = true // its scan counts as progress
+	waitForProgress := func(id cluster.JobID, isExpected func(protocol.JobProgress) bool) {
+		waittest.WaitUntil(t, "the heartbeat has the job's progress", func() bool {
+			var heartbeat protocol.HeartbeatRequest
+			targets[0].services.Jobs.FillHeartbeat(&heartbeat)
+			return slices.ContainsFunc(heartbeat.Jobs, func(progress protocol.JobProgress) bool { return progress.ID == id && isExpected(progress) })
+		})
+	}
+	results := make(chan error, 2)
+	go func() { results <- c.runJob(first) }()
+	waitForProgress(first.ID, func(progress protocol.JobProgress) bool {
+		return progress.DoneBytes > 0 && progress.PrecedingBytes == 0
+	})
+	go func() { results <- c.runJob(second) }()
+	waitForProgress(second.ID, func(progress protocol.JobProgress) bool {
+		return progress.DoneBytes == 0 && progress.PrecedingBytes > 0
+	})
+	resume()
+	require.NoError(t, <-results)
+	require.NoError(t, <-results)
+}
+
 func TestHungTargetEndsTheJob(t *testing.T) {
 	c := newTestCluster(t)
 	c.config.StallTimeout = units.Duration(2 * time.Second)
