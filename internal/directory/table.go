@@ -77,20 +77,35 @@ func (d *Directory) RecordTableGroup(group protocol.TableGroup) error {
 const maxFilterCacheBytes = 4 << 20
 
 // NewTakedownFilter implements table.Directory. Any tombstone counts, as it does for a read of the name.
+// For the needle of a protocol.NewEmptyObjectID, its link counts.
 func (d *Directory) NewTakedownFilter() func(cluster.NeedleKey) (bool, error) {
 	tombstonesByVolume, cachedBytes := map[cluster.VolumeID]*roaring.Bitmap{}, uint64(0)
 	return func(key cluster.NeedleKey) (bool, error) {
-		tombstones := tombstonesByVolume[key.Volume]
-		if tombstones == nil {
+		viewState := func(read func(state.View) error) error {
 			_, err := d.state.GetUsableMeta()
 			if err == nil {
-				err = d.state.View(func(view state.View) (err error) {
-					tombstones, err = view.GetTombstones(key.Volume, 0)
-					return err
-				})
+				err = d.state.View(read)
 			}
 			if err != nil {
-				return false, errcode.Errorf(errcode.Unavailable, "read the takedowns of volume %s: %v", key.Volume, err)
+				return errcode.Errorf(errcode.Unavailable, "read the takedowns of volume %s: %v", key.Volume, err)
+			}
+			return nil
+		}
+		if metadata.IsTakedownGroup(key) {
+			var links []metadata.CopyLink
+			err := viewState(func(view state.View) (err error) {
+				links, err = view.ListCopyLinks(key.Volume, roaring.BitmapOf(uint32(key.Sequence)))
+				return err
+			})
+			return len(links) > 0, err
+		}
+		tombstones := tombstonesByVolume[key.Volume]
+		if tombstones == nil {
+			if err := viewState(func(view state.View) (err error) {
+				tombstones, err = view.GetTombstones(key.Volume, 0)
+				return err
+			}); err != nil {
+				return false, err
 			}
 			if cachedBytes > maxFilterCacheBytes {
 				clear(tombstonesByVolume)

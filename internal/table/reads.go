@@ -55,7 +55,7 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 		err = m.confirmRead(ctx, recent)
 	}
 	if err == nil {
-		response.DeletedID, err = m.findDeletedPart(ctx, response.Rows[:len(request.Keys)])
+		response.DeletedID, err = m.findDeletedPart(ctx, request.Keys, response.Rows)
 	}
 	return response, err
 }
@@ -74,7 +74,11 @@ func (t *Table) newRowFilter(scan protocol.TableScan) state.RowFilter {
 
 // findDeletedID returns "" if no object of row is deleted.
 func findDeletedID(row protocol.TableRow, isDeleted func(cluster.NeedleKey) (bool, error)) (string, error) {
-	for _, text := range row.ObjectIDs {
+	texts := row.ObjectIDs
+	if row.IsEmptyObject() {
+		texts = []string{protocol.NewEmptyObjectID(row).FormatUnsigned()}
+	}
+	for _, text := range texts {
 		id, err := objectid.Parse(text)
 		if err != nil {
 			continue // the row stays listed, so that a client can delete it
@@ -89,8 +93,12 @@ func findDeletedID(row protocol.TableRow, isDeleted func(cluster.NeedleKey) (boo
 }
 
 // findDeletedPart returns a protocol.TableReadResponse.DeletedID. The gateway itself probes only a row's first object.
-func (m *member) findDeletedPart(ctx context.Context, rows []protocol.TableRow) (string, error) {
-	index := slices.IndexFunc(rows, func(row protocol.TableRow) bool { return len(row.ObjectIDs) > 1 })
+func (m *member) findDeletedPart(ctx context.Context, keys [][]byte, rows []protocol.TableRow) (string, error) {
+	rows = slices.Clone(rows[:len(keys)])
+	for index, key := range keys {
+		rows[index].Key = key // a stored row lacks it
+	}
+	index := slices.IndexFunc(rows, func(row protocol.TableRow) bool { return len(row.ObjectIDs) > 1 || row.IsEmptyObject() })
 	if index < 0 {
 		return "", nil
 	}

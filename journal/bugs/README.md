@@ -12,7 +12,6 @@ Models found, fixed and checked all of these.
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
-- [An empty S3 object is served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
 
 ## Narrowed
 
@@ -52,6 +51,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [An empty S3 object was served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
 - [The backup of an empty, fenced or rolled-back directory counted as complete](restore/backup-of-outdated-directory-counts-as-complete.md)
 - [`erase` always failed for thousands of equal parts](deletes/erase-fails-on-equal-upload-parts.md)
 - [`erased` ignored a failed PUT with the content of a multipart object](deletes/erased-despite-refused-put-of-multipart-object.md)

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -21,9 +20,7 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	originalID := f.getFirstID("videos/1.mp4")
 	f.putText("empty", "")
 	f.cluster.SetLinkCut([2]bool{true, true})
-	f.takeDownUntil("s3://takedown/empty", ",pending,")
-	emptyStatus := f.sendSigned("HEAD", "/empty", "").status
-	knownbug.ExpectFailure(t, "takedown-in-cut-serves-empty-object", func(t require.TestingT) { require.Equal(t, 404, emptyStatus) })
+	f.takeDownUntil("s3://takedown/empty", ",pending,deleted in each site")
 	f.takeDownUntil(name, ",pending,deleted in each site")
 	for _, f.urls[1] = range f.urls {
 		harness.WaitUntil(t, "the key is not found", func() error {
@@ -33,13 +30,15 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 			return nil
 		})
 		require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
+		require.Equal(t, 404, f.sendSigned("HEAD", "/empty", "").status)
+		f.sendSigned("GET", "/empty", "").requireResult(404, "NoSuchKey")
 		for _, header := range [][]string{{"If-None-Match", etag}, {"If-Match", `"other"`}, {"Range", "bytes=99-"}} {
 			f.sendSigned("GET", "/videos/1.mp4", "", header...).requireResult(404, "NoSuchKey")
 		}
 		f.sendSigned("GET", "/videos/1.mp4?partNumber=2", "").requireResult(404, "NoSuchKey")
 	}
-	harness.WaitUntil(t, "the listing omits the key", func() error {
-		if listing := f.sendSigned("GET", "?list-type=2&prefix=videos", ""); !strings.Contains(listing.body, "<KeyCount>0</KeyCount>") {
+	harness.WaitUntil(t, "the listing omits both keys", func() error {
+		if listing := f.sendSigned("GET", "?list-type=2", ""); !strings.Contains(listing.body, "<KeyCount>0</KeyCount>") {
 			return fmt.Errorf("status is %d, and the body %q", listing.status, listing.body)
 		}
 		return nil
@@ -56,6 +55,8 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	for range 2 { // the second run finds no key
 		f.takeDownKey(name, originalID, placeholderID)
 	}
+	f.sendSigned("PUT", "/empty", "", "If-None-Match", "*").requireResult(200, "")
+	require.Equal(t, 200, f.sendSigned("HEAD", "/empty", "").status, "the takedown covers only the earlier write")
 	f.takeDownKey("s3://takedown/empty")
 	require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
 	require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<KeyCount>0</KeyCount>")

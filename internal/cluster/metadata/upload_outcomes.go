@@ -31,6 +31,11 @@ func NewTakedownGroupKey(nameHash uint64) cluster.NeedleKey {
 	return NewGroupKey(firstTakedownGroupVolume+cluster.VolumeID(nameHash>>32), uint32(nameHash))
 }
 
+// IsTakedownGroup reports whether key is a result of NewTakedownGroupKey.
+func IsTakedownGroup(key cluster.NeedleKey) bool {
+	return key.Volume >= firstTakedownGroupVolume && key.Volume < firstTakedownGroupVolume+1<<32
+}
+
 // SettledCount raises VolumeSyncRecord.SettledCount.
 type SettledCount struct {
 	Volume      cluster.VolumeID `cbor:"Volume"`

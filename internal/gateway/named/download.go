@@ -46,11 +46,11 @@ func (s *Service) OpenContent(ctx context.Context, bucketName string, object nam
 // CheckContent fails as a download would if the object or one of its parts is deleted. Every answer that reads no content needs it, because
 // a takedown deletes the content before the name.
 func (s *Service) CheckContent(ctx context.Context, bucketName string, object names.Object) error {
-	if len(object.IDs) == 0 {
-		return nil
-	}
 	if object.DeletedID != (objectid.ID{}) {
 		return s.classifyDeletedContent(ctx, bucketName, object.Name, object.DeletedID)
+	}
+	if len(object.IDs) == 0 {
+		return nil
 	}
 	err := s.Objects.CheckObject(ctx, object.IDs[0])
 	if errors.Is(err, errcode.ErrDeleted) {

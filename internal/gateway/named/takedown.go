@@ -108,6 +108,10 @@ func (t Trash) takeDownContent(ctx context.Context, row *takenDownRow) (isDelete
 	} else if err != nil {
 		return false, err
 	}
+	if row.object.EmptyID != (objectid.ID{}) {
+		row.outcome.Detail, err = t.TakeDownEmptyObject(ctx, row.object.EmptyID)
+		return err == nil && row.outcome.Detail == "", err
+	}
 	return t.takeDownParts(ctx, row, row.object.IDs)
 }
 
@@ -249,7 +253,7 @@ func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bo
 func (s *Service) classifyDeletedContent(ctx context.Context, bucketName, name string, id objectid.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, markLookupTimeout)
 	defer cancel()
-	if _, current, err := s.GetObject(ctx, bucketName, name); err != nil || !slices.Contains(current.IDs, id) {
+	if _, current, err := s.GetObject(ctx, bucketName, name); err != nil || current.EmptyID != id && !slices.Contains(current.IDs, id) {
 		return ErrContentDeleted
 	}
 	return names.ErrObjectNotFound

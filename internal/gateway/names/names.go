@@ -61,9 +61,11 @@ type Object struct {
 	Attributes []byte
 	// ModifiedAt is stored in milliseconds. It orders nothing.
 	ModifiedAt time.Time
-	// GetObject sets DeletedID if there are several IDs and one of them is deleted, and Version if there is none.
+	// GetObject sets DeletedID if one of several IDs is deleted, or EmptyID is taken down.
 	DeletedID objectid.ID
-	Version   uint64
+	// GetObject sets Version and EmptyID, a protocol.NewEmptyObjectID, if there are no IDs.
+	Version uint64
+	EmptyID objectid.ID
 }
 
 // Condition restricts a write. The zero value always holds.

@@ -99,7 +99,11 @@ func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket
 		return Bucket{}, Object{}, errBucketReplaced
 	}
 	if len(object.IDs) == 0 {
-		object.Version = rows[1].Version
+		rows[1].Key = makeObjectKey(bucketName, name) // a stored row lacks it
+		object.Version, object.EmptyID = rows[1].Version, protocol.NewEmptyObjectID(rows[1])
+		if response.DeletedID == object.EmptyID.FormatUnsigned() {
+			object.DeletedID = object.EmptyID
+		}
 	} else if index := slices.Index(rows[1].ObjectIDs, response.DeletedID); index >= 0 {
 		object.DeletedID = object.IDs[index]
 	}

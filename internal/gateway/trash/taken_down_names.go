@@ -3,16 +3,35 @@ package trash
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 func getTakedownGroup(name string) cluster.NeedleKey {
 	return metadata.NewTakedownGroupKey(uint64(protocol.HashTableKey([]byte(name))))
+}
+
+// TakeDownEmptyObject hides the row that has id, a protocol.NewEmptyObjectID. pendingDetail is empty once both sites do.
+func (s *Service) TakeDownEmptyObject(ctx context.Context, id objectid.ID) (pendingDetail string, _ error) {
+	links := []metadata.CopyLink{{Object: id.Needle, CopyID: id.FormatUnsigned()}}
+	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{CopyLinks: links})
+	if err != nil {
+		return "", err
+	}
+	if s.Log.RecordCopyLinks(links); !response.IsInBothSites {
+		return s.describeUnconfirmedTakedown(), nil
+	}
+	return "", nil
+}
+
+func (s *Service) describeUnconfirmedTakedown() string {
+	return fmt.Sprintf("deleted in site %s; site %s has not confirmed it", s.Directory.Site, s.PeerDirectory.Site)
 }
 
 // ListTakenDownIDs returns the IDs that TakeDownBoundObjects has recorded in either site for each of names.

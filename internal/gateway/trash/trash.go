@@ -111,7 +111,7 @@ func (s *Service) TakeDownBoundObjects(ctx context.Context, name string, texts [
 		s.Objects.Reader.MarkDeleted(id.Needle)
 		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {
 			id.outcome.State = protocol.ObjectPending
-			id.outcome.Detail = fmt.Sprintf("deleted in site %s; site %s has not confirmed it", s.Directory.Site, s.PeerDirectory.Site)
+			id.outcome.Detail = s.describeUnconfirmedTakedown()
 		} else if copiesErr != nil {
 			id.markPending("deleted, but the search for its copies failed, so try again: %v", copiesErr)
 		}
