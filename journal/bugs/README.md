@@ -18,7 +18,6 @@ Models found, fixed and checked all of these.
 - [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [A signed path or key takes a second object after holders return with old logs](access/two-old-register-logs-reuse-path.md)
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)
-- [Repeated deletes lower a tenant's usage in a large site](access/repeated-deletes-lower-usage.md)
 - [Deleted bytes outlast `erase_deadline` in a stripe with fewer than four reachable fragments](deletes/degraded-stripe-outlasts-deadline.md)
 - [`erased` ignored the first attempt of an upload whose gateway crashed before cluster version 4](deletes/erased-despite-crash-before-upgrade.md)
 - [Two rolled-back directories vouched for each other, and a deleted object was served](directory/both-rollbacks-serve-deleted.md)
@@ -51,6 +50,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [Repeated deletes lowered a tenant's usage in a large site](access/repeated-deletes-lower-usage.md)
 - [An empty S3 object was served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
 - [The backup of an empty, fenced or rolled-back directory counted as complete](restore/backup-of-outdated-directory-counts-as-complete.md)
 - [`erase` always failed for thousands of equal parts](deletes/erase-fails-on-equal-upload-parts.md)

@@ -146,9 +146,7 @@ func (v View) OpenTombstones(afterVersion uint64) (TombstoneReader, error) {
 // ReadEncoded is GetTombstones in the format of metadata.EncodeBitmap. It returns nil if there are none.
 func (r TombstoneReader) ReadEncoded(volume cluster.VolumeID, afterVersion uint64) ([]byte, error) {
 	var entries [][]byte
-	// The bounds keep a seek from loading the next volume's entry, which may be large.
-	r.iterator.SetBounds(makeKey(prefixTombstone, uint64(volume), afterVersion+1), getUpperBound(makeKey(prefixTombstone, uint64(volume))))
-	for r.iterator.First(); r.iterator.Valid(); r.iterator.Next() {
+	for r.seekVolume(volume, afterVersion); r.iterator.Valid(); r.iterator.Next() {
 		entries = append(entries, slices.Clone(r.iterator.Value()))
 	}
 	if err := r.iterator.Error(); err != nil || len(entries) == 0 {
@@ -164,6 +162,28 @@ func (r TombstoneReader) ReadEncoded(volume cluster.VolumeID, afterVersion uint6
 		}
 	}
 	return metadata.EncodeBitmap(union), nil
+}
+
+func (r TombstoneReader) seekVolume(volume cluster.VolumeID, afterVersion uint64) {
+	// The bounds keep a seek from loading the next volume's entry, which may be large.
+	r.iterator.SetBounds(makeKey(prefixTombstone, uint64(volume), afterVersion+1), getUpperBound(makeKey(prefixTombstone, uint64(volume))))
+	r.iterator.First()
+}
+
+// selectDeleted returns those of sequences that have a tombstone. It copies and merges no entry.
+func (r TombstoneReader) selectDeleted(volume cluster.VolumeID, sequences []uint32) (*roaring.Bitmap, error) {
+	deleted, entry := roaring.New(), roaring.New()
+	for r.seekVolume(volume, 0); r.iterator.Valid(); r.iterator.Next() {
+		if _, err := entry.FromBuffer(r.iterator.Value()); err != nil {
+			return nil, fmt.Errorf("decode tombstones: %w", err)
+		}
+		for _, sequence := range sequences {
+			if entry.Contains(sequence) {
+				deleted.Add(sequence)
+			}
+		}
+	}
+	return deleted, r.iterator.Error()
 }
 
 // Close releases the iterator.

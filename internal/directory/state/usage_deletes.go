@@ -1,6 +1,10 @@
 package state
 
 import (
+	"errors"
+	"maps"
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -8,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 )
 
-// maxTombstoneReadRate bounds the reads of a volume's tombstones in a second. One costs as much as 10 to 35 deletes.
+// maxTombstoneReadRate bounds the reads of a volume's tombstones in a second, before cluster version 5.
 const maxTombstoneReadRate = 256
 
 // DeleteSample describes the deletes of one second.
@@ -66,7 +70,13 @@ func (t *transaction) listOwnObjects(records []metadata.DeleteRecord) (own []obj
 }
 
 func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample) (selected []objectid.ID) {
-	tombstones, unchecked := map[cluster.VolumeID]*roaring.Bitmap{}, metadata.UsageCounters{}
+	tombstones := map[cluster.VolumeID]*roaring.Bitmap{}
+	if t.meta.ClusterVersion >= cluster.Version5 {
+		var err error
+		tombstones, err = t.view.selectTombstones(ids)
+		t.recordError(err)
+		sample.ReadCount += int64(len(tombstones))
+	}
 	for _, id := range ids {
 		volume := id.Needle.Volume
 		if tombstones[volume] == nil && sample.ReadCount < maxTombstoneReadRate {
@@ -76,7 +86,6 @@ func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample
 		}
 		switch {
 		case tombstones[volume] == nil:
-			unchecked.AddObject(id.Tenant, 0, id.Size, 1)
 			if sample.Unchecked = sample.Unchecked.Add(metadata.Usage{ObjectCount: 1, ByteCount: id.Size}); 2*sample.RepeatCount < sample.CheckedCount {
 				selected = append(selected, id)
 			}
@@ -86,7 +95,24 @@ func (t *transaction) selectFirstDeletes(ids []objectid.ID, sample *DeleteSample
 			sample.CheckedCount, sample.RepeatCount = sample.CheckedCount+1, sample.RepeatCount+1
 		}
 	}
-	// The checked deletes may be another tenant's, so they say nothing certain about these.
-	t.addTenantUncertainty(unchecked.ListCounters())
 	return selected
+}
+
+// selectTombstones returns, for each volume of ids, the sequence numbers of those ids that have a tombstone.
+func (v View) selectTombstones(ids []objectid.ID) (_ map[cluster.VolumeID]*roaring.Bitmap, err error) {
+	sequences, tombstones := map[cluster.VolumeID][]uint32{}, map[cluster.VolumeID]*roaring.Bitmap{}
+	for _, id := range ids {
+		sequences[id.Needle.Volume] = append(sequences[id.Needle.Volume], uint32(id.Needle.Sequence))
+	}
+	reader, err := v.OpenTombstones(0)
+	if err != nil {
+		return tombstones, err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	for _, volume := range slices.Sorted(maps.Keys(sequences)) {
+		if tombstones[volume], err = reader.selectDeleted(volume, sequences[volume]); err != nil {
+			break
+		}
+	}
+	return tombstones, err
 }

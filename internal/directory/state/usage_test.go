@@ -12,7 +12,6 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // newUsageReport settles the first needles of a volume, which are objects of 10 bytes, in one range each.
@@ -65,8 +64,9 @@ func TestRepeatedReportsAndDeletesCountOnce(t *testing.T) {
 	requireObjectCount(t, siteB, 0)
 }
 
-func TestRepeatedDeleteOfManyVolumesCountsOnce(t *testing.T) {
-	machine, _ := statetest.NewPair(t)
+func TestRepeatedDeleteOfManyVolumesCountsOnceUnderVersion4(t *testing.T) {
+	machine := statetest.NewMachineAt(t, cluster.SiteA, 1, cluster.Version4)
+	statetest.NewMachineAt(t, cluster.SiteB, 2, cluster.Version4).SendScan(machine, 1<<20)
 	var deleted []objectid.ID
 	for range 1000 {
 		report, ids := newUsageReport(machine.MustApply(state.CreateVolume{}).Volume, 2)
@@ -80,8 +80,7 @@ func TestRepeatedDeleteOfManyVolumesCountsOnce(t *testing.T) {
 	require.Greater(t, requireObjectCount(t, machine, 1000).Uncertainty.ObjectCount, int64(500), "most were unchecked")
 }
 
-// deleteAgainAfterOtherDeletes returns a directory with 1,000 live objects of 2,000, after a repeat that was not checked.
-func deleteAgainAfterOtherDeletes(t *testing.T) *statetest.Machine {
+func TestRepeatedDeleteAfterOtherDeletesCountsOnce(t *testing.T) {
 	machine, _ := statetest.NewPair(t)
 	var deleted []objectid.ID
 	for range 1000 {
@@ -94,23 +93,7 @@ func deleteAgainAfterOtherDeletes(t *testing.T) *statetest.Machine {
 		machine.MustApply(newObjectDeletes(batch...))
 	}
 	machine.MustApply(newObjectDeletes(deleted[:750]...))
-	return machine
-}
-
-func TestUncheckedDeletesMarkTheTenantsUsageAsAnEstimate(t *testing.T) {
-	var uncertainCount int64
-	require.NoError(t, deleteAgainAfterOtherDeletes(t).ScanUsageCounters(state.UncertaintyGeneration, func(_ metadata.UsageKey, usage metadata.Usage) {
-		uncertainCount += usage.ObjectCount
-	}))
-	require.GreaterOrEqual(t, uncertainCount, int64(700))
-}
-
-func TestRepeatedDeleteAfterOtherDeletesCountsOnce(t *testing.T) {
-	machine, objectCount := deleteAgainAfterOtherDeletes(t), int64(0)
-	status, err := machine.GetUsageStatus()
-	require.NoError(t, err)
-	require.NoError(t, machine.ScanUsageCounters(status.Generation, func(_ metadata.UsageKey, usage metadata.Usage) { objectCount += usage.ObjectCount }))
-	knownbug.ExpectFailure(t, "repeated-deletes-lower-usage", func(t require.TestingT) { require.EqualValues(t, 1000, objectCount) })
+	require.Zero(t, requireObjectCount(t, machine, 1000).Uncertainty)
 }
 
 func TestRecountIsExactUnderConcurrentReportsAndDeletes(t *testing.T) {

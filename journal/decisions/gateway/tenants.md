@@ -34,7 +34,7 @@ Since the records merge in any order, gateways simply send back what a directory
 | **sums in the outcome reports, deletes checked against tombstones, and a recount when in doubt** | chosen: no new call or disk read for an upload |
 
 A wrong guess: that reading a volume's tombstones costs 30 µs. It costs 60 to 180 µs, and the first version read up to 32 volumes for each command.
-The reads are now limited to 256 a second, about 4% of a core. `BenchmarkDeleteHistory`, in µs for each command at 200 commands a second:
+Under cluster version 4 the reads are limited to 256 a second, about 4% of a core, which [miscounts repeats](../../bugs/access/repeated-deletes-lower-usage.md). `BenchmarkDeleteHistory`, in µs for each command at 200 commands a second:
 
 | deletes in a command | before | 32 volumes a command | 256 volumes a second (busy machine) |
 |---|---|---|---|
