@@ -114,7 +114,7 @@ type Decision struct {
 	Measure []state.Shard
 	// Missing has the live needles that the site lacks, whether or not they raise an alarm.
 	Missing metadata.NeedleSet
-	// LostVolumeBytes is the size of Job's targets if it is a repair and the site has no usable shard, or else zero.
+	// LostVolumeBytes is the size of Job's targets if it is a repair and no responding disk of the site has a usable shard, or else zero.
 	LostVolumeBytes int64
 	// HasSurplus is set if an available disk has a shard that is not part of the volume's redundancy.
 	HasSurplus bool
@@ -227,7 +227,7 @@ func Decide(input Input) Decision {
 	} else {
 		decision.Job, decision.RecheckAt = l.planJob()
 	}
-	if job := decision.Job; job != nil && job.Purpose == Repair && len(l.kept) == 0 {
+	if job := decision.Job; job != nil && job.Purpose == Repair && l.countShards(func(disk Disk) bool { return disk.IsSettled }) == 0 {
 		decision.LostVolumeBytes = int64(len(job.Targets)) * job.Placement.SizeBytes
 		// Filling the disks would stop uploads in both sites, and still leave volumes in one site. A single replica's repair would fill them too.
 		if input.LostVolumesExceedSpace {

@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/space"
 )
 
 func TestLackOfSpaceIsNoEvidenceOfLostData(t *testing.T) {
@@ -58,4 +59,18 @@ func TestDegradedStripeWithMuchGarbageNeedsOnlyTheReservesOfItsHolders(t *testin
 			require.Len(t, compaction.Fallback.Placement.Replaced, cluster.StripeFragments-1)
 		}
 	}
+}
+
+func TestRepairBesideASilentReplicaCountsAsALostVolume(t *testing.T) {
+	s := newSite(t, 4, true)
+	s.setAvailability(0, planner.Lost)
+	s.input.LostVolumesExceedSpace = true
+	require.Equal(t, space.Critical, s.decideNext().Job.Placement.Priority)
+
+	silent := s.input.Disks[2]
+	silent.IsSettled = false // it stays available during a mass failure
+	s.input.Disks[2] = silent
+	decision := s.decideNext()
+	require.NotZero(t, decision.LostVolumeBytes)
+	require.Equal(t, space.Background, decision.Job.Placement.Priority)
 }

@@ -159,6 +159,7 @@ func (s *Scheduler) dispatchJob(view state.View, e *entry) (isRefused bool, err 
 		s.inbox.signal.Notify()
 		return false, nil
 	}
+	s.lostVolumes.setRepairBytes(e.volume, assessed.LostVolumeBytes) // a holder may have responded since the examination
 	placed, lacksSpace := s.placeJob(e.moveFrom, assessed, s.options.Fleet.ChooseTargets)
 	if placed == nil {
 		if assessed.Job.Purpose == planner.Rebalance { // the rebalancer proposes another volume next time
