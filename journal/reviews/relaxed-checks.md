@@ -105,7 +105,7 @@ A model that had written none of them read every changed or removed test, checke
 | `TestAppendThatReachedOnlySomeStoresKeepsItsRepeatPending` | Its earlier assertions remain, but its new one passed 3 of 3 runs with the mutation: "did not confirm copy" from a stopped store already keeps the object pending. No process test isolates the fix. |
 | Six former expected failures of `16c471a8`, and `TestStalledSiteCountsAsCutOffUntilItAnswers` | They assert a documented limit. None is fixed. The manual called the six retryable, although HAProxy answers a half-closed upload with 400, and a shard with an ambiguous salt counts as lacking its intact needle. It now says so. |
 | `TestHAProxyRefusesOrDisconnectsUploadsBeforeItsChecksFail` | It sends one large upload and accepts both outcomes, so it would not notice a fix. |
-| `TestPartsOfAFailedUploadKeepItsRepeatPending` | Its assertions are the same, and its setup was wrong for them. It no longer kills a gateway within a part, or under version 3. |
+| `TestPartsOfAFailedUploadKeepItsRepeatPending` | Its assertions are the same, and its setup was wrong for them. It no longer runs under version 3. `TestRepeatIsErasedOnlyAfterATornPartOfItsFailedUpload` covers a kill within a part. |
 
 | as strict, or stricter | reason |
 |---|---|

@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,25 +15,30 @@ import (
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 
+// compactVolumesOfSite compacts the volumes in status that were written in the same site as upload.
+func compactVolumesOfSite(shell harness.Shell, upload history.Event, status string) {
+	for _, id := range regexp.MustCompile(getVolumeText(upload)[:8]+"[0-9a-f]{8}").FindAllString(status, -1) {
+		shell.RunCommand("admin", "seal", id, "--wait")
+		shell.RunCommand("admin", "compact", id, "--wait")
+	}
+}
+
 // eraseOwnNeedles deletes the upload, and compacts only the volumes that site B's gateways have written.
 func eraseOwnNeedles(c *harness.Cluster, upload history.Event) (status string) {
 	shell := c.GetShell()
 	c.DeleteObject(upload.URL, upload)
-	siteVolume := regexp.MustCompile(getVolumeText(upload)[:8] + "[0-9a-f]{8}")
 	harness.WaitUntil(c.T, "the upload's own needles are erased", func() error {
 		status, _ = shell.TryCommand("admin", "erasure-status", upload.ID)
 		if isSettledStatus(status) {
 			return nil
 		}
-		for _, volume := range siteVolume.FindAllString(status, -1) {
-			shell.RunCommand("admin", "seal", volume, "--wait")
-			shell.RunCommand("admin", "compact", volume, "--wait")
-		}
+		compactVolumesOfSite(shell, upload, status)
 		return errors.New(status)
 	})
 	return status
@@ -79,6 +86,59 @@ func TestPartsOfAFailedUploadKeepItsRepeatPending(t *testing.T) {
 			require.NoError(t, checkAbsentFromDisks(c, failed.getSample()))
 		})
 	}
+}
+
+// killGatewayWithinPart leaves what a kill during the write of the first part leaves: half of it in the gateway's own store, and nothing elsewhere.
+func killGatewayWithinPart(c *harness.Cluster, gateway clusterfile.Process) pausedUpload {
+	c.UploadObject(gateway.URL, pausedUploadSize+1) // opens the volume for parts
+	defer c.BeginInterval(history.Partition)()
+	otherNodes := slices.DeleteFunc(slices.Clone(c.ListNodes()), func(node clusterfile.Process) bool { return node.Name == gateway.Name })
+	c.BlockTraffic(gateway, otherNodes...)
+	failed := startPausedUploadWithLength(c, gateway.URL, pausedUploadSize)
+	c.KillProcesses(gateway)
+	c.UnblockTraffic()
+	failed.body.CloseWithError(errors.New("injected disconnect"))
+	require.Empty(c.T, <-failed.location)
+
+	paths, err := harness.ListFiles(gateway)
+	require.NoError(c.T, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(c.T, err)
+		if offset := bytes.Index(content, failed.getSample()); offset >= 0 {
+			require.NoError(c.T, os.Truncate(path, int64(min(len(content), offset+manifest.PartSize/2))))
+			require.NoError(c.T, os.RemoveAll(strings.TrimSuffix(path, volume.DataSuffix)+volume.IndexSuffix)) // no checkpoint covers a torn write
+		}
+	}
+	require.NoError(c.T, checkAbsentFromNodes(otherNodes, failed.getSample()))
+	return failed
+}
+
+func TestRepeatIsErasedOnlyAfterATornPartOfItsFailedUpload(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 3, Settings: []string{"gateway.stall_timeout=10m", "directory.trash_retention=72h"}})
+	gateway, shell := c.Sites[0].Nodes[1], c.GetShell()
+	failed := killGatewayWithinPart(c, gateway)
+	repeat := c.UploadObject(c.Sites[1].Nodes[0].URL, pausedUploadSize)
+	c.DeleteObject(repeat.URL, repeat)
+	require.Error(t, checkAbsentFromDisks(c, failed.getSample()))
+	waitForStatus := func(description string, isExpected func(status string) bool) {
+		harness.WaitUntil(t, description, func() error {
+			status, _ := shell.TryCommand("admin", "erasure-status", repeat.ID)
+			if strings.Contains(status, ",erased,") {
+				require.NoError(t, checkAbsentFromDisks(c, failed.getSample()), status)
+			}
+			if isExpected(status) {
+				return nil
+			}
+			compactVolumesOfSite(shell, repeat, status)
+			return errors.New(status)
+		})
+	}
+	waitForStatus("only the stopped store remains to be examined", func(status string) bool {
+		return !strings.Contains(status, "deleted") && (strings.Contains(status, "did not confirm copy") || strings.Contains(status, "may have an unfinished append"))
+	})
+	c.StartProcesses(gateway)
+	waitForStatus("the torn part is purged", func(status string) bool { return strings.Contains(status, ",erased,") })
 }
 
 func readLastBytes(t *testing.T, upload history.Event) []byte {
