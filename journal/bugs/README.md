@@ -169,6 +169,7 @@ Models found, fixed and checked all of these.
 - [After the loss of all its nodes, repairs fill a smaller site and stop uploads](directory/repairs-of-empty-site-keep-no-reserve.md)
 - [A full site that loses a node never recovers, whatever is deleted](directory/degraded-stripes-never-compacted.md)
 - [A job that waited ten minutes for its coordinator's slot counted as failed](directory/queued-job-counts-as-stalled.md)
+- [After the loss of all nodes, repairs filled the site if some dead nodes were not replaced](directory/repairs-fill-site-beside-dead-nodes.md)
 - [A full site of six machines that loses one never recovers, whatever is deleted](directory/six-machine-site-never-compacts.md)
 - [A store that crashes 6.5 s after each start stays healthy, and fires no alert](directory/slower-crash-loop-is-not-reported.md)
 - [Stopped gateways pause the repair of a dead store](directory/stopped-gateways-pause-repair.md)
