@@ -26,6 +26,22 @@ func TestStripeWithOneFragmentKeepsTheEraseDeadline(t *testing.T) {
 	knownbug.ExpectFailure(t, "degraded-stripe-outlasts-deadline", func(t require.TestingT) { require.Zero(t, oldestUnix) })
 }
 
+// The parity may still arrive on another reused disk, and could not decode around a purged needle.
+func TestLatePurgeOfReusedDataFragmentsWaitsForBothParityFragments(t *testing.T) {
+	for _, fragments := range [][]int{{0, 1}, {0, 1, 4}} {
+		s := newPurgeSite(t, 8)
+		s.input.Resync.IsEnabled = true
+		reports := s.detachShards()
+		for _, fragment := range fragments {
+			s.attachShards(reports[fragment : fragment+1])
+		}
+		s.advanceTime(2 * s.input.Policy.EraseDeadline)
+		decision := s.decideNext()
+		require.Equal(t, planner.Resync, decision.Job.Purpose)
+		require.Nil(t, decision.Purge, "fragments %v", fragments)
+	}
+}
+
 func TestReusedFragmentsKeepTheEraseDeadlineDuringAResync(t *testing.T) {
 	s := newPurgeSite(t, 8)
 	s.input.Resync.IsEnabled = true
