@@ -121,10 +121,11 @@ func (l *layout) planPurge() (*Purge, time.Time) {
 	if !l.isFull() && l.Now.Before(l.RepairsHeldUntil) { // parity may be unreported
 		return nil, l.RepairsHeldUntil
 	}
-	if l.needsResync() && l.getPurgeUrgency() != UrgencyLatePurge { // parity would read its inputs over the link, outside the budget
+	shards, dueAt, recheckAt := l.listPatchableShards(), l.getPurgeTime(), time.Time{}
+	// Before a resync, parity reads its inputs over the link, outside the budget. Unrecorded parity may yet arrive on a reused disk.
+	if l.needsResync() && (l.getPurgeUrgency() != UrgencyLatePurge || !hasAllParity(shards)) {
 		return nil, time.Time{}
 	}
-	shards, dueAt, recheckAt := l.listPatchableShards(), l.getPurgeTime(), time.Time{}
 	// A rewrite, a repair or a restart may be under way.
 	if !dueAt.IsZero() && (l.needsRewriteToPurge() || l.stripe != nil && len(shards) < cluster.StripeFragments) {
 		dueAt = dueAt.Add(l.Policy.getLatePurgeDelay())
@@ -157,6 +158,15 @@ func (l *layout) planPurge() (*Purge, time.Time) {
 		}
 	}
 	return purge, recheckAt
+}
+
+func hasAllParity(shards []state.Shard) bool {
+	for fragment := cluster.DataFragments; fragment < cluster.StripeFragments; fragment++ {
+		if !slices.ContainsFunc(shards, func(stored state.Shard) bool { return int(stored.Fragment) == fragment }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *layout) isSettling(stored state.Shard) bool {
