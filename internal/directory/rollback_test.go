@@ -311,8 +311,8 @@ func TestBackupNeedsNeitherTheOtherSiteNorARunningMember(t *testing.T) {
 		siteA.stopDirectory()
 		stopped, err := backup.SaveFromDisk(siteA.members[0].options.DataDirectory, client.GetIdentity(), &files[1])
 		require.NoError(t, err)
-		require.Equal(t, backup.Totals{KeyCount: 2, VolumeCount: 1, UnlistedSite: new(siteB.site), ClusterVersion: cluster.NewestVersion}, running)
-		require.Equal(t, running, stopped)
+		require.EqualExportedValues(t, backup.Totals{KeyCount: 2, VolumeCount: 1, UnlistedSite: new(siteB.site), ClusterVersion: cluster.NewestVersion}, running)
+		require.EqualExportedValues(t, running, stopped)
 
 		for _, file := range files {
 			require.NoError(t, backup.AppendEnd(&file, nil))
