@@ -47,16 +47,15 @@ type IdempotencyRecord struct {
 
 func (s *Service) openIdempotencyRecord(ctx context.Context, idempotency IdempotencyRecord) (*register.Register, error) {
 	opened, err := s.OpenRegister(ctx, idempotency.Name, idempotency.Lifetime)
-	opened.MaxAge = idempotency.getMaxAge(s.ExpiryClock.EstimateTime())
+	idempotency.configureRegister(opened, s.ExpiryClock.EstimateTime())
 	return opened, err
 }
 
-// getMaxAge returns register.Register.MaxAge. The Lifetime of a signed upload URL shrinks as that nears its expiry.
-func (r IdempotencyRecord) getMaxAge(now time.Time) time.Duration {
-	if r.IssuedUnix == 0 {
-		return r.Lifetime
+// configureRegister sets what decides the use of the remote copy. The Lifetime of a signed upload URL shrinks as that nears its expiry.
+func (r IdempotencyRecord) configureRegister(opened *register.Register, now time.Time) {
+	if opened.HasUniqueKey = !r.IsKey; r.IssuedUnix != 0 {
+		opened.MaxAge = now.Sub(time.Unix(r.IssuedUnix, 0)) + protocol.ClockTolerance
 	}
-	return now.Sub(time.Unix(r.IssuedUnix, 0)) + protocol.ClockTolerance
 }
 
 // idempotencyState is the value of an idempotency record's register.

@@ -74,7 +74,7 @@ func (p *Proposal) prepareIdempotencyRecord(ctx context.Context) (err error) {
 	if p.register, err = p.service.openRelayedRegister(ctx, p.idempotency.Name, p.idempotency.Lifetime); err != nil {
 		return err
 	}
-	p.register.MaxAge = p.idempotency.getMaxAge(p.service.ExpiryClock.EstimateTime())
+	p.idempotency.configureRegister(p.register, p.service.ExpiryClock.EstimateTime())
 	p.latest, err = p.register.PrepareUpdate(ctx)
 	latest, err := DecodeRecord[idempotencyState](p.latest, err)
 	if err != nil {

@@ -55,6 +55,9 @@ type Register struct {
 	OpenRemoteCopy func(_ context.Context, lifetime time.Duration) (*Register, error)
 	// MaxAge bounds the time since the register's last change. A holder's earlier restart has lost none.
 	MaxAge time.Duration
+	// HasUniqueKey is set if Key is never used again after the register's expiry. Otherwise a remote copy may be of an
+	// earlier use, whose ballots are unrelated, and replaces no value.
+	HasUniqueKey bool
 
 	remoteCopy    remoteCopyRead
 	highestBallot uint64

@@ -90,7 +90,7 @@ func (r *Register) findLostChange(ctx context.Context, answers []answer) (_ prot
 	}
 	// Each restart begins an epoch, so the proposer of a later value has already read the copy.
 	isAfterRestarts := len(latest.Value) > 0 && latest.AcceptedEpoch == r.Holders.Epoch && !slices.ContainsFunc(answers, func(a answer) bool { return a.IsRejoining })
-	if r.OpenRemoteCopy == nil || isAfterRestarts || !hasRestartWithin(r.MaxAge) {
+	if r.OpenRemoteCopy == nil || isAfterRestarts || latest.Accepted != 0 && !r.HasUniqueKey || !hasRestartWithin(r.MaxAge) {
 		return protocol.RegisterState{}, false
 	}
 	if age := time.Since(r.remoteCopy.startedAt); age > contentionTimeout || hasRestartWithin(age) {

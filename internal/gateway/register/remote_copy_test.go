@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
@@ -88,7 +89,9 @@ func TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs(t *testing.T) {
 			s := newSiteWithRemote(t, seed)
 			var returned sync.Map
 			increment := func() {
-				next, err := s.openRegister(0).UpdateValue(t.Context(), func(current []byte, _ bool) ([]byte, error) {
+				r := s.openRegister(0)
+				r.HasUniqueKey = true
+				next, err := r.UpdateValue(t.Context(), func(current []byte, _ bool) ([]byte, error) {
 					count, _ := strconv.Atoi(string(current))
 					return strconv.AppendInt(nil, int64(count+1), 10), nil
 				})
@@ -111,6 +114,19 @@ func TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A stopped holder of the copy keeps it beyond the register's expiry, after which the ballots start again.
+func TestRemoteCopyOfAnEarlierUseReplacesNoValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiteWithRemote(t, 0)
+		s.requireValues(t, 1, "second", "second")
+		earlier := protocol.RegisterState{AcceptedEpoch: s.openRegister(0).Holders.Epoch, Accepted: 1 << 50, Value: []byte("first")}
+		require.NoError(t, writeRemoteCopy(t.Context(), s.remote.openRegister(0), earlier))
+		s.copyLogs(s.listNames()...)() // an ordinary restart
+		s.settleLayout()
+		s.requireValues(t, 1, "third", "second")
+	})
 }
 
 func TestRemoteCopyIsUnusedWithoutAFaultWithinMaxAge(t *testing.T) {

@@ -189,6 +189,7 @@ func (u *Upload) getOwner() uint64 {
 func (u *Upload) openRegister(ctx context.Context, name objects.RegisterName) (err error) {
 	name.Key = objects.DeriveRegisterKey("resumable state", name.Key[:])
 	u.register, err = u.objects.OpenRegister(ctx, name, Lifetime)
+	u.register.HasUniqueKey = true
 	return err
 }
 

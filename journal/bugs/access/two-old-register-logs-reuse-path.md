@@ -7,6 +7,7 @@ Status: narrowed
 - **First fix:** from cluster version 5, each directory commits the positions. With both directories down during the uploads, 20 of 20 keys and paths still took a second object.
 - **Second fix:** a change that a holder misses gets a [remote copy](../../../docs/design/registers.md#old-logs) in the other site, which proposers read after a restart. It needs no directory. The same 20 then gave their first ID or 409.
 - **What remains:** no directory has the positions, and either every holder that accepted the value is old, lost or gone, or the other site's holders of the copy did not answer. In the first case all logs and directories have the same bytes as after a power loss at the time of the copies.
+  An idempotency key's copy [replaces no value](../uploads/expired-remote-copy-overrules-reused-key.md), so two old logs that have an earlier change of that key still hide a later one.
 - **Rejected, and not built:**
   - A scan of the needles, each of which names its register. A needle precedes its proposal, so a power loss between the two leaves the same needle beside an empty register. Refusing it would refuse the retries of the uploads that an ordinary power loss interrupts. Adopting it could return an ID that its gateway is discarding.
   - A remote copy of every change. It doubles the registers' memory, adds two round trips between the sites to each keyed upload, and is lost when both sites are rolled back.
