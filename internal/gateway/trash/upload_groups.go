@@ -60,7 +60,7 @@ func (s *Service) checkUploadGroups(ctx context.Context, verified []verifiedID, 
 	return nil
 }
 
-// describeUnusedParts returns "" if each of the tenant's ids, the members of partGroup, is erased or confirmed in use.
+// describeUnusedParts returns "" if each of the tenant's ids, the members of partGroup, is confirmed in use, or is erased with its earlier attempts.
 func (s *Service) describeUnusedParts(ctx context.Context, partGroup cluster.NeedleKey, ids []objectid.ID, tenant cluster.TenantID) (cause string, _ error) {
 	var parts []verifiedID
 	for _, id := range ids {
@@ -69,10 +69,15 @@ func (s *Service) describeUnusedParts(ctx context.Context, partGroup cluster.Nee
 			parts = append(parts, verifiedID{id, &protocol.ObjectOutcome{}})
 		}
 	}
-	if _, err := s.checkObjects(ctx, parts, true); err != nil {
+	links, err := s.checkObjects(ctx, parts, true)
+	if err != nil {
+		return "", err
+	}
+	if _, err := s.checkCopies(ctx, parts, links); err != nil {
 		return "", err
 	}
 	var texts []string
+	var pendingDetail string
 	for _, part := range slices.DeleteFunc(parts, func(part verifiedID) bool { return part.outcome.State == protocol.ObjectErased }) {
 		if isConfirmed, err := s.isConfirmedInUse(ctx, part.ID); err != nil {
 			return "", err
@@ -83,6 +88,9 @@ func (s *Service) describeUnusedParts(ctx context.Context, partGroup cluster.Nee
 		if err != nil {
 			return "", err
 		}
+		if pendingDetail == "" && part.outcome.State == protocol.ObjectPending {
+			pendingDetail = fmt.Sprintf(". Part %s: %s", signed, part.outcome.Detail)
+		}
 		if texts = append(texts, signed.String()); len(texts) == maxNamedParts {
 			break
 		}
@@ -91,5 +99,5 @@ func (s *Service) describeUnusedParts(ctx context.Context, partGroup cluster.Nee
 		return "", nil
 	}
 	return fmt.Sprintf("a multipart upload of its key has left unused parts, which may have its content: wait, or take down and erase %s. "+
-		"If an abort failed and the key has them now, run \"admin confirm-in-use\" for them instead", strings.Join(texts, " ")), nil
+		"If an abort failed and the key has them now, run \"admin confirm-in-use\" for them instead%s", strings.Join(texts, " "), pendingDetail), nil
 }

@@ -25,6 +25,8 @@ func TestErasureWaitsForTheOtherUploadsOfItsKey(t *testing.T) {
 	erased.Checksum, live.Checksum, live.Needle.Volume = 8, 9, 2
 	foreign, group := live, protocol.NewUploadGroupID(1<<63+5, 1<<31+6)
 	foreign.Tenant = 7
+	repeated := erased
+	repeated.Needle.Sequence = 4
 	newPartLink := func(id objectid.ID) metadata.CopyLink {
 		return metadata.CopyLink{Object: protocol.GetUnusedPartGroup(group), CopyID: id.FormatUnsigned()}
 	}
@@ -38,6 +40,7 @@ func TestErasureWaitsForTheOtherUploadsOfItsKey(t *testing.T) {
 		"other tenant":   {links: []metadata.CopyLink{newPartLink(foreign)}},
 		"confirmed part": {links: []metadata.CopyLink{newPartLink(live), newInUseLink(live)}},
 		"live part":      {links: []metadata.CopyLink{newPartLink(erased), newPartLink(live)}, expectedDetail: "erase " + key.Signer.Sign(live).String() + "."},
+		"repeated part":  {links: []metadata.CopyLink{newPartLink(repeated)}, expectedDetail: "the copy " + key.Signer.Sign(live).String()},
 		"open upload":    {uploads: map[objectid.ID]names.Upload{group: {ID: "upload-1"}}, expectedDetail: "upload-1"},
 		"silent table":   {tableErr: errors.New("injected failure"), expectedDetail: "injected failure"},
 	} {
@@ -47,6 +50,9 @@ func TestErasureWaitsForTheOtherUploadsOfItsKey(t *testing.T) {
 				rpc.Handle(server, protocol.LocateDeleted, func(_ context.Context, request protocol.VolumeNeedles) (located protocol.LocateDeletedResponse, _ error) {
 					if request.Volume == owner.Needle.Volume {
 						located.Deleted, located.CopyLinks = request.Needles, []metadata.CopyLink{{Object: owner.Needle, CopyID: group.FormatUnsigned()}}
+						if request.Needles.ToBitmap().Contains(uint32(repeated.Needle.Sequence)) {
+							located.CopyLinks = []metadata.CopyLink{{Object: repeated.Needle, CopyID: live.FormatUnsigned()}}
+						}
 					}
 					return located, nil
 				})
