@@ -80,7 +80,7 @@ type Directory struct {
 	// checker compares the members' states.
 	checker *statecheck.Checker
 	time    *timekeeping.Service
-	// hasBootstrapFile is the result of the function of that name at the start.
+	// hasBootstrapFile is the result of HasBootstrapFile at the start.
 	hasBootstrapFile bool
 	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
 	nodeHandoverAt       time.Time
@@ -126,7 +126,7 @@ func Open(options Options) (*Directory, error) {
 		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
 	}
 	d := &Directory{options: options, state: local, table: absentTable{}, leases: leases.NewTable(local), feed: newRouteFeed(local)}
-	local.Clock, d.hasBootstrapFile = options.Clock, hasBootstrapFile(options)
+	local.Clock, d.hasBootstrapFile = options.Clock, HasBootstrapFile(options.FileSystem, options.DataDirectory)
 	d.generations = &substitution.Member{State: local, Directory: options.Directory, PeerDirectory: options.PeerDirectory, Logger: options.Logger}
 	d.generations.FollowState()
 	d.time = d.openTimekeeping()

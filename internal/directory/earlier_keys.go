@@ -27,16 +27,16 @@ func RecordBootstrapTime(fileSystem vfs.FS, dataDirectory string, now time.Time)
 	return vfs.WriteFileAtomically(fileSystem, filepath.Join(dataDirectory, bootstrapTimeFileName), now.UTC().AppendFormat(nil, time.RFC3339))
 }
 
-// hasBootstrapFile is also true if the file is unreadable.
-func hasBootstrapFile(options Options) bool {
-	_, err := vfs.ReadFile(options.FileSystem, filepath.Join(options.DataDirectory, bootstrapTimeFileName))
+// HasBootstrapFile is also true if the file is unreadable.
+func HasBootstrapFile(fileSystem vfs.FS, dataDirectory string) bool {
+	_, err := vfs.ReadFile(fileSystem, filepath.Join(dataDirectory, bootstrapTimeFileName))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// mayLackEarlierKeys has no time limit, because a store may stay stopped for any time.
-func (d *Directory) mayLackEarlierKeys(meta state.Meta) bool {
+// MayLackEarlierKeys has no time limit, because a store may stay stopped for any time.
+func MayLackEarlierKeys(meta state.Meta, hasBootstrapFile bool) bool {
 	if meta.EarlierKeys == state.EarlierKeysUnrecorded {
-		return d.hasBootstrapFile && meta.RebuiltUnix == 0
+		return hasBootstrapFile && meta.RebuiltUnix == 0
 	}
 	return meta.EarlierKeys == state.EarlierKeysPossible
 }

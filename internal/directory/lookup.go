@@ -43,7 +43,7 @@ func (d *Directory) lookupNeedle(_ context.Context, key cluster.NeedleKey) (resp
 
 func (d *Directory) getKeys(ctx context.Context, _ protocol.Empty) (protocol.GetKeysResponse, error) {
 	meta, err := d.state.AwaitImportedBarrier(ctx)
-	return protocol.GetKeysResponse{Keys: meta.Keys, LostKeys: meta.LostKeys, MayLackEarlierKeys: d.mayLackEarlierKeys(meta)}, err
+	return protocol.GetKeysResponse{Keys: meta.Keys, LostKeys: meta.LostKeys, MayLackEarlierKeys: MayLackEarlierKeys(meta, d.hasBootstrapFile)}, err
 }
 
 func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {

@@ -10,9 +10,11 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
 
@@ -40,7 +42,7 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		if err != nil {
 			return err
 		}
-		totals.Omissions = listStateOmissions(meta, owner)
+		totals.Omissions = listStateOmissions(meta, owner, directory.HasBootstrapFile(vfs.OS{}, dataDirectory))
 		if member.UnreadTail != nil {
 			totals.Omissions = append(totals.Omissions, fmt.Sprintf("it may lack committed entries: %v", member.UnreadTail))
 		}
@@ -63,13 +65,15 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 	return totals, err
 }
 
-// listStateOmissions describes a state that is known to be outdated.
-func listStateOmissions(meta state.Meta, owner identity.Identity) []string {
+// listStateOmissions describes a state that is known to be outdated or to lack keys.
+func listStateOmissions(meta state.Meta, owner identity.Identity, hasBootstrapFile bool) []string {
 	switch {
 	case meta.IsReplaced || meta.Deployments.GetCurrent(owner.Site).Generation > owner.Generation:
 		return []string{"this member's directory has been replaced, and lacks the later records"}
 	case !meta.IsImported():
 		return []string{"this member's directory was rolled back, and has not imported the other site's records"}
+	case len(meta.LostKeys) > 0 && directory.MayLackEarlierKeys(meta, hasBootstrapFile):
+		return []string{lostKeysOmission}
 	}
 	return nil
 }

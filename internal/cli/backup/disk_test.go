@@ -42,8 +42,19 @@ func TestOmittedCommandsAreCountedAndACorruptTableFailsTheBackup(t *testing.T) {
 
 func TestDiskOfAFencedOrRolledBackMemberGivesAnIncompleteBackup(t *testing.T) {
 	owner, imported := identity.Identity{Site: cluster.SiteB}, metadata.ScanPosition{Complete: true}
-	require.Empty(t, listStateOmissions(state.Meta{Imported: imported, Origin: 1, Deployments: metadata.Deployments{{Site: cluster.SiteA, Generation: 1}}}, owner))
+	require.Empty(t, listStateOmissions(state.Meta{Imported: imported, Origin: 1, Deployments: metadata.Deployments{{Site: cluster.SiteA, Generation: 1}}}, owner, false))
 	for _, meta := range []state.Meta{{Origin: 1}, {Imported: imported, IsReplaced: true}, {Imported: imported, Deployments: metadata.Deployments{{Site: cluster.SiteB, Generation: 1}}}} {
-		require.NotEmpty(t, listStateOmissions(meta, owner), "%+v", meta)
+		require.NotEmpty(t, listStateOmissions(meta, owner, false), "%+v", meta)
 	}
+}
+
+func TestDiskOfANewDirectoryWithLostKeysGivesAnIncompleteBackup(t *testing.T) {
+	listOmissions := func(earlierKeys state.EarlierKeys, hasBootstrapFile bool, lostKeys ...cluster.Incarnation) []string {
+		meta := state.Meta{Imported: metadata.ScanPosition{Complete: true}, EarlierKeys: earlierKeys, LostKeys: lostKeys}
+		return listStateOmissions(meta, identity.Identity{}, hasBootstrapFile)
+	}
+	require.Equal(t, []string{lostKeysOmission}, listOmissions(state.EarlierKeysPossible, false, 1))
+	require.Equal(t, []string{lostKeysOmission}, listOmissions(state.EarlierKeysUnrecorded, true, 1))
+	require.Empty(t, listOmissions(state.EarlierKeysPossible, true), "no store has reported a lost key")
+	require.Empty(t, listOmissions(state.EarlierKeysAbsent, true, 1), "after confirm-new-cluster")
 }

@@ -19,6 +19,9 @@ const (
 	callTimeout = 20 * time.Second
 	// peerTimeout is how long a backup waits for the list of the other site's stores.
 	peerTimeout = 5 * time.Second
+
+	lostKeysOmission = "both directories are new, and lack the keys of volumes on the stores: " +
+		"restore an earlier backup, or give those volumes up with \"haystore admin confirm-new-cluster\""
 )
 
 // Totals counts what was saved or restored.
@@ -66,8 +69,7 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 	}
 	header.Keys, totals.KeyCount = keys.Keys, len(keys.Keys)
 	if keys.MayLackEarlierKeys && len(keys.LostKeys) > 0 {
-		totals.Omissions = append(totals.Omissions, "both directories are new, and lack the keys of volumes on the stores: "+
-			"restore an earlier backup, or give those volumes up with \"haystore admin confirm-new-cluster\"")
+		totals.Omissions = append(totals.Omissions, lostKeysOmission)
 	}
 	if reading, _ := own.ExchangeTime(ctx, cluster.Version4, sitetime.Count{}); reading.SiteUnixMilli != 0 {
 		header.limitStartTime(time.UnixMilli(reading.SiteUnixMilli))
