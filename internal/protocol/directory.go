@@ -175,6 +175,8 @@ type HeartbeatResponse struct {
 	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 	// PredecessorUnix is until when an earlier gateway of the node's name may have run, or zero. It is nil before the import.
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
+	// PredecessorMark, unless zero, replaces Mark as the position of the directory at which that gateway was gone.
+	PredecessorMark metadata.Cursor `cbor:"PredecessorMark,omitzero"`
 	// SkippedRestoreUnix is set if a restore did not read the node's logs. It is no earlier than that restore.
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
 	// ReplayStartUnix, unless zero, precedes that restore's backup.

@@ -26,9 +26,9 @@ import (
 // loggingGateway is a registered gateway that serves only its logs.
 type loggingGateway struct {
 	log *trash.Log
-	// mark is that of the last heartbeat's response.
-	mark   metadata.Cursor
-	isDown atomic.Bool
+	// response is that of the last heartbeat.
+	response protocol.HeartbeatResponse
+	isDown   atomic.Bool
 	// nameLogStartUnix replaces that of its pages.
 	nameLogStartUnix atomic.Int64
 	// omitsAcceptances makes its pages those of a gateway that did not get the rows of accepted losses.
@@ -69,7 +69,7 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 	sendHeartbeat := func() {
 		waittest.WaitUntil(p.t, "the gateway is registered", func() bool {
 			response, err := callDirectory(p.t.Context(), protocol.Heartbeat, p.NewDirectoryClients(site)[site], protocol.HeartbeatRequest{Node: node, Build: cluster.GetBuild()})
-			g.mark = response.Mark
+			g.response = response
 			return err == nil
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -120,7 +122,7 @@ func TestNewDataDirectoryLeavesAGapOnlyAfterAnEarlierBackup(t *testing.T) {
 		earlierFile := p.saveBackup()
 		gateway := p.startLoggingGateway(cluster.SiteA, "added")
 		gateway.log.DetectNewDirectory()
-		gateway.log.RecordPredecessor(time.Now().Unix(), gateway.mark)
+		gateway.log.RecordPredecessor(time.Now().Unix(), gateway.response.Mark)
 		laterFile := p.saveBackup()
 		time.Sleep(time.Second)
 
@@ -129,6 +131,42 @@ func TestNewDataDirectoryLeavesAGapOnlyAfterAnEarlierBackup(t *testing.T) {
 		p.replaceDirectories()
 		p.heartbeatSenders[metadata.SkippedStore{Site: cluster.SiteA, Name: "added"}]()
 		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(earlierFile)), "lost them with its data_dir")
+	})
+}
+
+func TestGapOfARebuildEndsBeforeTheNextBackupUnlessTheGatewayWasReplaced(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, _, _, _ := startLoggingPair(t)
+		header, _, err := Describe(bytes.NewReader(p.saveBackup()))
+		require.NoError(t, err)
+		// A directory without a volume does not count as rebuilt.
+		page := metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{{Volume: cluster.Volume{ID: cluster.NewVolumeID(header.Keys[0].GetIncarnation(), 0)}, Sealed: true}}}
+		var earlierFile bytes.Buffer
+		err = writeFile(&earlierFile, header, func(writePage func(metadata.SyncRecords) error) error { return writePage(page) })
+		require.NoError(t, errors.Join(err, AppendEnd(&earlierFile, nil)))
+		p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(earlierFile.Bytes())})
+		time.Sleep(time.Minute)
+		laterHeader, _, err := Describe(bytes.NewReader(p.saveBackup()))
+		require.NoError(t, err)
+
+		hasGapAfter := func(gateway *loggingGateway, backup Header) bool {
+			page, err := gateway.log.ReadRestorePage(protocol.ListGatewayRecordsRequest{
+				ListDeletesRequest: protocol.ListDeletesRequest{BeforeUnixMilli: math.MaxInt64, BackupCursors: backup.listIncludedCursors()},
+			})
+			require.NoError(t, err)
+			return page.LogProblem != ""
+		}
+		startGateway := func() *loggingGateway {
+			gateway := p.startLoggingGateway(cluster.SiteA, "added")
+			gateway.log.DetectNewDirectory()
+			(&trash.Service{Log: gateway.log}).HandleHeartbeat(protocol.HeartbeatRequest{}, gateway.response)
+			time.Sleep(time.Second)
+			return gateway
+		}
+		added := startGateway()
+		require.False(t, hasGapAfter(added, laterHeader))
+		require.True(t, hasGapAfter(added, header))
+		require.True(t, hasGapAfter(startGateway(), laterHeader), "a second data_dir of that name")
 	})
 }
 

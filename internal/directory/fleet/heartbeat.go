@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -44,6 +45,9 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		}
 		if endUnix := max(f.restartUnixByNode[node.Name], topology.Meta.RebuiltUnix); topology.Meta.IsImported() {
 			response.PredecessorUnix = &endUnix
+			if endUnix != 0 && f.restartUnixByNode[node.Name] == 0 && (known.Node.Name == "" || known.Removed) { // only an earlier directory can have had one
+				response.PredecessorMark = metadata.Cursor{Incarnation: topology.Meta.Incarnation}
+			}
 		}
 		f.recordHeartbeat(request, now)
 		f.refreshCandidateSpace(topology, node.Name)

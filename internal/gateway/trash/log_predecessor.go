@@ -46,8 +46,8 @@ func (l *Log) DetectNewDirectory() {
 	}
 }
 
-// RecordPredecessor takes the PredecessorUnix and Mark of a protocol.HeartbeatResponse, and adds a gap until then to a new
-// log. It does not block.
+// RecordPredecessor takes the PredecessorUnix and PredecessorMark or Mark of a protocol.HeartbeatResponse, and adds a gap
+// until then to a new log. It does not block.
 func (l *Log) RecordPredecessor(endUnix int64, mark metadata.Cursor) {
 	if !l.creation.isPending.Load() || l.creation.isResolved.Swap(true) {
 		return

@@ -1,6 +1,7 @@
 package trash
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"slices"
@@ -50,7 +51,7 @@ func (s *Service) FillHeartbeat(request *protocol.HeartbeatRequest) {
 // HandleHeartbeat learns whether a new log has replaced another, and whether a restore has skipped the logs.
 func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	if response.PredecessorUnix != nil {
-		s.Log.RecordPredecessor(*response.PredecessorUnix, response.Mark)
+		s.Log.RecordPredecessor(*response.PredecessorUnix, cmp.Or(response.PredecessorMark, response.Mark))
 	}
 	if response.ClusterVersion >= cluster.Version5 {
 		s.Log.requiresEntry.Store(true)
