@@ -53,6 +53,7 @@ Models found, fixed and checked all of these.
 - [Repeated deletes lowered a tenant's usage in a large site](access/repeated-deletes-lower-usage.md)
 - [An empty S3 object was served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
 - [The backup of an empty, fenced or rolled-back directory counted as complete](restore/backup-of-outdated-directory-counts-as-complete.md)
+- [A backup from the disk of a new directory without the stores' keys counted as complete](restore/disk-backup-of-new-directories-exits-0.md)
 - [`erase` always failed for thousands of equal parts](deletes/erase-fails-on-equal-upload-parts.md)
 - [`erased` ignored a failed PUT with the content of a multipart object](deletes/erased-despite-refused-put-of-multipart-object.md)
 - [A takedown during a multipart upload omitted its last parts](names/takedown-omits-parts-in-flight.md)
@@ -62,11 +63,13 @@ Models found, fixed and checked all of these.
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [`accept-loss` in a substitute did not end while the survivor's holders were down](operations/accept-loss-waits-for-other-jobs.md)
 - [`accept-loss` gave up a needle that the other site could decode](directory/accept-loss-ignores-decodable-needle.md)
+- [`accept-loss` refused a needle that neither site could decode](directory/accept-loss-refuses-undecodable-needle.md)
 - [`init standby` copied tokens that a rotation had revoked](operations/standby-gets-rotated-tokens.md)
 - [A standby's node in `--url` took administrative requests](operations/standby-node-takes-admin-request.md)
 - [A restore did not report a gateway that had joined since the backup and left the volume maps](restore/restore-misses-gateway-without-a-map.md)
 - [A restore lacked the key of objects that were uploaded just after a rebuild or restore](restore/restore-lacks-key-of-recent-uploads.md)
 - [A backup from the hour after a substitution needed `--accept-incomplete`](restore/substitution-makes-backup-incomplete.md)
+- [A gateway that joined later made the backup after a rebuild incomplete](restore/restore-refuses-after-later-gateway.md)
 - [The backup of a new cluster counted as incomplete if a site had died in its first seconds](restore/new-cluster-backup-counts-as-incomplete.md)
 - [A command ignores the selected tenant, and the object becomes public](access/cli-ignores-selected-tenant.md)
 - [A gateway ignores the default tenant's `--max-age` before its first sync](access/default-max-age-before-first-sync.md)
@@ -142,6 +145,7 @@ Models found, fixed and checked all of these.
 - [`erased` was reported while parity encoded a hedged duplicate](deletes/erased-despite-duplicate-in-parity.md)
 - [`erased` ignored a failed attempt from before a rebuild](deletes/erased-despite-failed-upload-before-rebuild.md)
 - [`erased` ignored other attempts of a multipart upload](deletes/erased-despite-interrupted-multipart-upload.md)
+- [`erased` ignored the first attempt of a repeated part of an aborted upload](deletes/erased-despite-repeated-part-of-aborted-upload.md)
 - [`erased` ignored a torn append in a volume with a provisional length](deletes/erased-despite-provisional-torn-append.md)
 - [`erased` ignored the object that a recovery had made, or had failed to finish](deletes/erased-despite-recovered-copy.md)
 - [A torn append in a shared block was forgotten, and never erased](deletes/erased-despite-torn-block.md)
