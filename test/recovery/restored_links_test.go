@@ -98,8 +98,10 @@ func TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes(t *testing.T) {
 	require.NoError(t, deleteLog.RecordDeletes(trash.LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id}))
 	c.DestroyDirectories()
 	c.RestoreBackup()
-	output := waitForOutput(c, other, text+",", "erasure-status", text) // no running process knows of the gateway
-	knownbug.ExpectFailure(t, "restore-skipped-gateway-loses-links", func(t require.TestingT) { require.NotContains(t, output, text+",live") })
+	isLive := func() bool { // no running process knows of the gateway
+		return strings.Contains(waitForOutput(c, other, text+",", "erasure-status", text), text+",live")
+	}
+	knownbug.ExpectFailure(t, "restore-skipped-gateway-loses-links", func(t require.TestingT) { require.Never(t, isLive, time.Minute, 100*time.Millisecond) })
 	c.StartProcesses(gateway) // the restore would read a running one
 	waitForOutput(c, other, "deleted, but its bytes", "erasure-status", text)
 }
