@@ -2,7 +2,6 @@ package table_test
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -30,12 +29,24 @@ func newLink(id, replaced objectid.ID) metadata.CopyLink {
 	return metadata.CopyLink{Object: id.Needle, CopyID: replaced.FormatUnsigned()}
 }
 
-// listLinks is listAllLinks without the links to groups.
-func (f *fixture) listLinks() []metadata.CopyLink {
-	return slices.DeleteFunc(f.listAllLinks(), func(link metadata.CopyLink) bool {
+// listLinks is listAllLinks without the links to groups, whose objects must have exactly these sequence numbers.
+func (f *fixture) listLinks(expectedConcatenations, expectedUploadGroups []cluster.Sequence) (links []metadata.CopyLink) {
+	var concatenations, uploadGroups []cluster.Sequence
+	for _, link := range f.listAllLinks() {
 		id, err := objectid.Parse(link.CopyID)
-		return err == nil && id.Needle.Volume == metadata.ChunkGroupVolume
-	})
+		require.NoError(f.t, err)
+		switch {
+		case protocol.IsConcatenation(id):
+			concatenations = append(concatenations, link.Object.Sequence)
+		case protocol.IsUploadGroup(id):
+			uploadGroups = append(uploadGroups, link.Object.Sequence)
+		default:
+			links = append(links, link)
+		}
+	}
+	require.Equal(f.t, expectedConcatenations, concatenations)
+	require.Equal(f.t, expectedUploadGroups, uploadGroups)
+	return links
 }
 
 // listAllLinks returns the links of the first 100 needles, which both directories must have.
@@ -84,8 +95,8 @@ func TestRepeatedPutIsLinkedToTheObjectThatItReplaces(t *testing.T) {
 			require.NoError(t, f.putID(client, id, names.Condition{}))
 		}
 		require.ErrorIs(t, f.putID(client, newContentID(3, 2), names.Condition{IfETag: "other"}), names.ErrPreconditionFailed)
-		require.Equal(t, []metadata.CopyLink{newLink(repeat, first)}, f.listLinks())
-		require.Equal(t, f.listLinks(), loggedLinks)
+		require.Equal(t, []metadata.CopyLink{newLink(repeat, first)}, f.listAllLinks())
+		require.Equal(t, f.listAllLinks(), loggedLinks)
 	})
 }
 
@@ -98,7 +109,7 @@ func TestConcurrentEqualPutsFormOneChainOfLinks(t *testing.T) {
 		}
 		puts.Wait()
 		replacedIDs := map[cluster.NeedleKey]string{}
-		for _, link := range f.listLinks() {
+		for _, link := range f.listAllLinks() {
 			replacedIDs[link.Object] = link.CopyID
 		}
 		_, object, err := f.clients[0].GetObject(t.Context(), f.bucket.Name, "key")
@@ -120,7 +131,7 @@ func TestPartsAreLinkedOnlyToARepeatedPartOrAWhollyEqualObject(t *testing.T) {
 		require.NoError(t, f.putID(f.clients[0], newContentID(7, 1), names.Condition{}))
 		require.Equal(t, []metadata.CopyLink{
 			newLink(newContentID(1, 1), newContentID(0, 1)), newLink(newContentID(3, 1), newContentID(1, 1)), newLink(newContentID(4, 2), newContentID(2, 2)),
-		}, f.listLinks())
+		}, f.listLinks([]cluster.Sequence{1, 3, 5}, []cluster.Sequence{1, 3}))
 	})
 }
 
@@ -140,7 +151,7 @@ func TestEqualContentIsLinkedWhateverItsParts(t *testing.T) {
 		for replacedIndex, index := range []int{3, 3, 3, 4, 7, 7, 8} {
 			expected = append(expected, newLink(ids[index], ids[replacedIndex]))
 		}
-		require.Equal(t, expected, f.listLinks())
+		require.Equal(t, expected, f.listLinks([]cluster.Sequence{0, 4, 7, 9}, nil))
 	})
 }
 
