@@ -145,6 +145,7 @@ Models found, fixed and checked all of these.
 - [`erased` was reported while parity encoded a hedged duplicate](deletes/erased-despite-duplicate-in-parity.md)
 - [`erased` ignored a failed attempt from before a rebuild](deletes/erased-despite-failed-upload-before-rebuild.md)
 - [`erased` ignored other attempts of a multipart upload](deletes/erased-despite-interrupted-multipart-upload.md)
+- [`erase` timed out for many keys that had had an aborted upload](deletes/erase-times-out-on-keys-with-aborted-uploads.md)
 - [`erased` ignored the first attempt of a repeated part of an aborted upload](deletes/erased-despite-repeated-part-of-aborted-upload.md)
 - [`erased` ignored a torn append in a volume with a provisional length](deletes/erased-despite-provisional-torn-append.md)
 - [`erased` ignored the object that a recovery had made, or had failed to finish](deletes/erased-despite-recovered-copy.md)

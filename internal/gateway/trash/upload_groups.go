@@ -3,6 +3,7 @@ package trash
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,13 +43,26 @@ func (s *Service) checkUploadGroups(ctx context.Context, verified []verifiedID, 
 	if err != nil {
 		return err
 	}
+	idsByGroup := map[objectid.ID][]objectid.ID{}
 	for index, group := range groups {
+		if _, isOpen := openUploads[group]; tableErr == nil && !isOpen {
+			// The group has only 32 bits of a hash, and shares them with the unacknowledged objects that have this checksum.
+			idsByGroup[group] = slices.DeleteFunc(slices.Clone(members[partGroups[index]]), func(id objectid.ID) bool {
+				return !id.IsNamed() || id.Tenant != ownersByGroup[group][0].Tenant || getContentGroup(id) == partGroups[index]
+			})
+		}
+	}
+	remainingParts, err := s.findRemainingParts(ctx, slices.Concat(slices.Collect(maps.Values(idsByGroup))...))
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
 		var cause string
 		if upload, isOpen := openUploads[group]; tableErr != nil {
 			cause = fmt.Sprintf("the search for open multipart uploads of its key failed, so try again: %v", tableErr)
 		} else if isOpen {
 			cause = fmt.Sprintf("the open multipart upload %s of its key %q may have its content: wait for its completion, or abort it", upload.ID, upload.Name)
-		} else if cause, err = s.describeUnusedParts(ctx, partGroups[index], members[partGroups[index]], ownersByGroup[group][0].Tenant); err != nil {
+		} else if cause, err = s.describeUnusedParts(idsByGroup[group], remainingParts); err != nil {
 			return err
 		}
 		for _, owner := range ownersByGroup[group] {
@@ -60,36 +74,56 @@ func (s *Service) checkUploadGroups(ctx context.Context, verified []verifiedID, 
 	return nil
 }
 
-// describeUnusedParts returns "" if each of the tenant's ids, the members of partGroup, is confirmed in use, or is erased with its earlier attempts.
-func (s *Service) describeUnusedParts(ctx context.Context, partGroup cluster.NeedleKey, ids []objectid.ID, tenant cluster.TenantID) (cause string, _ error) {
+// findRemainingParts returns the outcomes of those of ids that are neither confirmed in use, nor erased with their earlier attempts.
+func (s *Service) findRemainingParts(ctx context.Context, ids []objectid.ID) (map[objectid.ID]*protocol.ObjectOutcome, error) {
 	var parts []verifiedID
+	outcomes := map[objectid.ID]*protocol.ObjectOutcome{}
 	for _, id := range ids {
-		// The group has only 32 bits of a hash, and shares them with the unacknowledged objects that have this checksum.
-		if id.IsNamed() && id.Tenant == tenant && getContentGroup(id) != partGroup {
-			parts = append(parts, verifiedID{id, &protocol.ObjectOutcome{}})
+		if outcomes[id] == nil {
+			outcomes[id] = &protocol.ObjectOutcome{}
+			parts = append(parts, verifiedID{id, outcomes[id]})
 		}
 	}
 	links, err := s.checkObjects(ctx, parts, true)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	if _, err := s.checkCopies(ctx, parts, links); err != nil {
-		return "", err
+		return nil, err
 	}
+	maps.DeleteFunc(outcomes, func(_ objectid.ID, outcome *protocol.ObjectOutcome) bool {
+		return outcome.State == protocol.ObjectErased
+	})
+	var inUseGroups []cluster.NeedleKey
+	for id := range outcomes {
+		inUseGroups = append(inUseGroups, getInUseGroup(id))
+	}
+	inUseLinks, err := listGroupLinks(ctx, s.Directory, inUseGroups)
+	if err != nil {
+		return nil, err
+	}
+	confirmedIDs, err := parseCopyIDs(inUseLinks)
+	for _, id := range confirmedIDs {
+		delete(outcomes, id)
+	}
+	return outcomes, err
+}
+
+// describeUnusedParts returns "" if remainingParts has none of ids.
+func (s *Service) describeUnusedParts(ids []objectid.ID, remainingParts map[objectid.ID]*protocol.ObjectOutcome) (cause string, _ error) {
 	var texts []string
 	var pendingDetail string
-	for _, part := range slices.DeleteFunc(parts, func(part verifiedID) bool { return part.outcome.State == protocol.ObjectErased }) {
-		if isConfirmed, err := s.isConfirmedInUse(ctx, part.ID); err != nil {
-			return "", err
-		} else if isConfirmed {
+	for _, id := range ids {
+		outcome := remainingParts[id]
+		if outcome == nil {
 			continue
 		}
-		signed, err := s.Objects.SignRecordedID(part.FormatUnsigned())
+		signed, err := s.Objects.SignRecordedID(id.FormatUnsigned())
 		if err != nil {
 			return "", err
 		}
-		if pendingDetail == "" && part.outcome.State == protocol.ObjectPending {
-			pendingDetail = fmt.Sprintf(". Part %s: %s", signed, part.outcome.Detail)
+		if pendingDetail == "" && outcome.State == protocol.ObjectPending {
+			pendingDetail = fmt.Sprintf(". Part %s: %s", signed, outcome.Detail)
 		}
 		if texts = append(texts, signed.String()); len(texts) == maxNamedParts {
 			break

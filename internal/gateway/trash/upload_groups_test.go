@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,5 +77,43 @@ func TestErasureWaitsForTheOtherUploadsOfItsKey(t *testing.T) {
 			require.Equal(t, test.expectedDetail == "", outcomes[0].State == protocol.ObjectErased, outcomes[0].Detail)
 			require.Contains(t, outcomes[0].Detail, test.expectedDetail)
 		})
+	}
+}
+
+func TestPartsOfAllUploadGroupsAreCheckedTogether(t *testing.T) {
+	key := &routes.Key{Signer: objectid.NewSigner(cluster.Key{})}
+	var owners []verifiedID
+	var groupLinks, partLinks []metadata.CopyLink
+	var parts []objectid.ID
+	for index := range cluster.Sequence(3) {
+		owner, part, group := newLinkedID(1, objectid.NamedMediaCode), newLinkedID(1, objectid.NamedMediaCode), protocol.NewUploadGroupID(5, 100+uint32(index))
+		owner.Needle.Sequence, part.Needle = index, cluster.NeedleKey{Volume: 2, Sequence: index}
+		owners, parts = append(owners, verifiedID{owner, &protocol.ObjectOutcome{State: protocol.ObjectErased}}), append(parts, part)
+		groupLinks = append(groupLinks, metadata.CopyLink{Object: owner.Needle, CopyID: group.FormatUnsigned()})
+		partLinks = append(partLinks, metadata.CopyLink{Object: protocol.GetUnusedPartGroup(group), CopyID: part.FormatUnsigned()})
+	}
+	var listingCount atomic.Int32
+	network := rpctest.NewCluster(t)
+	endpoint, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.LocateDeleted, func(_ context.Context, request protocol.VolumeNeedles) (none protocol.LocateDeletedResponse, _ error) {
+			if request.Needles.ToBitmap().Rank(uint32(len(parts))) != uint64(len(parts)) {
+				return none, errors.New("the request lacks a part")
+			}
+			return none, nil
+		})
+		rpc.Handle(server, protocol.ListGroupLinks, func(_ context.Context, groups []cluster.NeedleKey) ([]metadata.CopyLink, error) {
+			listingCount.Add(1)
+			return slices.DeleteFunc(append(slices.Clone(partLinks), newInUseLink(parts[0])), func(link metadata.CopyLink) bool { return !slices.Contains(groups, link.Object) }), nil
+		})
+	})
+	directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{endpoint.Address})
+	s := &Service{Objects: &objects.Service{}, Directory: directory, PeerDirectory: directory}
+	s.Objects.FindKey = func(cluster.VolumeID) (*routes.Key, error) { return key, nil }
+	s.FindOpenUploads = func(context.Context, []objectid.ID) (none map[objectid.ID]names.Upload, _ error) { return none, nil }
+	require.NoError(t, s.checkUploadGroups(t.Context(), owners, groupLinks))
+	require.EqualValues(t, 3, listingCount.Load(), "the members in each site, and the confirmations")
+	require.Equal(t, protocol.ObjectErased, owners[0].outcome.State)
+	for index := 1; index < len(owners); index++ {
+		require.Contains(t, owners[index].outcome.Detail, "erase "+key.Signer.Sign(parts[index]).String()+".")
 	}
 }
