@@ -24,6 +24,16 @@ Every running process has the same bytes in both. Only a record outside those fi
 | The directory distrusts minimum lengths only after its own outage. | A gateway cannot tell that outage from a partition, of which the directory knows nothing. |
 | It never trusts a provisional length. | Each power loss then needs `admin compact --all --force`, which decides between A and B blindly. |
 
+**Tried.** The last alternative keeps the parts in both executions, so it was built: the writer allocates its volumes without `CommitsManifests`. It was run once on real processes, and not kept.
+
+| scenario | that build | the current one |
+|---|---|---|
+| 17 MiB after one site's directory has been paused for 45 s | 201 | not run; see the test below |
+| 17 MiB after both have been paused for 45 s | **503**, since leases last 40 s | 503, as first reported |
+| All nodes are killed during an upload and restarted, and all volumes are sealed and compacted. | **All four holders keep the abandoned part.** | It is erased. |
+
+So it leaves the reported case as it is, and turns a retryable error into client data that stays on disk after an ordinary power loss. The audit also missed a lost manifest, which failed `TestPartsOutlastTheReplacementOfTheOnlyDiskWithTheirManifest`.
+
 **Tests.** `TestManifestIsAppendedToAnOpenVolumeWithoutADirectory` is expected to fail. `TestManifestIsCommittedBeforeItsAcknowledgement` covers the commit.
 
 **Cost.** Such uploads fail once either directory has lacked a majority for 30 s.
