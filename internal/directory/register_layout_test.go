@@ -41,7 +41,17 @@ func TestRebuiltDirectoryAdoptsTheNodesRegisterLayout(t *testing.T) {
 	})
 }
 
+func TestIntactNodesThatAreOverAMinuteLateKeepTheirRegisters(t *testing.T) {
+	require.False(t, isSiteLossRecorded(t, 90*time.Second))
+}
+
 func TestIntactNodesThatFollowTwoEmptyOnesKeepTheirRegisters(t *testing.T) {
+	hasSiteLoss := isSiteLossRecorded(t, 630*time.Second)
+	knownbug.ExpectFailure(t, "rebuild-takes-new-node-for-lost-site", func(t require.TestingT) { require.False(t, hasSiteLoss) })
+}
+
+// isSiteLossRecorded rebuilds a directory, to which two empty nodes report for delay before three intact ones do.
+func isSiteLossRecorded(t *testing.T, delay time.Duration) (hasSiteLoss bool) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site, _ := startCluster(t, newTestConfig(), 1, 5)
 		site.nodes[0].writeVolume()
@@ -61,9 +71,9 @@ func TestIntactNodesThatFollowTwoEmptyOnesKeepTheirRegisters(t *testing.T) {
 		site.stopDirectory()
 		site.bootstrapDirectory()
 		logIDs[0], logIDs[1], layouts[0], layouts[1] = 6, 7, nil, nil
-		sendReports(2, 90*time.Second)
+		sendReports(2, delay)
 		sendReports(len(layouts), 15*time.Second)
-		hasSiteLoss := slices.ContainsFunc(layouts[0].Members, func(member metadata.RegisterMember) bool { return member.IsSiteLoss() })
-		knownbug.ExpectFailure(t, "rebuild-takes-new-node-for-lost-site", func(t require.TestingT) { require.False(t, hasSiteLoss) })
+		hasSiteLoss = slices.ContainsFunc(layouts[0].Members, func(member metadata.RegisterMember) bool { return member.IsSiteLoss() })
 	})
+	return hasSiteLoss
 }

@@ -32,7 +32,11 @@ func (c *Coordinator) awaitsEarlierNodesLocked(nodes map[string]Node) bool {
 			missingCount++
 		}
 	}
-	hasTimedOut := len(c.reports) >= minUploadNodeCount && time.Since(c.usableAt) >= absenceTimeout
+	timeout := absenceTimeout
+	if missingCount > len(c.reports) { // the reporting nodes are too few to be the missing ones under new names
+		timeout = maxRegistrationTimeout
+	}
+	hasTimedOut := len(c.reports) >= minUploadNodeCount && time.Since(c.usableAt) >= timeout
 	return !c.hasEarlierNodes || missingCount >= len(c.reports) && !hasTimedOut
 }
 

@@ -23,7 +23,9 @@ func TestRebuiltDirectoryWaitsForMostOfItsEarlierNodes(t *testing.T) {
 	require.True(t, isFirstLayoutDelayed(time.Hour, "0"))
 	require.True(t, isFirstLayoutDelayed(0, "new-0", "new-1", "new-2", "new-3", "new-4"))
 	require.True(t, isFirstLayoutDelayed(absenceTimeout/2, "0", "new-0"))
-	require.False(t, isFirstLayoutDelayed(absenceTimeout, "new-0", "new-1"))
+	require.False(t, isFirstLayoutDelayed(absenceTimeout, "new-0", "new-1", "new-2", "new-3", "new-4"))
+	require.True(t, isFirstLayoutDelayed(maxRegistrationTimeout/2, "0", "1"))
+	require.False(t, isFirstLayoutDelayed(maxRegistrationTimeout, "new-0", "new-1"))
 	require.False(t, isFirstLayoutDelayed(0, "0", "1", "2"))
 }
 
