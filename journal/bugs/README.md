@@ -450,8 +450,10 @@ Models found, fixed and checked all of these.
 - [HAProxy ended uploads that a stopping gateway would have finished](balancers/haproxy-cuts-uploads-at-orderly-stop.md)
 - [An upload through HAProxy outlasted its dark gateway by more than 10 s](balancers/haproxy-dark-upload-ends-late.md)
 - [Behind HAProxy, an object stayed although its client had disconnected before the 201](balancers/haproxy-disconnect-keeps-object.md)
+- [After a brief outage, HAProxy held an upload at a dark gateway for up to an hour](balancers/haproxy-holds-tus-patch-at-dark-gateway.md)
 - [HAProxy did not start while one site's names did not resolve](balancers/haproxy-needs-all-names.md)
 - [The Python example gave up when HAProxy refused a large upload](balancers/haproxy-resets-refused-large-upload.md)
+- [HAProxy held image reads for 11 s at a paused gateway](balancers/haproxy-waits-11s-at-paused-gateway.md)
 - [`HEAD` answered 200 for an object that every replica had lost](gateway/head-of-lost-object.md)
 - [With a wrong path in its URL, the Go client reported live objects as deleted](gateway/head-takes-unknown-path-for-deleted.md)
 - [After a cut, a site with slow clocks acknowledged objects that had already expired](time/healed-link-accepts-wrong-expiry.md)

@@ -1,7 +1,9 @@
 package interfaces
 
 import (
+	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,18 +44,33 @@ func refuseImageLate(_ *fakeSites, response http.ResponseWriter, request *http.R
 	}
 }
 
+// refuseImageLateAtHolder is refuseImageLate with a lookup that names a holder.
+func refuseImageLateAtHolder(f *fakeSites, response http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == imagePath+"/gateway" {
+		response.Header().Set("Haystore-Gateway", "a-node-0")
+		response.WriteHeader(http.StatusNoContent)
+	}
+	refuseImageLate(f, response, request)
+}
+
+// haproxyBudgetReplacements end the budget after its first reads. The longer timeouts keep a stall of the test from looking like a silent site.
+var haproxyBudgetReplacements = []string{
+	"div(5),add(100)", "mul(0),add(10)", "rate(2s)", "rate(1h)", "rate(200ms)", "rate(5s)", "connect 50ms", "connect 1s", "fall 2", "fall 1000",
+}
+
 func TestBalancersLimitTheRetriesOfImagesInAnOverload(t *testing.T) {
 	findProgram(t, "nginx")
 	findProgram(t, "haproxy")
 	// Each budget ends after its first reads. The longer timeouts keep a stall of the test from looking like a silent site.
 	replacements := map[string][]string{
 		"nginx":   {"rate=500r/s", "rate=1r/m", "read_timeout 300ms", "read_timeout 5s", "_timeout 50ms", "_timeout 1s"},
-		"haproxy": {"div(5),add(100)", "mul(0),add(10)", "rate(2s)", "rate(1h)", "rate(200ms)", "rate(5s)", "connect 50ms", "connect 1s", "fall 2", "fall 1000"},
+		"haproxy": slices.Concat(haproxyBudgetReplacements, []string{"server 100ms", "server 5s"}),
 	}
+	handlers := map[string]func(*fakeSites, http.ResponseWriter, *http.Request){"nginx": refuseImageLate, "haproxy": refuseImageLateAtHolder}
 	harness.RunInNetworkNamespace(t, func(network harness.Network) {
 		for program := range harness.BalancerFiles {
 			t.Run(program+"/overload", func(t *testing.T) {
-				f := startFakeSites(t, network, program, refuseImageLate, replacements[program]...)
+				f := startFakeSites(t, network, program, handlers[program], replacements[program]...)
 				require.Less(t, f.countRetriedImages(6), 2*nginxRetryBurst)
 			})
 			t.Run(program+"/dark site", func(t *testing.T) {
@@ -61,6 +78,32 @@ func TestBalancersLimitTheRetriesOfImagesInAnOverload(t *testing.T) {
 				f.dropReplies(cluster.SiteA)
 				require.Equal(t, 2*imageReaderCount, f.countRetriedImages(2))
 			})
+		}
+	})
+}
+
+func TestHAProxyLimitsTheRetriesOfImagesWithoutAHolder(t *testing.T) {
+	findProgram(t, "haproxy")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		retryCount := startFakeSites(t, network, "haproxy", refuseImageLate, haproxyBudgetReplacements...).countRetriedImages(6)
+		knownbug.ExpectFailure(t, "balancer-retry-budget-misses-images", func(t require.TestingT) { require.Less(t, retryCount, 2*nginxRetryBurst) })
+	})
+}
+
+func TestHAProxyLeavesAPausedGatewayBeyondTheRetryBudget(t *testing.T) {
+	findProgram(t, "haproxy")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		// Only one gateway answers. The budget is 0, and a read that waits for a refusal outlasts the client's timeout.
+		var liveAddress atomic.Value
+		f := startFakeSites(t, network, "haproxy", func(_ *fakeSites, _ http.ResponseWriter, request *http.Request) {
+			address := request.Context().Value(http.LocalAddrContextKey).(net.Addr).String()
+			if liveAddress.CompareAndSwap(nil, address); liveAddress.Load() != address {
+				<-request.Context().Done()
+			}
+		}, slices.Concat([]string{"div(5),add(100)", "mul(0)", "server 11s", "server 1h", "server 15s", "server 1h"}, haproxyBudgetReplacements)...)
+		for range 6 {
+			status, _, _ := f.sendRequest(http.MethodGet, imagePath, nil)
+			require.Equal(t, http.StatusOK, status)
 		}
 	})
 }

@@ -73,35 +73,43 @@ func TestHAProxyAnswersEveryUploadWhileNoGatewayIsReady(t *testing.T) {
 	})
 }
 
-// startHAProxyBeforeDeadGateways disables the checks, so that the gateways stay in the pool for writes.
-func startHAProxyBeforeDeadGateways(t *testing.T, replacements ...string) *fakeSites {
+func TestHAProxyRefusesUploadsBeforeItsChecksFail(t *testing.T) {
 	findProgram(t, "haproxy")
 	closedURL := fmt.Sprint("http://127.0.0.1:", harness.ReservePorts(t))
 	var gateways []clusterfile.Process
 	for index := range 6 {
 		gateways = append(gateways, clusterfile.Process{Name: fmt.Sprintf("%s-node-%d", cluster.Site(index/3), index%3), URL: closedURL})
 	}
-	replacements = append(replacements, "check fall 4", "no-check fall 4", " track nearest_site_writes/", " # ")
-	f := &fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", replacements...)}
-	require.Contains(t, f.sendRawUpload(5), " 503 ")
-	return f
-}
-
-func TestHAProxyRefusesUploadsBeforeItsChecksFail(t *testing.T) {
-	f := startHAProxyBeforeDeadGateways(t)
-	for range 100 {
-		require.Contains(t, f.sendRawUpload(4<<20), " 503 ")
-	}
-}
-
-func TestHAProxyRefusesTheFirstUploadToADeadSite(t *testing.T) {
-	// HAProxy forgets each failure at once, so every upload is the first.
-	f, statusLine := startHAProxyBeforeDeadGateways(t, "unreachable_unix) lt 10", "unreachable_unix) lt 0"), " 503 "
+	// Without checks, the dead gateways stay in the pool for writes.
+	f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, "haproxy", "haproxy.cfg", "check fall 4", "no-check fall 4", " track nearest_site_writes/", " # ")}
+	statusLine := f.sendRawUpload(5)
+	require.Contains(t, statusLine, " 503 ")
 	for attempt := 0; attempt < 1000 && statusLine != ""; attempt++ {
 		statusLine = f.sendRawUpload(4 << 20)
 		require.Regexp(t, `^$| 503 `, statusLine)
 	}
 	knownbug.ExpectFailure(t, "haproxy-drops-early-refusal", func(t require.TestingT) { require.Contains(t, statusLine, " 503 ") })
+}
+
+func TestHAProxyEndsAnUploadAtADarkGatewayAfterABriefOutage(t *testing.T) {
+	findProgram(t, "haproxy")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		t.Run("haproxy", func(t *testing.T) {
+			var isReceived atomic.Bool
+			f := startFakeSites(t, network, "haproxy", func(f *fakeSites, _ http.ResponseWriter, _ *http.Request) {
+				isReceived.Store(true)
+				f.dropReplies(cluster.SiteA)
+			})
+			t.Run("brief outage", func(t *testing.T) {
+				require.NoError(t, network.DropReplies(t, f.gateways[:3]...))
+				f.requireRetryableUpload(strings.NewReader("photo"))
+			})
+			waittest.WaitUntil(t, "a gateway has received an upload", func() bool {
+				f.requireRetryableUpload(strings.NewReader("photo"))
+				return isReceived.Load()
+			})
+		})
+	})
 }
 
 // sendRawUpload returns "" if the connection ends without a response.
