@@ -44,6 +44,7 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 	if request.Node == "" {
 		meta := l.state.GetMeta()
 		status.RebuiltUnix, status.Cursor = meta.RebuiltUnix, metadata.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
+		status.PeerCursor = meta.GetPeerCursor()
 		memberWarnings := make(chan []protocol.Warning, 1)
 		go func() { memberWarnings <- l.listMemberWarnings(ctx) }()
 		tableWarnings := make(chan []protocol.Warning, 1)

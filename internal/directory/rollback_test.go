@@ -316,8 +316,11 @@ func TestBackupNeedsNeitherTheOtherSiteNorARunningMember(t *testing.T) {
 
 		for _, file := range files {
 			require.NoError(t, backup.AppendEnd(&file, nil))
+			header, _, err := backup.Describe(bytes.NewReader(file.Bytes()))
+			require.NoError(t, err)
+			require.NotZero(t, header.Cursors[siteB.site].Version)
 			siteB.bootstrapDirectory()
-			_, err := backup.Restore(t.Context(), backup.RestoreOptions{Lost: own, Target: peer, File: bytes.NewReader(file.Bytes()), SkippedStores: []string{"a-0", "a-1", "b-0", "b-1"}})
+			_, err = backup.Restore(t.Context(), backup.RestoreOptions{Lost: own, Target: peer, File: bytes.NewReader(file.Bytes()), SkippedStores: []string{"a-0", "a-1", "b-0", "b-1"}})
 			require.NoError(t, err)
 			siteB.requireFirstLease(volume, 1, 2)
 			siteB.stopDirectory()

@@ -100,6 +100,8 @@ type SiteStatus struct {
 	RebuiltUnix int64 `cbor:"RebuiltUnix,omitempty"`
 	// Cursor is the directory's position. It is zero in the status of one node, and from a build of cluster version 4.
 	Cursor metadata.Cursor `cbor:"Cursor,omitzero"`
+	// PeerCursor, unless zero, is a position that the other site's directory has reached.
+	PeerCursor metadata.Cursor `cbor:"PeerCursor,omitzero"`
 	// UsedShare is stored / (stored + free) bytes of the hard disks in service. It is nil until one has reported.
 	UsedShare *float64 `cbor:"UsedShare,omitempty"`
 	// Resync is nil unless the site has volumes left to copy from the other one.

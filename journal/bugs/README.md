@@ -69,6 +69,7 @@ Models found, fixed and checked all of these.
 - [A restore did not report a gateway that had joined since the backup and left the volume maps](restore/restore-misses-gateway-without-a-map.md)
 - [A restore lacked the key of objects that were uploaded just after a rebuild or restore](restore/restore-lacks-key-of-recent-uploads.md)
 - [A backup from the hour after a substitution needed `--accept-incomplete`](restore/substitution-makes-backup-incomplete.md)
+- [A backup that did not reach the other site was refused after its substitution](restore/backup-without-other-site-is-refused.md)
 - [A gateway that joined later made the backup after a rebuild incomplete](restore/restore-refuses-after-later-gateway.md)
 - [The backup of a new cluster counted as incomplete if a site had died in its first seconds](restore/new-cluster-backup-counts-as-incomplete.md)
 - [A command ignores the selected tenant, and the object becomes public](access/cli-ignores-selected-tenant.md)

@@ -104,6 +104,7 @@ func readHeader(view state.View, owner identity.Identity, modifiedAt time.Time) 
 	}
 	header := Header{Cluster: owner.Cluster, StartedAt: modifiedAt.UTC(), Keys: meta.Keys, ClusterVersion: meta.ClusterVersion, UnlistedSite: new(owner.Site.GetPeer())}
 	header.Cursors[owner.Site] = metadata.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
+	header.Cursors[owner.Site.GetPeer()] = meta.GetPeerCursor()
 	if meta.Time.Count.UnixMilli != 0 {
 		header.limitStartTime(time.UnixMilli(meta.Time.Count.UnixMilli).Add(meta.Time.OpenGap))
 	}

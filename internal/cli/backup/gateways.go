@@ -44,6 +44,7 @@ func (r *restore) readGateway(ctx context.Context, gateway Store, answered *[]St
 		return err
 	}
 	request.IsTakedownLog, request.IsRemovalLog = false, true // an older build repeats its delete log instead
+	request.BackupCursors = r.header.limitCursorsToListedGateways(request.BackupCursors)
 	return r.readGatewayLog(ctx, gateway, request)
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"math"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
@@ -18,6 +19,13 @@ func (h *Header) listIncludedCursors() (cursors metadata.Cursors) {
 		}
 	}
 	return cursors
+}
+
+// limitCursorsToListedGateways returns cursors without the registrations of h.UnlistedSite's directory, because h lacks those gateways.
+func (h *Header) limitCursorsToListedGateways(cursors metadata.Cursors) metadata.Cursors {
+	return slices.DeleteFunc(slices.Clone(cursors), func(cursor metadata.Cursor) bool {
+		return h.UnlistedSite != nil && cursor == h.Cursors[*h.UnlistedSite]
+	})
 }
 
 // followsRemoval reports whether the backup is known to have begun after removal, and so needs no log of that gateway.

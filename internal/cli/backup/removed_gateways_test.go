@@ -186,3 +186,22 @@ func TestRestoreReportsALaterGatewayThatNoVolumeMapHas(t *testing.T) {
 		require.NoError(t, p.restoreBackup(bytes.NewReader(file)))
 	})
 }
+
+func TestBackupWithoutTheOtherSiteExpectsOnlyTheGatewaysOfItsCurrentDirectory(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, gateways, _, _ := startLoggingPair(t)
+		p.startLoggingGateway(cluster.SiteA, "replaced").isDown.Store(true)
+		time.Sleep(2 * time.Second)
+		p.BootstrapSite(cluster.SiteA)
+		p.heartbeatSenders[metadata.SkippedStore{Site: cluster.SiteA, Name: "gateway-a"}]()
+		time.Sleep(time.Minute)
+		p.StopSite(cluster.SiteA)
+		file := p.saveBackup()
+
+		p.replaceDirectories()
+		gateways[cluster.SiteA].isDown.Store(true)
+		require.ErrorContains(t, p.restoreBackup(bytes.NewReader(file)), "gateway a=gateway-a was not read")
+		gateways[cluster.SiteA].isDown.Store(false)
+		require.NoError(t, p.restoreBackup(bytes.NewReader(file)))
+	})
+}

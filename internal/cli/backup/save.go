@@ -81,7 +81,7 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 	}
 	peerSite, err := fetchPeerStatus(ctx, own, peer, ownSite.Versions.Committed, request)
 	if err != nil {
-		header.UnlistedSite = new(ownSite.Directory.Site.GetPeer())
+		header.UnlistedSite, peerSite.Cursor = new(ownSite.Directory.Site.GetPeer()), ownSite.PeerCursor
 	}
 	header.addNodes(append(ownSite.Nodes, peerSite.Nodes...)...)
 	header.Cursors[own.Site], header.Cursors[own.Site.GetPeer()] = ownSite.Cursor, peerSite.Cursor

@@ -102,6 +102,11 @@ func (m Meta) GetIdentity() metadata.PeerIdentity {
 	}
 }
 
+// GetPeerCursor returns the latest position that the other site's directory is known to have reached.
+func (m Meta) GetPeerCursor() metadata.Cursor {
+	return metadata.Cursor{Incarnation: m.Peer, Version: max(m.PeerMarks.Imported, m.PeerMarks.Confirmed)}
+}
+
 // Node is a registered node.
 type Node struct {
 	metadata.NodeRecord
