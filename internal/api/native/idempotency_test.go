@@ -231,16 +231,23 @@ func TestWithdrawnObjectStaysIfItsHoldersForgetARepeat(t *testing.T) {
 }
 
 func TestLosingProposalStaysIfItsHoldersForgetARepeat(t *testing.T) {
-	for _, isIdempotencyRecordLost := range []bool{false, true} {
-		t.Run(fmt.Sprint("slot lost ", isIdempotencyRecordLost), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		proposalDuration        time.Duration
+		isIdempotencyRecordLost bool
+	}{
+		"prompt loser":                  {0, false},
+		"slow loser":                    {register.RestartSilence, false}, // needs the reconciler's proof
+		"slow loser with a lost record": {register.RestartSilence, true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			f := newIdempotencyFixture(t)
 			advanceClock := f.stopMonotonicClock()
 			var firstAccept atomic.Pointer[protocol.RegisterRequest]
 			fillIdempotencyRecord := sync.OnceFunc(func() {
-				if isIdempotencyRecordLost {
+				if test.isIdempotencyRecordLost {
 					f.resetRegisters() // another gateway may have confirmed and returned the ID
-					advanceClock(register.RestartSilence)
 				}
+				advanceClock(test.proposalDuration)
 				prepare := *firstAccept.Load()
 				prepare.Value, prepare.LogID = nil, 0
 				for _, store := range f.stores[:3] { // so that the repeats use higher ballots
@@ -257,7 +264,7 @@ func TestLosingProposalStaysIfItsHoldersForgetARepeat(t *testing.T) {
 			})
 			require.EqualValues(t, 1, f.uploadWithKey().id.Needle.Sequence)
 			f.waitUntilSettled()
-			require.Equal(t, !isIdempotencyRecordLost, f.isAppendDeleted(0))
+			require.Equal(t, !test.isIdempotencyRecordLost, f.isAppendDeleted(0))
 		})
 	}
 }

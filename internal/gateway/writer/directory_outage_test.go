@@ -20,6 +20,9 @@ func TestManifestIsAppendedToAnOpenVolumeWithoutADirectory(t *testing.T) {
 		defer builder.Release()
 		builder.Header.Kind = needle.KindManifest
 		_, err := f.Append(t.Context(), builder)
+		if err != nil {
+			require.Equal(t, errcode.Unavailable, errcode.GetCode(err), "a refusal must be retryable; error: %v", err)
+		}
 		knownbug.ExpectFailure(t, "large-upload-needs-directory", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
