@@ -587,6 +587,7 @@ Models found, fixed and checked all of these.
 - [`safe-to-restart` counted a holder of registers that had just stopped](operations/restart-check-counts-stopped-holder.md)
 - [A restart hid an old register log from the leader that could refute it](uploads/restart-hides-old-register-log.md)
 - [The restart of any node kept the unsettled duplicates of its whole site](uploads/restart-keeps-duplicates-of-site.md)
+- [After a restart, local keys and tus creations waited for the other site](uploads/restart-makes-local-keys-wait-for-other-site.md)
 - [`admin restart` outlasted `--timeout` if a child of its program hung](time/restart-timeout-ignored.md)
 - [A restarted gateway signed and verified URLs by its own wrong clock](time/restarted-gateway-trusts-its-clock.md)
 - [Erasure stayed late for good if the directory members restarted more often than every 72 hours](time/restarts-prolong-clock-gap.md)

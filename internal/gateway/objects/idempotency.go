@@ -102,13 +102,17 @@ func updateIdempotencyState(ctx context.Context, opened *register.Register, chan
 }
 
 // CountRecordUpload permits the resumable upload owner into an idempotency record that is empty, or whose object has the same size.
-func (s *Service) CountRecordUpload(ctx context.Context, idempotency IdempotencyRecord, owner uint64, size int64) error {
+// isNewRecord means that the caller has just generated the record's name, so that it has no remote copy.
+func (s *Service) CountRecordUpload(ctx context.Context, idempotency IdempotencyRecord, isNewRecord bool, owner uint64, size int64) error {
 	if err := s.recordFirstUse(ctx, idempotency); err != nil {
 		return err
 	}
 	opened, err := s.openIdempotencyRecord(ctx, idempotency)
 	if err != nil {
 		return err
+	}
+	if isNewRecord {
+		opened.MaxAge = 0
 	}
 	counted, err := updateIdempotencyState(ctx, opened, func(record *idempotencyState, _ bool) error {
 		if slices.Contains(record.Uploads, owner) {

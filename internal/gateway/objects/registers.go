@@ -3,6 +3,7 @@ package objects
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -34,14 +35,19 @@ const locateTimeout = 500 * time.Millisecond
 const locateRetryDelay, locateRetryTimeout = 50 * time.Millisecond, 1500 * time.Millisecond
 
 // OpenRegister returns a register that is kept for lifetime after each change.
-func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (opened *register.Register, err error) {
+func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (*register.Register, error) {
+	return s.locateRegister(ctx, name, lifetime, cluster.Endpoint{})
+}
+
+// locateRegister is OpenRegister, but asks failedPeer last if it is still the first peer.
+func (s *Service) locateRegister(ctx context.Context, name RegisterName, lifetime time.Duration, failedPeer cluster.Endpoint) (opened *register.Register, err error) {
 	opened = s.newRegister(name, lifetime)
 	// A gateway that has just started may lack its peers or a layout.
 	for start := time.Now(); ; wakeup.Sleep(ctx, locateRetryDelay) {
 		if name.Site == s.Client.GetIdentity().Site {
 			opened.Holders, err = s.Registers.LocateHolders(ctx, name.Key)
 		} else {
-			opened.Holders, err = s.locateRemoteHolders(ctx, opened)
+			opened.Holders, err = s.locateRemoteHolders(ctx, opened, failedPeer)
 		}
 		if err == nil || ctx.Err() != nil || s.Link.CheckLink() != nil || time.Since(start) > locateRetryTimeout && !s.Registers.IsFirstLayoutDue(start) {
 			return opened, err
@@ -75,7 +81,7 @@ func (s *Service) openRelayedRegister(ctx context.Context, name RegisterName, li
 		if err == nil || len(opened.Holders.Quorums) > 0 {
 			return relayed, err
 		}
-		located, err := s.OpenRegister(ctx, name, lifetime)
+		located, err := s.locateRegister(ctx, name, lifetime, peers[0].Endpoint)
 		return protocol.RelayedAnswers{Holders: located.Holders}, err
 	}
 	return opened, nil
@@ -105,11 +111,14 @@ func bindHolderCall[Request, Response any](s *Service, method protocol.Method[Re
 	}
 }
 
-func (s *Service) locateRemoteHolders(ctx context.Context, opened *register.Register) (protocol.RegisterHolders, error) {
+func (s *Service) locateRemoteHolders(ctx context.Context, opened *register.Register, failedPeer cluster.Endpoint) (protocol.RegisterHolders, error) {
 	callCtx, cancel := context.WithTimeout(context.Background(), register.CallTimeout) // a late call outlasts the request
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	peers := s.Link.ListPeers()
+	if len(peers) > 0 && peers[0].Endpoint == failedPeer {
+		peers = slices.Concat(peers[1:], peers[:1])
+	}
 	located := make(chan *protocol.RegisterHolders, len(peers))
 	for remaining := len(peers); remaining > 0; {
 		if len(peers) > 0 {

@@ -108,11 +108,12 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	u := &Upload{State: initial, ID: fmt.Sprintf("%s%x", name.Site, name.Key), objects: service, openedAt: now}
 	u.ExpiresUnix = now.Add(Lifetime).Unix()
 	u.HasChunkOrigins = true
-	if u.IdempotencyRecord == (objects.IdempotencyRecord{}) {
+	isNewRecord := u.IdempotencyRecord == objects.IdempotencyRecord{}
+	if isNewRecord {
 		u.IdempotencyRecord = objects.IdempotencyRecord{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
 	}
 	// This also creates the idempotency record's register, which a full table would refuse at the completion.
-	if err := service.CountRecordUpload(ctx, u.IdempotencyRecord, u.getOwner(), u.Length); err != nil {
+	if err := service.CountRecordUpload(ctx, u.IdempotencyRecord, isNewRecord, u.getOwner(), u.Length); err != nil {
 		return nil, err
 	}
 	if err = u.openRegister(ctx, name); err != nil {
