@@ -8,7 +8,6 @@ Models found, fixed and checked all of these.
 - [The Go client of cluster version 3 stores eight objects for one failed upload with a tenant's key](clients/old-client-repeats-tenant-upload.md)
 - [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
-- [A directory member's heap grows over 95 minutes](directory/member-heap-grows.md)
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
@@ -47,6 +46,10 @@ Models found, fixed and checked all of these.
 - [A repeat that overlapped the first register layout left a duplicate](uploads/first-layout-keeps-duplicate.md)
 - [For some seconds after an upgrade committed version 3, a new key worked in only one site](uploads/key-unknown-in-other-site-after-commit.md)
 - [`safe-to-restart` approved a node while another was in its graceful stop](operations/restart-check-ignores-stopping-node.md)
+
+## Not a bug
+
+- [A directory member's heap grew over 95 minutes](directory/member-heap-grows.md)
 
 ## Fixed
 
@@ -702,3 +705,6 @@ Models found, fixed and checked all of these.
 - [One gateway's wrong clock let a key store its deleted object again](time/wrong-clock-revives-deleted-key.md)
 - [One node whose clock was ahead omitted unexpired objects from `admin list` and `admin export`](clients/wrong-clock-shortens-export.md)
 - [Wrong clocks erased trash within its retention](time/wrong-clocks-end-trash.md)
+- [A late purge of reused data fragments made the parity that arrived later useless](deletes/late-purge-destroys-returning-stripe.md)
+- [Without a spool, a paused download kept the segments that it had verified in advance](gateway/preloaded-segments-stay-without-spool.md)
+- [The remote copy of an expired key replaced the key's next use](uploads/expired-remote-copy-overrules-reused-key.md)

@@ -12,7 +12,7 @@ The record has 94,279 requests, including a last read of every object without on
 | its sockets; open files | 146; 42 | 164; 61 | 160; 59 | level off |
 | its live heap, MiB | 30 | 39 | 42 | 32 after the load |
 | a member's stored bytes, MiB | 41 | 72 | 72 | levels off |
-| its resident memory; live heap, MiB | 139; 50 | 147; 55 | 165; 65 | **grow**; cause not found |
+| its resident memory; live heap, MiB | 139; 50 | 147; 55 | 165; 65 | **grow**, [probably with the Raft log](../bugs/directory/member-heap-grows.md) |
 | live objects | 380 | 468 | 428 | |
 | routes | 234 | 418 | 536 | **grow** |
 | shard files on all hard disks | 1,472 | 3,372 | 4,699 | **grow** |

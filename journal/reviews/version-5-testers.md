@@ -1,6 +1,6 @@
 # Tests of version 4's release, and of the fixes of version 5
 
-Three models tested `45d35b1d`, three `006f01aa`, and thirteen others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
+Three models each tested `45d35b1d`, `006f01aa` and `0e006b19`, and 21 others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
 
 ## Recorded runs
 
@@ -15,13 +15,23 @@ Three models tested `45d35b1d`, three `006f01aa`, and thirteen others the fixes.
 | `006f01aa` | 929,386 requests, about 220 faults with torn sectors and rollbacks; each of seven runs ended with the loss of a site plus a machine | no lost data, wrong bytes or undone delete. The machine was too busy to judge availability. |
 | `006f01aa` | clusters filled to 92 to 98%, 106 random drains, losses and restarts | all 9,853 IDs were right without either site plus any one machine |
 | `8dfed2f8` | 151,000 S3 reads under kills, pauses and cuts | older values during an election, since fixed |
+| `0e006b19` | 1,369,893 requests, 219 faults, 69 of them power losses; six of seven runs on XFS; each ended with the loss of a site plus a machine | no lost data, wrong bytes or undone delete. Availability was not judged. |
+| `0e006b19` | 77,550 boto3 operations, 2,345 tus uploads and the S3 programs through both balancers, 127 faults | no wrong answer |
+| up to `0623424f` | 157,000 requests, 65 faults, aimed at the registers | no second ID. Two false `erased` are attributed to an old disk that the harness restored before its scan. |
+
+## Two cores
+
+The README's test command ran once at `0e006b19` on two cores, with priority over a busy machine. Every package passed, in 82 minutes; the slowest, `test/recovery`, took 46 of its 60.
+`test/upgrade` was run separately afterwards, because a cleanup of the build cache had broken its compilation. It is not in that total.
 
 ## Gaps in the tests
 
-- The simulator's kind `returning-disks` is not in CI. Its clocks, and those of `test/faults`, have no boot ID.
-- Tests on clusters wait for the name tables, so none meets an S3 request before they start.
+- The clocks of the simulator and of `test/faults` have no boot ID.
+- Tests on clusters wait for the name tables, so none meets an S3 request before they start. A tester tried that on 96 new clusters, without a wrong answer.
 - The test of repeated PUTs' links stubs `CommitLinks`. That of a purge without space does not run the loop that grows the reserve.
-- Still relaxed: `TestBacklogOfRetriesKeepsGoodputAndDrains` has 20 s instead of 10, and `TestPartsOfAFailedUploadKeepItsRepeatPending` kills no gateway within a part.
+- Still relaxed: `TestBacklogOfRetriesKeepsGoodputAndDrains` has 20 s instead of 10, and `TestTombstonesOfAnEmptiedVolumeReachARestoredDirectory` accepts either queue of reports.
+- The directory's model accepts the removal of a degraded stripe with four or five witnesses, as its compaction needs. It counts neither lost nor corrupt fragments of the removed stripe.
+- The known issue of old register logs has a test only for three old logs. `TestS3API` does not use the default `max_object_size`.
 
 ## Leads
 
@@ -29,23 +39,16 @@ Three models tested `45d35b1d`, three `006f01aa`, and thirteen others the fixes.
 
 | area | lead |
 |---|---|
-| names | Seen: DeleteBucket took 36 s for 200 keys whose takedown was pending, and the takedown could then no longer print their IDs. Listings check only a key's first part for a tombstone, without a barrier. |
-| names | Seen: `status` shows names as `UNAVAILABLE` if only the leader's table has stopped. S3 writes failed for 12 s after a directory's pause. A self-copy of an empty object could undo a change of metadata. |
-| restore | Seen: a backup from before an earlier restore was refused for a missing key, perhaps that of an empty volume. One from soon after a substitution needs `--accept-incomplete` without cause, as does one of a new cluster that loses a site before its tables have merged. |
-| restore | A gateway that joined since the backup and was then disabled, or that died before a rebuild, may go unreported. |
-| erasure | Seen: `purge-reserve` shrinks while a disk stays full. `ReplicateLoser` shares a gateway's limit of 20,000 withdrawn objects. |
-| names | If the response to a takedown of S3 keys is lost, its repeat says `never_issued`, without the IDs for `erase`. An overwrite during a cut could lose them too. One undeletable ID fails its whole batch of garbage. |
-| erasure | Seen: a chunk of a finished tus upload, and objects of uploads that got 409 or 422, were live after a load. [One cause](../bugs/uploads/substitution-keeps-duplicate.md) of the 422 is fixed. |
-| substitution | Seen: `accept-loss` in a substitute does not end while the survivor's holders are down. A passive standby's node in `--url` can take an administrative request, which fails. |
-| substitution | `init standby` copies tokens that may have been rotated. `MayPeerHoldAny` ignores a needle that the peer can only decode. |
-| substitution | The audit of `substitute-site` has 15 s, so a large fleet may always need `--force`. |
-| names | `If-Match` with the old ETag probably succeeds on a key whose content is deleted. |
 | names | Seen: with stalled disks on all of the other site's members, reads of keys that are being written wait up to 10 s, and once others exceeded 3 s. |
-| gateway | With a full or hung spool, two stalled XML bodies could block other tenants' large deletes. |
-| gateway | Seen: direct reads were redirected five times in a row. |
-| erasure | `parseCopyIDs` is quadratic in a content group, which each failed PUT of the same content extends. |
-| fleet | `drain --rack --wait` waits for unregistered nodes; `safe-to-restart --rack` after a rebuild was not staged. |
-| clients | rclone copies up to 4.656 GiB in one request, which exceeds `max_object_size`. |
-| clients | Seen: without retries, `aws s3 mv` of version 2.36.47 exits with 0 and moves nothing if the connection of a long copy closes. |
+| names | A gateway's crash between a takedown's abort and its record of the late parts loses their IDs, if the key has no object. Seen: under a leader of version 4, and for an empty object, a repeated takedown says `never_issued`. |
+| names | During an upgrade, an old build sees no `SenderOrigin`, and may report a false rollback. |
+| registers | `findWinner` does not know whether a register's name is unique, so after two old logs it could rewrite a stale value of a signed path. A key's expired remote copy blocks its next one. Remote copies use the other site's capacity. |
+| registers | Seen: a directory that is rebuilt before any node has a register layout records a loss of the site, and refuses half of all new keys. |
+| store | A restart forgets that a purge has released the reserve, which may then not grow on a full disk. With an ambiguous salt, a record inside a damaged needle's content could be indexed. |
+| directory | Seen: an I/O error on a member's disk ends it with a panic. It restarts correctly. |
+| substitution | The audit of `substitute-site` has 15 s, so a large fleet with many unconfirmed shards may need `--force`. |
+| fleet | `findFault` ignores the peers beside one faulty disk, an examination queues a job again at the end, and a demotion has no fallback to replicas. These only delay work. |
+| gateway | Without a spool, unread S3 responses still hold their memory. |
+| clients | Seen: the nginx cache answers conditions and ranges on an empty object with 200 or 416, unlike a gateway. The import fails on a key with `‛`. |
 
-Never staged: a difference for the background comparison of names to find, power loss during a substitution, XFS, and the resumption of a real VM.
+Never staged: a real power loss during a substitution, faults during a purge of several batches, copies above 4 GiB, and the resumption of a real VM.
