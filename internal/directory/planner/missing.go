@@ -148,14 +148,14 @@ func MayPeerHoldAny(volume *state.Volume, peer protocol.DescribeVolumeResponse, 
 	})
 }
 
-// listPeerDecodableNeedles returns the needles of stripe that no shard of peer omits, if enough fragments are undamaged.
-// A job that fails to decode a needle omits it from the new shards, and marks no parity fragment as damaged.
+// listPeerDecodableNeedles returns the needles of stripe that none of its fragments omits, if enough of those are undamaged.
 func listPeerDecodableNeedles(peer protocol.DescribeVolumeResponse, stripe cluster.Stripe) *roaring.Bitmap {
 	needles, intactFragments := newRange(0, stripe.Bounds[cluster.DataFragments]), roaring.New()
 	for _, source := range peer.Sources {
-		needles.AndNot(source.Report.Omitted.ToBitmap())
-		if report := source.Report; report.Info.Stripe.ID == stripe.ID && !report.Damaged {
-			intactFragments.Add(uint32(report.Info.Fragment))
+		if report := source.Report; report.Info.Stripe.ID == stripe.ID {
+			if needles.AndNot(report.Omitted.ToBitmap()); !report.Damaged {
+				intactFragments.Add(uint32(report.Info.Fragment))
+			}
 		}
 	}
 	if intactFragments.GetCardinality() < cluster.DataFragments {
