@@ -69,6 +69,7 @@ Models found, fixed and checked all of these.
 - [`accept-loss` refused a needle that neither site could decode](directory/accept-loss-refuses-undecodable-needle.md)
 - [`init standby` copied tokens that a rotation had revoked](operations/standby-gets-rotated-tokens.md)
 - [A standby's node in `--url` took administrative requests](operations/standby-node-takes-admin-request.md)
+- [A substitute's gateways passed `/readyz` for 3 s before they reported the resync](operations/substitute-is-ready-before-resync.md)
 - [A restore did not report a gateway that had joined since the backup and left the volume maps](restore/restore-misses-gateway-without-a-map.md)
 - [A restore lacked the key of objects that were uploaded just after a rebuild or restore](restore/restore-lacks-key-of-recent-uploads.md)
 - [A backup from the hour after a substitution needed `--accept-incomplete`](restore/substitution-makes-backup-incomplete.md)

@@ -34,6 +34,8 @@ const (
 	siteProblemDelay = 5*time.Second + protocol.HeartbeatInterval
 	// isolationTimeout lets the directory notice failed holders of the sample, which are no fault of this gateway.
 	isolationTimeout = 10 * time.Second
+	// peerDiscoveryDelay covers the first sample of the other site's gateways, and their acceptance of a new generation.
+	peerDiscoveryDelay = 6 * time.Second
 
 	isolationProblem = "the gateway reaches no other store of its site"
 	// ClockProblem is the cause for which signed URLs and expiring objects get 503.
@@ -70,6 +72,7 @@ type Monitor struct {
 	sample                     []cluster.VolumeID
 	roundCount, goodRoundCount int
 	wasSlow, wasUnanswered     bool
+	firstRoundAt               time.Time
 
 	hasProbed, lacksDataPath atomic.Bool
 
@@ -97,6 +100,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			wakeup.Sleep(ctx, probeInterval/10)
 			continue
 		}
+		m.firstRoundAt = cmp.Or(m.firstRoundAt, start)
 		m.runRound(ctx)
 		m.hasProbed.Store(true)
 		wakeup.Sleep(ctx, probeInterval-time.Since(start))
@@ -154,7 +158,7 @@ func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem s
 	case share >= limit && round.isUnanswered():
 		return isolationProblem, true
 	case isIncomplete:
-		return "the site is a substitute that still lacks volumes", m.hasHealthyMajority(ctx, m.ListRemotePeers())
+		return "the site is a substitute that still lacks volumes", time.Since(m.firstRoundAt) < peerDiscoveryDelay || m.hasHealthyMajority(ctx, m.ListRemotePeers())
 	case share >= limit:
 		others := [][]cluster.Node{m.ListRemotePeers(), round.responders}
 		return fmt.Sprintf("the gateway cannot read %.0f%% of the volumes in its site", 100*share),

@@ -163,3 +163,20 @@ func TestGatewayOfAnEmptySiteIsNeverReady(t *testing.T) {
 		require.NotEmpty(t, monitor.GetReadProblem())
 	})
 }
+
+func TestNewGatewayOfAnIncompleteSubstituteAwaitsTheOtherSite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var current atomic.Pointer[conditions]
+		current.Store(&conditions{})
+		monitor := newMonitor(&current)
+		monitor.RecordHeartbeat(protocol.SiteCondition{IsIncomplete: true})
+		go monitor.Run(t.Context())
+		monitor.AwaitFirstRound()
+		for range 5 {
+			require.Contains(t, monitor.GetReadProblem(), "substitute")
+			time.Sleep(time.Second)
+		}
+		time.Sleep(5 * time.Second)
+		require.Empty(t, monitor.GetReadProblem(), "no other gateway can take its reads")
+	})
+}
