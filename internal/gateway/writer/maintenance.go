@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -117,7 +118,9 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	all := m.listVolumes()
 	var lateStores []cluster.Node
 	var failing []failingStore
-	for _, volume := range all {
+	// The newest stall comes first. An older one may have outlasted its fault, as TCP's retransmission backoff does.
+	compareStallTimes := func(a, b volumeStatus) int { return cmp.Compare(a.getStallTime(now), b.getStallTime(now)) }
+	for _, volume := range slices.SortedStableFunc(slices.Values(all), compareStallTimes) {
 		if m.isStalled(volume, now) {
 			lateStores = append(lateStores, volume.listStores(volume.Oldest.Unconfirmed)...)
 			failing = append(failing, m.listFailingStores(volume, volume.Oldest.Unconfirmed)...)
