@@ -11,6 +11,8 @@ Models found, fixed and checked all of these.
 - [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
+- [In a full site, a compacted stripe keeps its old fragments if a holder is lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
+- [`accept-loss` refuses a needle that neither site can decode](directory/accept-loss-refuses-undecodable-needle.md)
 
 ## Narrowed
 
@@ -66,7 +68,7 @@ Models found, fixed and checked all of these.
 - [`recover --since` called the delete history incomplete although nothing was lost](deletes/tombstone-in-transit-ends-history.md)
 - [`accept-loss` in a substitute did not end while the survivor's holders were down](operations/accept-loss-waits-for-other-jobs.md)
 - [`accept-loss` gave up a needle that the other site could decode](directory/accept-loss-ignores-decodable-needle.md)
-- [`accept-loss` refused a needle that neither site could decode](directory/accept-loss-refuses-undecodable-needle.md)
+- [`accept-loss` removed a stripe that could still decode the needle](directory/accept-loss-removes-decodable-stripe.md)
 - [`init standby` copied tokens that a rotation had revoked](operations/standby-gets-rotated-tokens.md)
 - [A standby's node in `--url` took administrative requests](operations/standby-node-takes-admin-request.md)
 - [A substitute's gateways passed `/readyz` for 3 s before they reported the resync](operations/substitute-is-ready-before-resync.md)

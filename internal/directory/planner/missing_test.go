@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestLengthOfClusterVersion1RisesToItsLongestShard(t *testing.T) {
@@ -42,6 +43,29 @@ func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
 }
 
+func TestAcceptedLossKeepsTheFragmentsThatMayDecodeTheNeedle(t *testing.T) {
+	stripe, lost := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 1, 2, 3, 4}}, metadata.NewNeedleSet(roaring.BitmapOf(0))
+	// Only the holder of fragment 1 answers. Needle 0 is the only live one.
+	isKept := func(edit func(*state.Volume), fragments ...uint8) bool {
+		volume := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: 4, AcceptedLoss: lost}}
+		for index, fragment := range append([]uint8{1}, fragments...) {
+			volume.Shards = append(volume.Shards, state.Shard{ID: cluster.ShardID(index + 1), Stripe: stripe, Fragment: fragment})
+		}
+		edit(volume)
+		candidate := volume.Shards[0]
+		inspections := planner.Inspections{candidate.GetKey(): {Report: new(volume.GetReport(candidate)), Excluded: lost}}
+		return len(planner.ProveRemoval(volume, roaring.BitmapOf(1, 2, 3), planner.Removal{Candidates: volume.Shards[:1]}, inspections).Removable) == 0
+	}
+	keepRecord := func(*state.Volume) {}
+	require.True(t, isKept(keepRecord, 2, 3, 4, 5))
+	require.True(t, isKept(keepRecord, 0, 2, 3, 4))
+	require.True(t, isKept(func(volume *state.Volume) { volume.Shards[1].Damaged = true }, 2, 3, 4), "the damage may be at another offset")
+	require.False(t, isKept(keepRecord, 2, 4, 4), "three distinct fragments decode nothing")
+	require.False(t, isKept(keepRecord, 0, 2, 3), "the needle's own fragment does not help to decode it")
+	require.False(t, isKept(func(volume *state.Volume) { volume.Shards[1].Omitted = lost }, 0, 2, 3, 4, 5))
+	require.False(t, isKept(func(volume *state.Volume) { volume.Unacknowledged = lost }, 2, 3, 4, 5))
+}
+
 func TestOnlyAnIntactShardWithTheNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
 	volume, missing := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 9}}, metadata.NewNeedleSet(roaring.BitmapOf(5))
 	for report, expected := range map[metadata.ShardReport]bool{
@@ -65,6 +89,19 @@ func TestDecodableNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
 	require.True(t, mayHold(state.Shard{Damaged: true}, 1, 2, 3, 4))
 	require.False(t, mayHold(state.Shard{Damaged: true}, 1, 2, 4, 4))
 	require.False(t, mayHold(state.Shard{End: 2, Omitted: missing}, 1, 2, 3, 4, 5))
+}
+
+// Both parity fragments are corrupt at the needle's offset, so the job that built the replica has omitted it.
+func TestUndecodableNeedleDoesNotBarTheAcceptanceOfItsLoss(t *testing.T) {
+	volume, missing := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 8}}, metadata.NewNeedleSet(roaring.BitmapOf(0))
+	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 2, 4, 6, 8}}
+	peer := protocol.DescribeVolumeResponse{Sources: []protocol.JobSource{{Report: volume.GetReport(state.Shard{End: 8, Omitted: missing})}}}
+	for fragment := uint8(1); fragment < cluster.StripeFragments; fragment++ {
+		peer.Sources = append(peer.Sources, protocol.JobSource{Report: volume.GetReport(state.Shard{Stripe: stripe, Fragment: fragment})})
+	}
+	knownbug.ExpectFailure(t, "accept-loss-refuses-undecodable-needle", func(t require.TestingT) {
+		require.False(t, planner.MayPeerHoldAny(volume, peer, missing))
+	})
 }
 
 func TestManifestWithADeletedPartFailsTheAuditUntilItIsDeletedOrGivenUp(t *testing.T) {

@@ -10,8 +10,10 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // newDegradedSite returns a site whose stripe has 30% of measured garbage, and the lostCount disks that it has lost.
@@ -68,6 +70,29 @@ func TestPartialStripeThatLosesAFragmentReplacesNothing(t *testing.T) {
 		s.reportShard(cluster.StripeFragments+fragment, func(report *metadata.ShardReport) { report.Damaged = true })
 		require.Nil(t, s.settleRecord().Removal, "fragment %d", fragment)
 	}
+}
+
+// The site is full, so a job can start only if it may use the holders' reserves, and the old stripe occupies those.
+func TestCompactedStripeThatLosesADataFragmentErasesTheOldStripe(t *testing.T) {
+	s, _ := newDegradedSite(t, 0)
+	s.input.CanPurgeInPlace = true
+	require.True(t, s.runJob(s.decideNext().Job))
+	require.Len(t, s.settleRecord().Removal.Candidates, cluster.StripeFragments)
+	lost := s.getVolume().Shards[cluster.StripeFragments]
+	require.Zero(t, lost.Fragment)
+	require.True(t, slices.ContainsFunc(s.getVolume().Shards[:cluster.StripeFragments], func(old state.Shard) bool { return old.Disk == lost.Disk }))
+	s.editDisk(lost.Disk, func(disk *planner.Disk) { disk.Availability, disk.IsAbandoned = planner.Lost, true })
+	s.settleRecord()
+	s.advanceTime(2 * s.input.Policy.EraseDeadline)
+	decision := s.settleRecord()
+	require.NotZero(t, s.getVolume().GetOldestGarbageUnix())
+	canProgress := decision.Removal != nil || decision.Purge != nil
+	for job := decision.Job; job != nil; job = job.Fallback {
+		canProgress = canProgress || job.Placement.Priority == space.Critical
+	}
+	knownbug.ExpectFailure(t, "old-stripe-stays-after-loss-of-data-fragment", func(t require.TestingT) {
+		require.True(t, canProgress, "no removal, purge or job with critical space priority is planned")
+	})
 }
 
 func TestPartialStripeIsNoWitnessForTheOutputOfAnAbortedJob(t *testing.T) {

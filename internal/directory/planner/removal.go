@@ -99,14 +99,17 @@ func listRedundantNeedles(witnesses []state.Shard, inspections Inspections) *roa
 func listNeededNeedles(volume *state.Volume, tombstones *roaring.Bitmap, inspection protocol.ShardInspection) *roaring.Bitmap {
 	needed := newRange(0, cluster.MaxNeedleCount)
 	needed.AndNot(inspection.Excluded.ToBitmap())
+	dispensable := volume.AcceptedLoss.ToBitmap()
 	if report := inspection.Report; report != nil && report.Info.Form != cluster.Replica {
 		if report.Info.Form == cluster.ParityFragment {
 			needed.Clear() // its store cannot tell which needles the stripe omits
 		}
 		needed.Or(listDecodableNeedles(volume, report.Info.Stripe, report.Info.Fragment))
+		// The record of a stripe's omission ends with its data fragment, and no client can delete an unacknowledged needle.
+		dispensable.AndNot(roaring.AndNot(listNeedlesWithEnoughFragments(volume, report.Info.Stripe), volume.Unacknowledged.ToBitmap()))
 	}
-	// An accepted loss does not extend to a needle that turns out to exist.
-	needed.AndNot(volume.AcceptedLoss.ToBitmap())
+	// An accepted loss does not extend to a needle that turns out to exist, or that may yet be decoded.
+	needed.AndNot(dispensable)
 	needed.Or(inspection.Held.ToBitmap())
 	needed.AndNot(tombstones)
 	if volume.IsExact {
@@ -124,6 +127,24 @@ func listDecodableNeedles(volume *state.Volume, stripe cluster.Stripe, fragment 
 	for _, stored := range volume.Shards {
 		if stored.IsInLayout(&stripe) {
 			needles.AndNot(stored.Omitted.ToBitmap())
+		}
+	}
+	return needles
+}
+
+// listNeedlesWithEnoughFragments returns the needles of stripe for which the record has four fragments other than their own.
+// An absent fragment counts because it may return, and a damaged one because most of it still decodes.
+func listNeedlesWithEnoughFragments(volume *state.Volume, stripe cluster.Stripe) *roaring.Bitmap {
+	needles := roaring.New()
+	for own := range uint8(cluster.DataFragments) {
+		others := map[uint8]bool{}
+		for _, stored := range volume.Shards {
+			if stored.IsInLayout(&stripe) && stored.Fragment != own {
+				others[stored.Fragment] = true
+			}
+		}
+		if len(others) >= cluster.DataFragments {
+			needles.AddRange(uint64(stripe.Bounds[own]), uint64(stripe.Bounds[own+1]))
 		}
 	}
 	return needles

@@ -21,7 +21,7 @@ func (s *Scheduler) startLossAcceptance(e *entry, volume *state.Volume, acceptan
 		case !hasAnswered && !isUnconfirmedTail(volume, acceptance.AcceptedLoss, s.fenceWriteReplicas(volume, false).FindLeastExactCount(s.options.Site)):
 			problem = fmt.Sprintf("site %s does not answer, and may have its needles", s.options.Site.GetPeer())
 		case planner.MayPeerHoldAny(volume, peer, acceptance.AcceptedLoss):
-			problem = fmt.Sprintf("site %s has a copy that may hold its missing needles", s.options.Site.GetPeer())
+			problem = fmt.Sprintf("site %s has a copy that may hold its missing needles; if that copy is corrupt, run `haystore admin scrub %s` first", s.options.Site.GetPeer(), e.volume)
 		default:
 			_, err = s.options.State.Propose(s.term, acceptance)
 		}

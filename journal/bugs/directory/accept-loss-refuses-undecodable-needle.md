@@ -1,10 +1,10 @@
-# `accept-loss` refused a needle that neither site could decode
+# `accept-loss` refuses a needle that neither site can decode
 
-Status: fixed
+Status: open
 
-- **Found by** a model testing recovery. It was a regression of [an earlier fix](accept-loss-ignores-decodable-needle.md).
-- **Symptom:** a needle and the same offset of both parity fragments were corrupt in both sites. The command failed in each with "site X has a copy that may hold its missing needles", until a scrub.
-- **Cause:** a failed decode marks no parity fragment as damaged, so the five kept fragments counted as a source.
-- **Fix:** a needle does not count as decodable if any shard of that site omits it, because the job that built that shard has tried the stripe.
-- **Test:** `TestDecodableNeedleBarsTheAcceptanceOfItsLoss`.
-- **Cost:** if a fragment returns after that job, the command succeeds until the site's next search, within 30 s. That search still restores the needle, and ends the acceptance.
+- **Found by** a model testing recovery. It is a regression of [an earlier fix](accept-loss-ignores-decodable-needle.md).
+- **Symptom:** a needle and the same offset of both parity fragments are corrupt in both sites. The command fails in each with "site X has a copy that may hold its missing needles", until a scrub. The message names `admin scrub`.
+- **Cause:** a failed decode marks no parity fragment as damaged, so the five kept fragments count as a source.
+- **What failed:** taking any shard that omits the needle as proof that the stripe cannot decode it. A job that ran while holders were down omits it too, so that [lost an object](accept-loss-removes-decodable-stripe.md). The fragments would now stay, but the alarm of a restorable needle would still end, and its search would slow to once an hour.
+- **Left to try:** mark a parity fragment as damaged when a job finds a bad block in it, or record that a decode has failed although every holder answered.
+- **Test:** `TestUndecodableNeedleDoesNotBarTheAcceptanceOfItsLoss` is expected to fail. It has the shard reports that the fault leaves today, so a fix that changes them must update it.
