@@ -234,7 +234,7 @@ Drains, racks, trash and `accept-loss` are not modelled.
 
 ## Where the disk time went
 
-This explains [the manual's table](../../docs/reference/performance.md#hard-disks).
+This explains [the manual's older table](../../docs/reference/performance.md#other-rates-and-faults), and [the rows that have left it](version-5-runs.md#replaced-figures).
 
 All rows but the last ran on one machine within half an hour, at commit `04b493e`. SeaweedFS's four runs shared one loaded cluster, between haystore's first and second.
 `dark-site` ran at `b6a13d1`. The margin at 21 is thin: one run of `dc3e562` on another machine had a read p99 of 25.3 ms. Flash takes 1.08 bytes per byte stored at the peak; the target is 1.1.
@@ -267,7 +267,11 @@ These are single runs of 60 s at `19d446b`, on 10 cores of a busy machine.
 
 ## CPU cost against the first release
 
-[The manual](../../docs/reference/performance.md#cpu-cost-of-the-mix) has the method.
+```sh
+haystore-lab compare --baseline ./haystore-973e8bc --systems haystore --scenarios equal-rate --rate 3000 --server-cores 4 --duration 4s --warmup 1s --preload 500
+```
+
+Medians and ranges of three alternating runs of a build up to `6802f9d`, without a failed request. Eight nodes and ten directory members shared 4 cores and one SSD of an idle VM with 32 vCPUs.
 
 | `encrypt_site_data` | build | requests per CPU second | read p99, ms | upload p99, ms |
 |---|---|---|---|---|
