@@ -41,6 +41,7 @@ Models found, fixed and checked all of these.
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
+- [HAProxy held image reads for 11 s at a paused gateway](balancers/haproxy-waits-11s-at-paused-gateway.md)
 
 ## Only in unsupported configurations
 
@@ -460,7 +461,6 @@ Models found, fixed and checked all of these.
 - [After a brief outage, HAProxy held an upload at a dark gateway for up to an hour](balancers/haproxy-holds-tus-patch-at-dark-gateway.md)
 - [HAProxy did not start while one site's names did not resolve](balancers/haproxy-needs-all-names.md)
 - [The Python example gave up when HAProxy refused a large upload](balancers/haproxy-resets-refused-large-upload.md)
-- [HAProxy held image reads for 11 s at a paused gateway](balancers/haproxy-waits-11s-at-paused-gateway.md)
 - [`HEAD` answered 200 for an object that every replica had lost](gateway/head-of-lost-object.md)
 - [With a wrong path in its URL, the Go client reported live objects as deleted](gateway/head-takes-unknown-path-for-deleted.md)
 - [After a cut, a site with slow clocks acknowledged objects that had already expired](time/healed-link-accepts-wrong-expiry.md)

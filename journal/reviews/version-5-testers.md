@@ -22,7 +22,7 @@ Three models each tested `45d35b1d`, `006f01aa` and `0e006b19`, and 21 others th
 ## Two cores
 
 The README's test command ran once at `0e006b19` on two cores, with priority over a busy machine. Every package passed, in 82 minutes; the slowest, `test/recovery`, took 46 of its 60.
-`test/upgrade` was run separately afterwards, because a cleanup of the build cache had broken its compilation. It is not in that total.
+`test/upgrade` was run separately afterwards, because a cleanup of the build cache had broken its compilation. It passed in 15 minutes, which are not in that total.
 
 ## Gaps in the tests
 
@@ -48,6 +48,10 @@ The README's test command ran once at `0e006b19` on two cores, with priority ove
 | directory | Seen: an I/O error on a member's disk ends it with a panic. It restarts correctly. |
 | substitution | The audit of `substitute-site` has 15 s, so a large fleet with many unconfirmed shards may need `--force`. |
 | fleet | `findFault` ignores the peers beside one faulty disk, an examination queues a job again at the end, and a demotion has no fallback to replicas. These only delay work. |
+| fleet | Seen: with a node lost, the search for abandoned parts kept failing with "needle is unreadable". With two holders down in a full site, 48 of 231 deleted objects outlasted the deadline. In one full site, 615 of 757 repairs failed. |
+| fleet | Seen: during an upgrade, a new leader repeats a parity measurement that old stores answer with zero. From reading, `HasSoleReplicaOn` counts a replica on a disk that is down. |
+| erasure | The first attempt of a repeated part that was aborted under another key is not linked to an equal object. |
+| restore | A new gateway that loses its first heartbeat's response can cause a false refusal. |
 | gateway | Without a spool, unread S3 responses still hold their memory. |
 | clients | Seen: the nginx cache answers conditions and ranges on an empty object with 200 or 416, unlike a gateway. The import fails on a key with `‛`. |
 

@@ -108,6 +108,32 @@ func TestHAProxyLeavesAPausedGatewayBeyondTheRetryBudget(t *testing.T) {
 	})
 }
 
+func TestHAProxyLeavesAPausedGatewayAfterAHolderHasFailed(t *testing.T) {
+	findProgram(t, "haproxy")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		// The holder answers the first read and disconnects the second. Every gateway is silent from then on.
+		const waitTimeout = 2 * time.Second
+		var readCount atomic.Int64
+		replacements := []string{"div(5),add(100)", "mul(0)", "rate(200ms)", "rate(1h)", "server 100ms", "server 5s", "server 500ms", "server 1s", "server 11s", "server " + waitTimeout.String()}
+		f := startFakeSites(t, network, "haproxy", func(_ *fakeSites, response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == imagePath+"/gateway" {
+				response.Header().Set("Haystore-Gateway", "a-node-0")
+				response.WriteHeader(http.StatusNoContent)
+			} else if count := readCount.Add(1); count == 2 {
+				panic(http.ErrAbortHandler)
+			} else if count > 2 {
+				<-request.Context().Done()
+			}
+		}, slices.Concat(replacements, haproxyBudgetReplacements)...)
+		f.sendRequest(http.MethodGet, imagePath, nil)
+		start := time.Now()
+		status, _, _ := f.sendRequest(http.MethodGet, imagePath, nil)
+		duration := time.Since(start)
+		require.Equal(t, http.StatusOK, status)
+		knownbug.ExpectFailure(t, "haproxy-waits-11s-at-paused-gateway", func(t require.TestingT) { require.Less(t, duration, waitTimeout*3/4) })
+	})
+}
+
 func TestNginxLimitsTheRetriesOfImagesWhileHealthChecksAreSlow(t *testing.T) {
 	findProgram(t, "nginx")
 	harness.RunInNetworkNamespace(t, func(network harness.Network) {
