@@ -711,3 +711,4 @@ Models found, fixed and checked all of these.
 - [A late purge of reused data fragments made the parity that arrived later useless](deletes/late-purge-destroys-returning-stripe.md)
 - [Without a spool, a paused download kept the segments that it had verified in advance](gateway/preloaded-segments-stay-without-spool.md)
 - [The remote copy of an expired key replaced the key's next use](uploads/expired-remote-copy-overrules-reused-key.md)
+- [A test of the name table stopped one site before the other's directory had imported](testing/table-test-stops-site-before-import.md)

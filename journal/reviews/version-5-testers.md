@@ -1,6 +1,6 @@
 # Tests of version 4's release, and of the fixes of version 5
 
-Three models each tested `45d35b1d`, `006f01aa` and `0e006b19`, and 21 others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
+Three models each tested `45d35b1d`, `006f01aa` and `0e006b19`, and 23 others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
 
 ## Recorded runs
 
@@ -18,6 +18,7 @@ Three models each tested `45d35b1d`, `006f01aa` and `0e006b19`, and 21 others th
 | `0e006b19` | 1,369,893 requests, 219 faults, 69 of them power losses; six of seven runs on XFS; each ended with the loss of a site plus a machine | no lost data, wrong bytes or undone delete. Availability was not judged. |
 | `0e006b19` | 77,550 boto3 operations, 2,345 tus uploads and the S3 programs through both balancers, 127 faults | no wrong answer |
 | up to `0623424f` | 157,000 requests, 65 faults, aimed at the registers | no second ID. Two false `erased` are attributed to an old disk that the harness restored before its scan. |
+| up to `c3d2ac54` | 792,220 requests, 94 faults; each of three runs ended with the loss of a site plus a machine | no broken promise, once two copies with an error in their 200 were counted as failures |
 
 ## Two cores
 
@@ -51,6 +52,7 @@ The README's test command ran once at `0e006b19` on two cores, with priority ove
 | fleet | Seen: with a node lost, the search for abandoned parts kept failing with "needle is unreadable". With two holders down in a full site, 48 of 231 deleted objects outlasted the deadline. In one full site, 615 of 757 repairs failed. |
 | fleet | Seen: during an upgrade, a new leader repeats a parity measurement that old stores answer with zero. From reading, `HasSoleReplicaOn` counts a replica on a disk that is down. |
 | erasure | The first attempt of a repeated part that was aborted under another key is not linked to an equal object. |
+| erasure | Seen: two duplicates of a keyed upload stayed live through a site's restart, and so did one failed upload. Five erasures stayed `pending`, for tus chunks or an empty object with an equal checksum. |
 | restore | A new gateway that loses its first heartbeat's response can cause a false refusal. |
 | gateway | Without a spool, unread S3 responses still hold their memory. |
 | clients | Seen: the nginx cache answers conditions and ranges on an empty object with 200 or 416, unlike a gateway. The import fails on a key with `‛`. |

@@ -158,14 +158,14 @@ func (p *Pair) StartSite(site cluster.Site) {
 	}
 }
 
-// AwaitService returns once both groups follow their directory's leader, read and write.
+// AwaitService returns once both directories have imported, and both groups follow their directory's leader, read and write.
 func (p *Pair) AwaitService() {
 	for _, members := range p.NewDirectoryClients(cluster.SiteA) {
 		waittest.WaitUntil(p.t, "the name table serves", func() bool {
 			ctx, cancel := context.WithTimeout(context.Background(), protocol.HeartbeatInterval)
 			defer cancel()
 			site, err := rpc.CallDirectory(ctx, members, protocol.GetSiteStatus, protocol.SiteStatusRequest{})
-			if status := site.Directory.Table; err != nil || status == nil || status.Problem != "" || status.Leader != site.Directory.Leader {
+			if status := site.Directory.Table; err != nil || !site.Directory.Imported || status == nil || status.Problem != "" || status.Leader != site.Directory.Leader {
 				return false
 			}
 			_, err = rpc.CallDirectory(ctx, members, protocol.WriteTable, protocol.TableWrite{Hash: protocol.TableHash(p.ranges.Start) + protocol.TableHash(members.Site)})
