@@ -13,6 +13,7 @@ Models found, fixed and checked all of these.
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [In a full site, a compacted stripe keeps its old fragments if a holder is lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
 - [`accept-loss` refuses a needle that neither site can decode](directory/accept-loss-refuses-undecodable-needle.md)
+- [A drain drops the fragments that stay after `accept-loss`](directory/drain-drops-fragments-kept-after-accept-loss.md)
 
 ## Narrowed
 

@@ -53,6 +53,8 @@ The README's test command ran once at `0e006b19` on two cores, with priority ove
 | fleet | Seen: during an upgrade, a new leader repeats a parity measurement that old stores answer with zero. From reading, `HasSoleReplicaOn` counts a replica on a disk that is down. |
 | erasure | The first attempt of a repeated part that was aborted under another key is not linked to an equal object. |
 | erasure | Seen: two duplicates of a keyed upload stayed live through a site's restart, and so did one failed upload. Five erasures stayed `pending`, for tus chunks or an empty object with an equal checksum. |
+| balancers | Seen: with one gateway paused in each site, a few image reads through HAProxy waited for the whole pause of 6 s. |
+| erasure | Seen: `confirm-destroyed` of a removed node needs `--only-site`, which the manual omits. |
 | restore | A new gateway that loses its first heartbeat's response can cause a false refusal. |
 | gateway | Without a spool, unread S3 responses still hold their memory. |
 | clients | Seen: the nginx cache answers conditions and ranges on an empty object with 200 or 416, unlike a gateway. The import fails on a key with `‛`. |
