@@ -105,6 +105,9 @@ func (l *leader) checkRedundancyWithout(ctx context.Context, subject string, dis
 	if err := l.checkWholeInPeer(ctx, subject, dependent); err != nil {
 		return err
 	}
+	if err := l.checkNoKeptFragments(subject, disks); err != nil {
+		return err
+	}
 	return l.checkUnansweredReplicas(subject, disks, unconfirmed)
 }
 

@@ -13,7 +13,7 @@ Models found, fixed and checked all of these.
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [In a full site, a compacted stripe keeps its old fragments if a holder is lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
 - [`accept-loss` refuses a needle that neither site can decode](directory/accept-loss-refuses-undecodable-needle.md)
-- [A drain drops the fragments that stay after `accept-loss`](directory/drain-drops-fragments-kept-after-accept-loss.md)
+- [A stripe that stays after `accept-loss` keeps deleted bytes](deletes/kept-stripe-holds-deleted-bytes.md)
 
 ## Narrowed
 
@@ -57,6 +57,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [A drain dropped the fragments that stay after `accept-loss`](directory/drain-drops-fragments-kept-after-accept-loss.md)
 - [Repeated deletes lowered a tenant's usage in a large site](access/repeated-deletes-lower-usage.md)
 - [An empty S3 object was served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
 - [The backup of an empty, fenced or rolled-back directory counted as complete](restore/backup-of-outdated-directory-counts-as-complete.md)

@@ -1,7 +1,6 @@
 package planner_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -42,23 +41,6 @@ func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 	require.Empty(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable)
 	volume.Shards[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(0))
 	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
-}
-
-// A drain and remove-node wait only while a disk's ShardCount is positive.
-func TestDrainWaitsForAFragmentThatMayDecodeAnAcceptedLoss(t *testing.T) {
-	s := newStripedSite(t, 8)
-	s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence), AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(0))})
-	kept := s.listShardsByFragment()[1]
-	getShardCount := func() int64 {
-		disks, err := s.machine.ListDisks()
-		require.NoError(t, err)
-		return disks[slices.IndexFunc(disks, func(disk state.Disk) bool { return disk.ID == kept.Disk })].ShardCount
-	}
-	require.Positive(t, getShardCount())
-	// The planner does this once a stripe without the needle has replaced the fragment's.
-	s.machine.MustApply(state.ReviseVolume{Volume: s.id, Revision: s.getVolume().Revision, Retire: []state.ShardKey{kept.GetKey()}})
-	shardCount := getShardCount()
-	knownbug.ExpectFailure(t, "drain-drops-fragments-kept-after-accept-loss", func(t require.TestingT) { require.Positive(t, shardCount) })
 }
 
 func TestAcceptedLossKeepsTheFragmentsThatMayDecodeTheNeedle(t *testing.T) {

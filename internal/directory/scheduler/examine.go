@@ -42,6 +42,7 @@ func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 		s.failOperations(e, "does not exist")
 		s.resync.RemoveVolume(id)
 		s.lostVolumes.setRepairBytes(id, 0)
+		delete(s.keptStripes, id)
 		delete(s.demoter.chosen, id)
 		delete(s.entries, id)
 		return nil
@@ -146,6 +147,7 @@ func (s *Scheduler) needsCopyLinks(view state.View, volume *state.Volume) (bool,
 func (s *Scheduler) recordAssessment(e *entry, assessed *assessment) {
 	created := assessed.Volume.Volume
 	s.garbageAges.recordVolume(assessed.Volume)
+	s.keptStripes.recordVolume(&assessed.Input)
 	s.lostVolumes.setRepairBytes(created.ID, assessed.LostVolumeBytes)
 	if assessed.isResyncDue() {
 		s.resync.AddVolume(created.ID)

@@ -9,13 +9,13 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// maxRetiredVolumes bounds the records that MeasureRetainedTrash reads for one disk.
-const maxRetiredVolumes = 10_000
+// MaxRetiredVolumes bounds the records that a status call reads for one drained disk.
+const MaxRetiredVolumes = 10_000
 
 // MeasureRetainedTrash sums the shards that a drained disk keeps for the trash of volumes that an import marked as empty.
 // They are retired, so state.Disk.ShardCount omits them, and no job moves them.
 func (s *Scheduler) MeasureRetainedTrash(view state.View, disk cluster.DiskID) (usage protocol.Usage, _ error) {
-	ids, err := view.ListDiskVolumeIDs(disk, 0, maxRetiredVolumes)
+	ids, err := view.ListDiskVolumeIDs(disk, 0, MaxRetiredVolumes)
 	if err != nil {
 		return usage, err
 	}

@@ -96,6 +96,7 @@ type Scheduler struct {
 	garbageAges               garbageAges
 	confinements              confinementTable
 	lostVolumes               lostVolumeTable
+	keptStripes               keptStripeTable
 }
 
 // entry is a volume with pending work.
@@ -148,6 +149,7 @@ func New(term context.Context, options Options) *Scheduler {
 		writers:         map[string]map[cluster.VolumeID]struct{}{},
 		underReplicated: map[cluster.VolumeID]protocol.UnderReplicatedVolume{},
 		lostVolumes:     lostVolumeTable{repairBytes: map[cluster.VolumeID]int64{}},
+		keptStripes:     keptStripeTable{},
 		jobs:            newJobTable(),
 		purges:          newPurgeTable(),
 		confinements:    confinementTable{},

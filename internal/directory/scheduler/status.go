@@ -54,6 +54,7 @@ func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
 		}
 	}
 	status.Jobs = summary
+	s.keptStripes.addWarnings(status)
 	s.fillResyncStatus(status)
 }
 
