@@ -213,6 +213,33 @@ func TestRegisterThatMayHaveLostAChangeNamesNoWinner(t *testing.T) {
 	require.Zero(t, f.findWinnerOfFirstAppend()[0].Winner)
 }
 
+// The holders return with the state from the creation of a tus upload. Only the remote copy has the path's object.
+func TestSearchForAWinnerKeepsTheObjectOfAPathAfterTwoOldLogs(t *testing.T) {
+	f := newIdempotencyFixture(t)
+	f.remoteRegisters.SetLayout(&metadata.RegisterLayout{Revision: 2, Epochs: []uint64{2}, Members: []metadata.RegisterMember{{Name: "b-0", Endpoint: f.remoteStore.node.Endpoint}}})
+	f.remoteStore.registers.Store(f.remoteRegisters)
+	path := f.signLocalPath()
+	f.stores[2].registerFault.Store(new(registerFault(failAllCalls)))
+	var oldAccept atomic.Pointer[protocol.RegisterRequest]
+	f.stores[0].registerFault.Store(new(registerFault(func(request protocol.RegisterRequest, serve func() error) error {
+		if len(request.Value) > 0 {
+			oldAccept.CompareAndSwap(nil, &request)
+		}
+		return serve()
+	})))
+	f.createTusUpload(path)
+	f.parseCreated(f.sendRequest(http.MethodPost, path, strings.NewReader("12")), []byte("12"))
+	f.setRegisterFault(nil)
+	f.resetRegisters()
+	for _, store := range f.stores[:2] {
+		_, err := store.registers.Load().ServeRequest(t.Context(), *oldAccept.Load())
+		require.NoError(t, err)
+	}
+	f.reviseLayout(func(layout *metadata.RegisterLayout) { layout.Epochs = []uint64{layout.Revision} })
+	f.findWinnerOfFirstAppend()
+	f.sendRequest(http.MethodPost, path, strings.NewReader("34")).requireError(t, http.StatusConflict, "upload_url_used")
+}
+
 func TestUnrecordedChunkOfVersion3KeepsTheErasurePendingUntilItExpires(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	f.Objects.StoresOrigins.Store(false)

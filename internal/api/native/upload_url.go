@@ -153,7 +153,8 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 		return terms, errUnsignedHeader
 	}
 	key := registerkey.HashUploadURL(signed)
-	idempotency := objects.IdempotencyRecord{Name: deriveIdempotencyName(key), Lifetime: remaining + idempotencyLifetime, IssuedUnix: signed.GetIssuedUnix()}
+	// A needle's origin tells a path from a key only by its longer lifetime, in seconds.
+	idempotency := objects.IdempotencyRecord{Name: deriveIdempotencyName(key), Lifetime: max(remaining, time.Second) + idempotencyLifetime, IssuedUnix: signed.GetIssuedUnix()}
 	if idempotency.IssuedUnix == 0 {
 		idempotency.IssuedUnix, idempotency.UndatedExpiresUnix = signed.ExpiresUnix-int64(maxAcceptedURLLifetime/time.Second), signed.ExpiresUnix
 	}

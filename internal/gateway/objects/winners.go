@@ -3,6 +3,7 @@ package objects
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -55,6 +56,10 @@ func (s *Service) findWinner(ctx context.Context, needle metadata.Unacknowledged
 	opened, err := s.OpenRegister(ctx, RegisterName{Site: origin.Site, Key: origin.Key}, lifetime)
 	if err != nil {
 		return duplicate, err
+	}
+	// A read can write its value again, so it needs the remote copy as an upload does. The origin lacks the time of the first use.
+	if opened.HasUniqueKey = lifetime > register.KeyLifetime; opened.HasUniqueKey {
+		opened.MaxAge = math.MaxInt64
 	}
 	chosen, err := DecodeRecord[idempotencyState](opened.ReadValue(ctx))
 	if err == nil && chosen.IsRevocable && chosen.replacesNeedle(id, origin) {
