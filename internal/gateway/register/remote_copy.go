@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -49,11 +50,11 @@ func (r *Register) awaitLastCopy(ctx context.Context, chosen protocol.RegisterSt
 	}
 	ctx, cancel := context.WithTimeout(ctx, remoteCopyTimeout)
 	defer cancel()
-	openCopy, lifetime := r.OpenRemoteCopy, r.Lifetime
+	home := *r // the writer may outlast this call
 	writer := time.AfterFunc(remoteCopyDelay, func() {
 		defer cancel()
-		if remote, err := openCopy(ctx, lifetime); err == nil {
-			_ = writeRemoteCopy(ctx, remote, chosen) // the value is chosen regardless
+		if remote, err := home.OpenRemoteCopy(ctx, home.Lifetime); err == nil {
+			_ = home.writeRemoteCopy(ctx, remote, chosen) // the value is chosen regardless
 		}
 	})
 	defer writer.Stop()
@@ -72,14 +73,24 @@ func (r *Register) awaitLastCopy(ctx context.Context, chosen protocol.RegisterSt
 	}
 }
 
-func writeRemoteCopy(ctx context.Context, remote *Register, chosen protocol.RegisterState) error {
+// writeRemoteCopy keeps a copy with a later ballot, unless r still has chosen's value. That copy is then of an earlier use of r.Key.
+func (r *Register) writeRemoteCopy(ctx context.Context, remote *Register, chosen protocol.RegisterState) error {
 	_, err := remote.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) {
-		if compareAccepted(decodeRemoteCopy(current), chosen) >= 0 {
+		order := compareAccepted(decodeRemoteCopy(current), chosen)
+		if order == 0 || order > 0 && (r.HasUniqueKey || !r.hasLatestValue(ctx, chosen.Value)) {
 			return current, nil
 		}
 		return encodeRemoteCopy(chosen), nil
 	})
 	return err
+}
+
+// hasLatestValue reports whether a majority of the holders answers a read, and value is the latest among the answers.
+func (r *Register) hasLatestValue(ctx context.Context, value []byte) bool {
+	reader := *r
+	reader.OpenRemoteCopy = nil
+	read, err := reader.awaitAnswers(ctx, func() uint64 { return 0 })
+	return err == nil && bytes.Equal(read.value, value)
 }
 
 // findLostChange returns the remote copy, and whether it is later than all answers to a read or prepare.

@@ -82,6 +82,35 @@ func TestThreeOldLogsHideNoValueThoughNoDirectoryHasTheirPositions(t *testing.T)
 	})
 }
 
+func TestTwoOldLogsHideNoValueThoughTheRemoteSiteIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiteWithRemote(t, 0)
+		rollBack := s.copyLogs("0", "1")
+		s.setSilent(true, "2")
+		s.requireValues(t, 1, "first", "first")
+		s.setSilent(false, "2")
+		rollBack()
+		s.settleLayout()
+		s.remote.setSilent(true, s.remote.listNames()...)
+		knownbug.ExpectFailure(t, "two-old-register-logs-reuse-path", s.requireNoOtherValue)
+	})
+}
+
+func TestTwoOldLogsWithAKeysEarlierStateHideNoChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiteWithRemote(t, 0)
+		s.requireValues(t, 1, "earlier", "earlier")
+		rollBack := s.copyLogs("0", "1")
+		s.setSilent(true, "2")
+		_, err := s.openRegister(0).UpdateValue(t.Context(), func([]byte, bool) ([]byte, error) { return []byte("first"), nil })
+		require.NoError(t, err)
+		s.setSilent(false, "2")
+		rollBack()
+		s.settleLayout()
+		knownbug.ExpectFailure(t, "two-old-register-logs-reuse-path", s.requireNoOtherValue)
+	})
+}
+
 // Concurrent proposers increment a counter. Each round, one holder may miss their changes, and two lose them.
 func TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs(t *testing.T) {
 	for seed := range uint64(30) {
@@ -122,10 +151,37 @@ func TestRemoteCopyOfAnEarlierUseReplacesNoValue(t *testing.T) {
 		s := newSiteWithRemote(t, 0)
 		s.requireValues(t, 1, "second", "second")
 		earlier := protocol.RegisterState{AcceptedEpoch: s.openRegister(0).Holders.Epoch, Accepted: 1 << 50, Value: []byte("first")}
-		require.NoError(t, writeRemoteCopy(t.Context(), s.remote.openRegister(0), earlier))
+		require.NoError(t, s.openRegister(0).writeRemoteCopy(t.Context(), s.remote.openRegister(0), earlier))
 		s.copyLogs(s.listNames()...)() // an ordinary restart
 		s.settleLayout()
 		s.requireValues(t, 1, "third", "second")
+	})
+}
+
+func TestRemoteCopyOfAnEarlierUseDoesNotBlockTheNextCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiteWithRemote(t, 0)
+		earlier := protocol.RegisterState{AcceptedEpoch: s.openRegister(0).Holders.Epoch, Accepted: 1 << 50, Value: []byte("first")}
+		require.NoError(t, s.openRegister(0).writeRemoteCopy(t.Context(), s.remote.openRegister(0), earlier))
+		rollBack := s.copyLogs("0", "1")
+		s.setSilent(true, "2")
+		s.requireValues(t, 1, "second", "second")
+		s.setSilent(false, "2")
+		rollBack()
+		s.settleLayout()
+		s.requireValues(t, 1, "third", "second")
+	})
+}
+
+func TestLateRemoteCopyKeepsThatOfALaterChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiteWithRemote(t, 0)
+		s.setSilent(true, "2")
+		s.requireValues(t, 1, "second", "second")
+		r := s.openRegister(0)
+		late := protocol.RegisterState{AcceptedEpoch: r.Holders.Epoch, Accepted: firstBallot + 1, Value: []byte("first")}
+		require.NoError(t, r.writeRemoteCopy(t.Context(), s.remote.openRegister(0), late))
+		require.Equal(t, "second", string(r.readRemoteCopy(t.Context()).Value))
 	})
 }
 

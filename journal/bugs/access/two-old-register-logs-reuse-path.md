@@ -14,4 +14,4 @@ Status: narrowed
   - Taking a log for lost when no directory has its position. After each restore of both directories with a restart of the nodes, every key would get 503 for a register's lifetime.
   - Committing the position before each acknowledgement. Keyed uploads would need a directory, and a loss of both would still go unnoticed.
 - **Cost:** each change waits up to 100 ms for the third holder, and without it for two round trips between the sites. For a register's lifetime after a restart, its first use reads the other site, while the body arrives. The directories take up to 200 more commits a second, and keep one record for each log.
-- **Test:** `TestRegisterLogPositionSurvivesARestartOfTheDirectory`, `TestTwoOldLogsHideNoValueThoughNoDirectoryHasTheirPositions`, `TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs` and `TestKeyThatAHolderHasMissedSurvivesTwoOldLogs`. `TestThreeOldLogsHideNoValueThoughNoDirectoryHasTheirPositions` is expected to fail.
+- **Test:** `TestRegisterLogPositionSurvivesARestartOfTheDirectory`, `TestTwoOldLogsHideNoValueThoughNoDirectoryHasTheirPositions`, `TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs` and `TestKeyThatAHolderHasMissedSurvivesTwoOldLogs`. `TestThreeOldLogsHideNoValueThoughNoDirectoryHasTheirPositions`, `TestTwoOldLogsHideNoValueThoughTheRemoteSiteIsSilent` and `TestTwoOldLogsWithAKeysEarlierStateHideNoChange` are expected to fail.
