@@ -156,17 +156,48 @@ func TestGapOfARebuildEndsBeforeTheNextBackupUnlessTheGatewayWasReplaced(t *test
 			require.NoError(t, err)
 			return page.LogProblem != ""
 		}
-		startGateway := func() *loggingGateway {
-			gateway := p.startLoggingGateway(cluster.SiteA, "added")
+		startGateway := func(name string, afterFirstResponse ...func()) *loggingGateway {
+			gateway := p.startLoggingGateway(cluster.SiteA, name)
+			for _, run := range afterFirstResponse { // the gateway gets only the next response
+				run()
+				p.heartbeatSenders[metadata.SkippedStore{Site: cluster.SiteA, Name: name}]()
+			}
 			gateway.log.DetectNewDirectory()
 			(&trash.Service{Log: gateway.log}).HandleHeartbeat(protocol.HeartbeatRequest{}, gateway.response)
 			time.Sleep(time.Second)
 			return gateway
 		}
-		added := startGateway()
+		added := startGateway("added")
 		require.False(t, hasGapAfter(added, laterHeader))
 		require.True(t, hasGapAfter(added, header))
-		require.True(t, hasGapAfter(startGateway(), laterHeader), "a second data_dir of that name")
+		require.True(t, hasGapAfter(startGateway("added"), laterHeader), "a second data_dir of that name")
+
+		restartLeader := func() {
+			p.StopSite(cluster.SiteA)
+			p.StartSite(cluster.SiteA)
+			p.AwaitService()
+		}
+		require.False(t, hasGapAfter(startGateway("lost-response", func() {}), laterHeader))
+		require.False(t, hasGapAfter(startGateway("lost-leader", restartLeader), laterHeader))
+		require.True(t, hasGapAfter(startGateway("lost-leader", restartLeader), laterHeader), "a second data_dir of that name")
+	})
+}
+
+func TestNextLeaderTellsAGatewayOfItsPredecessor(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, _, _, _ := startLoggingPair(t)
+		first := p.startLoggingGateway(cluster.SiteA, "first")
+		p.startLoggingGateway(cluster.SiteA, "replaced")
+		replacement := p.startLoggingGateway(cluster.SiteA, "replaced")
+		p.StopSite(cluster.SiteA)
+		p.StartSite(cluster.SiteA)
+		for range 2 {
+			for _, sendHeartbeat := range p.heartbeatSenders {
+				sendHeartbeat()
+			}
+			require.Zero(t, *first.response.PredecessorUnix)
+			require.NotZero(t, *replacement.response.PredecessorUnix)
+		}
 	})
 }
 

@@ -37,7 +37,10 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 			isRegistered = isRegistered && topology.Disks[report.Disk].ClaimedID == report.ClaimedID
 			request.Disks[index].Problem = cmp.Or(describeDuplicateDiskID(topology, topology.Disks[report.Disk]), report.Problem)
 		}
-		if known.Node.URL != "" && !known.Removed && known.Node.Process != node.Process {
+		// An earlier leader may have registered a replacement without answering it.
+		_, hasSentHeartbeat := f.heartbeats[node.Name]
+		hasReplacedProcess := known.Node.Process != node.Process || !hasSentHeartbeat && known.PreviousProcess != 0
+		if known.Node.URL != "" && !known.Removed && hasReplacedProcess {
 			f.restartUnixByNode[node.Name] = now.Unix()
 		}
 		if known.Removed {
@@ -45,7 +48,8 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		}
 		if endUnix := max(f.restartUnixByNode[node.Name], topology.Meta.RebuiltUnix); topology.Meta.IsImported() {
 			response.PredecessorUnix = &endUnix
-			if endUnix != 0 && f.restartUnixByNode[node.Name] == 0 && (known.Node.Name == "" || known.Removed) { // only an earlier directory can have had one
+			isFirstProcess := known.Node.Name == "" || known.Removed || known.Node.Process == node.Process && known.PreviousProcess == 0
+			if endUnix != 0 && f.restartUnixByNode[node.Name] == 0 && isFirstProcess { // only an earlier directory can have had one
 				response.PredecessorMark = metadata.Cursor{Incarnation: topology.Meta.Incarnation}
 			}
 		}

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** each new `data_dir` of a rebuilt site logs a gap until the rebuild. It [recorded the position](substitution-makes-backup-incomplete.md) of its first heartbeat, which followed the backup.
 - **Fix:** for a name that the directory does not have, the heartbeat's response gives the first position of its incarnation. A gateway that replaces a registered one records the current position, as before.
 - **Test:** `TestGapOfARebuildEndsBeforeTheNextBackupUnlessTheGatewayWasReplaced`.
-- **Cost:** a field of a message. A gateway that loses its first response, or that an earlier build registered, records the current position, so a restore may still refuse.
+- **Cost:** a field of a message. A gateway that reuses a removed name and loses its first response records the current position, so a restore may still refuse.
