@@ -57,7 +57,9 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	}
 	f.sendSigned("PUT", "/empty", "", "If-None-Match", "*").requireResult(200, "")
 	require.Equal(t, 200, f.sendSigned("HEAD", "/empty", "").status, "the takedown covers only the earlier write")
-	f.takeDownKey("s3://takedown/empty")
+	for range 2 {
+		f.takeDownKey("s3://takedown/empty")
+	}
 	require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
 	require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<KeyCount>0</KeyCount>")
 }

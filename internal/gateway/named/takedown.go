@@ -76,7 +76,8 @@ type takenDownRow struct {
 	// Both sites have deleted ids. They include the parts of uploadIDs, which are the name's open multipart uploads.
 	ids, uploadIDs []string
 	// hasMoreUploads keeps the name for a repeat. One page of uploads per request fits rowDeletionTimeout.
-	hasMoreUploads bool
+	hasMoreUploads     bool
+	hasEarlierTakedown bool
 }
 
 // advanceRows calls runStep concurrently, and returns the rows for which it has returned true. The others have their outcomes.
@@ -109,7 +110,7 @@ func (t Trash) takeDownContent(ctx context.Context, row *takenDownRow) (isDelete
 		return false, err
 	}
 	if row.object.EmptyID != (objectid.ID{}) {
-		row.outcome.Detail, err = t.TakeDownEmptyObject(ctx, row.object.EmptyID)
+		row.outcome.Detail, err = t.TakeDownEmptyObject(ctx, row.outcome.ID, row.object.EmptyID)
 		return err == nil && row.outcome.Detail == "", err
 	}
 	return t.takeDownParts(ctx, row, row.object.IDs)
@@ -127,7 +128,9 @@ func (t Trash) takeDownEarlierContent(ctx context.Context, rows []*takenDownRow)
 			row.outcome.Detail = fmt.Sprintf("the search for its earlier takedowns failed, so try again: %v", searchErr)
 			return false, nil
 		}
-		return t.takeDownParts(ctx, row, idsByName[row.outcome.ID])
+		ids, hasEarlierTakedown := idsByName[row.outcome.ID]
+		row.hasEarlierTakedown = hasEarlierTakedown
+		return t.takeDownParts(ctx, row, ids)
 	})
 }
 
@@ -223,7 +226,7 @@ func (t Trash) abortUploads(ctx context.Context, row *takenDownRow) error {
 
 // deleteRow is the last step of advanceRows. It reports an error only in the outcome.
 func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bool, _ error) {
-	if row.absence != nil && len(row.ids) == 0 && len(row.uploadIDs) == 0 {
+	if row.absence != nil && !row.hasEarlierTakedown && len(row.uploadIDs) == 0 {
 		row.outcome.State, row.outcome.Detail = protocol.ObjectNeverIssued, row.absence.Error()
 		return false, nil
 	}

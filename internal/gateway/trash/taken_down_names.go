@@ -17,9 +17,12 @@ func getTakedownGroup(name string) cluster.NeedleKey {
 	return metadata.NewTakedownGroupKey(uint64(protocol.HashTableKey([]byte(name))))
 }
 
-// TakeDownEmptyObject hides the row that has id, a protocol.NewEmptyObjectID. pendingDetail is empty once both sites do.
-func (s *Service) TakeDownEmptyObject(ctx context.Context, id objectid.ID) (pendingDetail string, _ error) {
-	links := []metadata.CopyLink{{Object: id.Needle, CopyID: id.FormatUnsigned()}}
+// getEmptyTakedownGroup has the empty objects of name. They have no ID that a gateway can sign.
+func getEmptyTakedownGroup(name string) cluster.NeedleKey { return getTakedownGroup("empty " + name) }
+
+// TakeDownEmptyObject hides the row of name that has id, a protocol.NewEmptyObjectID. pendingDetail is empty once both sites do.
+func (s *Service) TakeDownEmptyObject(ctx context.Context, name string, id objectid.ID) (pendingDetail string, _ error) {
+	links := []metadata.CopyLink{{Object: id.Needle, CopyID: id.FormatUnsigned()}, {Object: getEmptyTakedownGroup(name), CopyID: id.FormatUnsigned()}}
 	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{CopyLinks: links})
 	if err != nil {
 		return "", err
@@ -35,6 +38,7 @@ func (s *Service) describeUnconfirmedTakedown() string {
 }
 
 // ListTakenDownIDs returns the IDs that TakeDownBoundObjects has recorded in either site for each of names.
+// The map has only the names with such an ID, or with a takedown of an empty object.
 func (s *Service) ListTakenDownIDs(ctx context.Context, names []string) (map[string][]objectid.ID, error) {
 	if len(names) == 0 {
 		return nil, nil
@@ -44,15 +48,19 @@ func (s *Service) ListTakenDownIDs(ctx context.Context, names []string) (map[str
 	}
 	var groups []cluster.NeedleKey
 	for _, name := range names {
-		groups = append(groups, getTakedownGroup(name))
+		groups = append(groups, getTakedownGroup(name), getEmptyTakedownGroup(name))
 	}
 	members, err := s.listCommittedMembers(ctx, groups)
 	if err != nil {
 		return nil, err
 	}
 	idsByName := map[string][]objectid.ID{}
-	for index, name := range names {
-		if idsByName[name], err = s.SignIDs(members[groups[index]]); err != nil {
+	for _, name := range names {
+		unsigned := members[getTakedownGroup(name)]
+		if len(unsigned) == 0 && len(members[getEmptyTakedownGroup(name)]) == 0 {
+			continue
+		}
+		if idsByName[name], err = s.SignIDs(unsigned); err != nil {
 			return nil, err
 		}
 	}
