@@ -50,6 +50,28 @@ func TestIntactNodesThatFollowTwoEmptyOnesKeepTheirRegisters(t *testing.T) {
 	knownbug.ExpectFailure(t, "rebuild-takes-new-node-for-lost-site", func(t require.TestingT) { require.False(t, hasSiteLoss) })
 }
 
+func TestRebuildBeforeTheFirstLayoutRecordsNoLoss(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startCluster(t, newTestConfig(), 1, 3)
+		site.nodes[0].writeVolume()
+		site.stopDirectory()
+		site.bootstrapDirectory()
+		var layout *metadata.RegisterLayout
+		waittest.WaitUntil(t, "the directory has a layout", func() bool {
+			for index := range site.nodes {
+				node := site.nodes[index].newHeartbeat().Node
+				report := protocol.RegisterReport{Node: node.Name, Process: node.Process, LogID: uint64(index + 1)}
+				update, _ := callSite(site, protocol.SyncRegisterLayout, report) // fails until the node has registered
+				layout = update.Layout
+			}
+			return layout != nil
+		})
+		knownbug.ExpectFailure(t, "rebuild-before-first-layout-refuses-keys", func(t require.TestingT) {
+			require.False(t, slices.ContainsFunc(layout.Members, func(member metadata.RegisterMember) bool { return member.IsSiteLoss() }))
+		})
+	})
+}
+
 // isSiteLossRecorded rebuilds a directory, to which two empty nodes report for delay before three intact ones do.
 func isSiteLossRecorded(t *testing.T, delay time.Duration) (hasSiteLoss bool) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {

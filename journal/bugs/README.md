@@ -14,6 +14,8 @@ Models found, fixed and checked all of these.
 - [In a full site, a compacted stripe keeps its old fragments if a holder is lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
 - [`accept-loss` refuses a needle that neither site can decode](directory/accept-loss-refuses-undecodable-needle.md)
 - [A stripe that stays after `accept-loss` keeps deleted bytes](deletes/kept-stripe-holds-deleted-bytes.md)
+- [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
+- [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
 
 ## Narrowed
 
@@ -58,6 +60,10 @@ Models found, fixed and checked all of these.
 ## Fixed
 
 - [A drain dropped the fragments that stay after `accept-loss`](directory/drain-drops-fragments-kept-after-accept-loss.md)
+- [The search for a duplicate's winner freed a signed path after two old logs](access/winner-search-rewrites-old-register.md)
+- [The remote copy of an expired key blocked the copy of its next use](uploads/expired-remote-copy-blocks-next-copy.md)
+- [A gateway that lost its first heartbeat's response logged a wrong gap, or none](restore/lost-heartbeat-response-misdates-log-gap.md)
+- [A repeated takedown of an empty S3 object said `never_issued`](names/repeated-takedown-denies-empty-object.md)
 - [Repeated deletes lowered a tenant's usage in a large site](access/repeated-deletes-lower-usage.md)
 - [An empty S3 object was served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
 - [The backup of an empty, fenced or rolled-back directory counted as complete](restore/backup-of-outdated-directory-counts-as-complete.md)
