@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -145,7 +146,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 		return len(reasons) < maxRestartReasons
 	})
 	if err == nil && len(reasons) == 0 {
-		reasons, err = l.listSoleReplicaObstacles(incompleteVolumes, disks)
+		reasons, err = l.listSoleReplicaObstacles(audit, incompleteVolumes, disks)
 	}
 	if len(reasons) > 0 && len(reservedDisks) > 0 {
 		reasons = append(reasons, "nodes that are reserved for a restart count as stopped")
@@ -154,7 +155,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 }
 
 // listSoleReplicaObstacles names those of the volumes that have a needle only on disks.
-func (l *leader) listSoleReplicaObstacles(ids []cluster.VolumeID, disks []cluster.DiskID) (reasons []string, err error) {
+func (l *leader) listSoleReplicaObstacles(audit *fleet.Audit, ids []cluster.VolumeID, disks []cluster.DiskID) (reasons []string, err error) {
 	err = l.state.View(func(view state.View) error {
 		for _, id := range ids {
 			volume, volumeErr := view.GetVolume(id)
@@ -162,7 +163,7 @@ func (l *leader) listSoleReplicaObstacles(ids []cluster.VolumeID, disks []cluste
 			if err := cmp.Or(volumeErr, err); err != nil {
 				return err
 			}
-			if volume != nil && len(reasons) < maxRestartReasons && planner.HasSoleReplicaOn(volume, tombstones, disks) {
+			if volume != nil && len(reasons) < maxRestartReasons && planner.HasSoleReplicaOn(volume, tombstones, disks, audit.IsConfirmed) {
 				reasons = append(reasons, fmt.Sprintf("a copy of volume %s has needles that no other copy in this site has", id))
 			}
 		}

@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -162,14 +163,18 @@ func TestOnlyHolderOfANeedleIsUnsafeToRestart(t *testing.T) {
 		holders[1].stop()
 		waittest.WaitUntil(t, "two new replicas omit needle 7", func() bool { return len(site.listFiles(id)) == 2 })
 		time.Sleep(time.Second) // virtual, for the commit
-		site.interceptJobs(func(ctx context.Context) error {
-			<-ctx.Done()
-			return ctx.Err()
-		})
+		site.interceptJobs(func(context.Context) error { return errors.New("injected failure") })
 		holders[0].startProcess()
 		time.Sleep(10 * time.Second) // virtual, for the inventory
 		request := protocol.CheckRestartRequest{Name: holders[0].node.Name}
 		require.Contains(t, fmt.Sprint(mustCall(site, protocol.CheckRestart, request).Reasons), "has needles that no other copy in this site has")
+
+		holders[0].stop()
+		time.Sleep(10 * time.Second) // virtual, for the detector
+		holders[1].startProcess()
+		time.Sleep(10 * time.Second) // virtual, for the inventory
+		request.Name = holders[1].node.Name
+		require.Contains(t, fmt.Sprint(mustCall(site, protocol.CheckRestart, request).Reasons), "has needles that no other copy in this site has", "the other holder is down")
 
 		site.deleteRange(id, 7, 8)
 		waittest.WaitUntil(t, "the restart is safe", func() bool { return mustCall(site, protocol.CheckRestart, request).Safe })

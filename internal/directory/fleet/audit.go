@@ -88,6 +88,23 @@ func (a *Audit) addSuspects(view state.View) error {
 	return err
 }
 
+func (a *Audit) getEvidence(id cluster.VolumeID, stored state.Shard, excluded map[cluster.DiskID]bool) audit.Evidence {
+	evidence, wasAsked := a.disks[stored.Disk]
+	if !wasAsked || excluded[stored.Disk] {
+		evidence.Problem = "is not covered by this audit"
+	}
+	evidence.Problem = cmp.Or(evidence.Problem, a.findings[stored.Disk].shardProblems[state.DiskShardKey{Volume: id, Shard: stored.ID}])
+	if stored.IsUnverified {
+		evidence.Problem = cmp.Or(evidence.Problem, "has not been verified yet")
+	}
+	return evidence
+}
+
+// IsConfirmed reports whether a store has confirmed stored, a shard of volume id.
+func (a *Audit) IsConfirmed(id cluster.VolumeID, stored state.Shard) bool {
+	return a.getEvidence(id, stored, nil).Problem == ""
+}
+
 // visitUnderReplicated calls visit, until it returns false, for each of the volumes from start on that is not safe without
 // the excluded disks. An unknown volume has no readable shard.
 func (a *Audit) visitUnderReplicated(ctx context.Context, volumes *roaring64.Bitmap, start cluster.VolumeID, excluded map[cluster.DiskID]bool, visit func(protocol.UnderReplicatedVolume) bool) error {
@@ -104,17 +121,7 @@ func (a *Audit) visitUnderReplicated(ctx context.Context, volumes *roaring64.Bit
 				volume = &state.Volume{}
 				volume.Volume.ID = id
 			}
-			underReplication := audit.AssessVolume(volume, func(stored state.Shard) audit.Evidence {
-				evidence, wasAsked := a.disks[stored.Disk]
-				if !wasAsked || excluded[stored.Disk] {
-					evidence.Problem = "is not covered by this audit"
-				}
-				evidence.Problem = cmp.Or(evidence.Problem, a.findings[stored.Disk].shardProblems[state.DiskShardKey{Volume: id, Shard: stored.ID}])
-				if stored.IsUnverified {
-					evidence.Problem = cmp.Or(evidence.Problem, "has not been verified yet")
-				}
-				return evidence
-			})
+			underReplication := audit.AssessVolume(volume, func(stored state.Shard) audit.Evidence { return a.getEvidence(id, stored, excluded) })
 			if underReplication == nil {
 				continue
 			}

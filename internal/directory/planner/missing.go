@@ -82,15 +82,15 @@ func listRecordedNeedles(volume *state.Volume, stored state.Shard) *roaring.Bitm
 	return needles
 }
 
-// HasSoleReplicaOn reports whether the replicas on disks have a live needle that all other replicas omit.
-func HasSoleReplicaOn(volume *state.Volume, tombstones *roaring.Bitmap, disks []cluster.DiskID) bool {
+// HasSoleReplicaOn reports whether the replicas on disks have a live needle that all other confirmed replicas omit.
+func HasSoleReplicaOn(volume *state.Volume, tombstones *roaring.Bitmap, disks []cluster.DiskID, isConfirmed func(cluster.VolumeID, state.Shard) bool) bool {
 	held, heldElsewhere := roaring.New(), roaring.New()
 	for _, stored := range volume.Shards {
 		switch {
 		case stored.Stripe != nil || !volume.IsComplete(stored):
 		case slices.Contains(disks, stored.Disk):
 			held.Or(listRecordedNeedles(volume, stored))
-		default:
+		case isConfirmed(volume.Volume.ID, stored):
 			heldElsewhere.Or(listRecordedNeedles(volume, stored))
 		}
 	}
