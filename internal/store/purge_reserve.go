@@ -27,8 +27,6 @@ type purgeReserve struct {
 	mutex sync.Mutex
 	// allocatedBytes counts only what this process has allocated.
 	allocatedBytes int64
-	// wasReleased lets the file regain its blocks from the reserve of diskSpace, because a purge has needed it.
-	wasReleased bool
 }
 
 // RunPurgeReserves maintains each disk's purge reserve until ctx ends. Before cluster version 5, its file would fail an older build's audit.
@@ -58,7 +56,9 @@ func (d *Disk) GrowPurgeReserve() error {
 	if d.IsFlash || largestBytes == 0 || sizeBytes <= d.purgeReserve.allocatedBytes || d.checkWritable() != nil {
 		return nil
 	}
-	return d.runWithSpace(sizeBytes-d.purgeReserve.allocatedBytes, d.purgeReserve.wasReleased, func() error { return d.allocatePurgeReserveLocked(sizeBytes) })
+	// A purge may have shrunk an existing file, which therefore grows within the reserve of diskSpace too.
+	storedBytes, err := d.FS.GetSize(filepath.Join(d.Path, purgeReserveFileName))
+	return d.runWithSpace(max(sizeBytes-storedBytes, 0), err == nil, func() error { return d.allocatePurgeReserveLocked(sizeBytes) })
 }
 
 func (d *Disk) allocatePurgeReserveLocked(sizeBytes int64) error {
@@ -84,8 +84,8 @@ func (d *Disk) runWithPurgeReserve(purge func() error) error {
 	d.purgeReserve.mutex.Lock()
 	defer d.purgeReserve.mutex.Unlock()
 	path := filepath.Join(d.Path, purgeReserveFileName)
-	if sizeBytes, err := d.FS.GetSize(path); err == nil && d.FS.Remove(path) == nil {
-		d.purgeReserve.allocatedBytes, d.purgeReserve.wasReleased = 0, true
+	if sizeBytes, err := d.FS.GetSize(path); err == nil && d.truncateFile(path) == nil {
+		d.purgeReserve.allocatedBytes = 0
 		defer func() {
 			// A longer index file, or another writer, may have taken some of the blocks.
 			for sizeBytes >= vfs.DirectAlignment && isOutOfSpace(d.allocatePurgeReserveLocked(sizeBytes)) {
@@ -94,4 +94,12 @@ func (d *Disk) runWithPurgeReserve(purge func() error) error {
 		}()
 	}
 	return purge()
+}
+
+func (d *Disk) truncateFile(path string) error {
+	file, err := d.FS.Open(path, vfs.ReadWrite)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(0), file.Close())
 }
