@@ -76,6 +76,10 @@ func (v *heldVolume) readShards(request protocol.ReadRequest, read func(*Shard, 
 	var failure error = errcode.ErrNotHeld
 	shards := v.shards.Load()
 	for _, held := range *shards {
+		if held.MayBeEmbedded(request.Needle.Sequence) { // a gateway lacks the salt
+			failure = errcode.Errorf(errcode.Unavailable, "disk %s: needle %s follows damage in a copy without a superblock", held.Disk.Path, request.Needle)
+			continue
+		}
 		data, err := read(held, request)
 		switch {
 		case err == nil:

@@ -33,6 +33,17 @@ func (sh *Shard) MayHold(sequence cluster.Sequence) bool {
 	return err == nil || contents.unreadBytes > 0 && isInBounds || sh.super.isSaltAmbiguous
 }
 
+// MayBeEmbedded reports whether the record that is indexed for sequence may be the content of an earlier, damaged needle.
+// Only a reader that has the volume's salt can tell.
+func (sh *Shard) MayBeEmbedded(sequence cluster.Sequence) bool {
+	if !sh.super.isSaltUnproven {
+		return false
+	}
+	contents := sh.contents.Load()
+	_, err := contents.locateRecord(sequence)
+	return err == nil && len(contents.badNeedles) > 0 && contents.badNeedles[0] < sequence
+}
+
 // CheckNeedle reads one needle from the disk, past the page cache, and verifies it.
 func (sh *Shard) CheckNeedle(ctx context.Context, sequence cluster.Sequence, pace Pacer) NeedleStatus {
 	contents := sh.contents.Load()

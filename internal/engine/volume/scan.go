@@ -76,9 +76,12 @@ func (s *scanner) findRecords(offset int64) (records []foundRecord, _ error) {
 // inferSalt returns the salt with which most bytes at the start of the area verify. isFound is false if none do.
 // A damaged header verifies with a salt of its own, so a salt that a second record or one of superblocks confirms comes first.
 // If several salts verify and none is confirmed, it returns zero and sets the source's isSaltAmbiguous.
+// It sets isSaltUnproven if all records with the returned salt could lie within the content of one damaged needle.
 func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, isFound bool, _ error) {
 	defer s.releaseWindow()
 	verifiedBytes, recordCounts := map[uint32]int64{}, map[uint32]int{}
+	// The records before contiguousEnd follow one another from the start of the area, so no upload has supplied contiguousSalts.
+	contiguousEnd, contiguousSalts := int64(0), map[uint32]bool{}
 	for offset := int64(0); offset+needle.Alignment <= s.limit && (verifiedBytes[bestSalt] < saltSampleBytes || recordCounts[bestSalt] < 2); {
 		data, err := s.read(offset, needle.HeaderSize)
 		var record foundRecord
@@ -90,7 +93,9 @@ func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, is
 			return 0, false, err
 		}
 		if offset += needle.Alignment; record.isIntact {
-			offset = record.End()
+			if offset = record.End(); record.Offset == contiguousEnd {
+				contiguousEnd, contiguousSalts[salt] = offset, true
+			}
 			verifiedBytes[salt], recordCounts[salt] = verifiedBytes[salt]+record.Length, min(recordCounts[salt]+1, 2)
 			if recordCounts[salt] == 1 && superblocks.confirmsSalt(salt) {
 				recordCounts[salt]++
@@ -103,6 +108,8 @@ func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, is
 	if s.source.super.isSaltAmbiguous = len(verifiedBytes) > 1 && recordCounts[bestSalt] < 2; s.source.super.isSaltAmbiguous {
 		bestSalt = 0
 	}
+	isProven := contiguousSalts[bestSalt] || superblocks.confirmsSalt(bestSalt) || verifiedBytes[bestSalt] > 2*needle.MaxContentLength
+	s.source.super.isSaltUnproven = !isProven || s.source.super.isSaltAmbiguous
 	return bestSalt, len(verifiedBytes) > 0, nil
 }
 

@@ -60,6 +60,8 @@ type superblock struct {
 	isSalvaged bool
 	// isSaltAmbiguous is set if several inferred salts are equally credible. info.Salt is zero then.
 	isSaltAmbiguous bool
+	// isSaltUnproven is set if uploaded content may have supplied an inferred salt.
+	isSaltUnproven bool
 }
 
 // getRecordSalt returns the salt with which to verify the header at the start of record. If the salt is ambiguous, any
