@@ -144,6 +144,21 @@ func (s collectedSite) GetVolume(_ context.Context, id cluster.VolumeID) (found 
 	return found, nil
 }
 
+func (s collectedSite) ListPeerHolders(ctx context.Context, volume cluster.Volume) (holders []cluster.Endpoint, _ error) {
+	if s.leader.state.GetMeta().ClusterVersion < cluster.Version5 { // an older store denies protocol.ScanParts to this site
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
+	defer cancel()
+	description, err := rpc.CallDirectory(ctx, s.leader.options.PeerDirectory, protocol.DescribeVolume, protocol.DescribeVolumeRequest{Volume: volume})
+	for _, source := range description.Sources {
+		if source.Report.Info.Form != cluster.ParityFragment {
+			holders = append(holders, source.Endpoint)
+		}
+	}
+	return holders, err
+}
+
 func (s collectedSite) ScanParts(ctx context.Context, store cluster.Endpoint, request protocol.ScanPartsRequest) (protocol.ScanPartsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, collectorCallTimeout)
 	defer cancel()

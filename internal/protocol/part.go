@@ -16,7 +16,7 @@ var (
 	// ReportDurableCounts raises the minimum lengths of a writer's volumes, without waiting for the other site.
 	ReportDurableCounts = NewDirectoryMethod[[]metadata.DurableCount, Empty]("ReportDurableCounts", AllowLocalNode|LeaderOnly)
 	// ScanParts asks a store which needles of a volume are parts, and which parts its manifests name.
-	ScanParts = NewNodeMethod[ScanPartsRequest, ScanPartsResponse]("ScanParts", AllowLocalDirectory)
+	ScanParts = NewNodeMethod[ScanPartsRequest, ScanPartsResponse]("ScanParts", AllowDirectories)
 	// ListPartsInUse asks a gateway for the parts of its uploads in progress. It waits for their appends in flight.
 	ListPartsInUse = NewNodeMethod[Empty, PartsInUse]("ListPartsInUse", AllowLocalDirectory)
 	// CollectParts returns the progress of the given pass of the collector. For an unknown one it requests a new pass.

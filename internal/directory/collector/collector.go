@@ -53,6 +53,8 @@ type Site interface {
 	// call as start, it returns only newer ones.
 	ListVolumes(ctx context.Context, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, next cluster.VolumeID, _ error)
 	GetVolume(ctx context.Context, id cluster.VolumeID) (Volume, error)
+	// ListPeerHolders returns the stores of the other site that have a shard of volume.
+	ListPeerHolders(ctx context.Context, volume cluster.Volume) ([]cluster.Endpoint, error)
 	ScanParts(ctx context.Context, store cluster.Endpoint, request protocol.ScanPartsRequest) (protocol.ScanPartsResponse, error)
 	// ListPartsInUse asks the volume's writer. isGone means that the directory considers it dead, which may be wrong.
 	ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error)

@@ -25,6 +25,8 @@ import (
 type fakeNeedle struct {
 	named        []cluster.NeedleKey
 	isUnreadable bool
+	// isOnlyInPeer means that only the other site's store examines it.
+	isOnlyInPeer bool
 }
 
 type fakeVolume struct {
@@ -43,12 +45,14 @@ type fakeSite struct {
 	// beforeCall, if set, lets time pass.
 	beforeCall func()
 
-	mutex               sync.Mutex
-	volumes             []*fakeVolume
-	deletedAt           map[cluster.NeedleKey]time.Time
-	inUse, discards     []cluster.NeedleKey
-	isWriterGone        bool
-	writerErr           error
+	mutex           sync.Mutex
+	volumes         []*fakeVolume
+	deletedAt       map[cluster.NeedleKey]time.Time
+	inUse, discards []cluster.NeedleKey
+	isWriterGone    bool
+	writerErr       error
+	// failPeerScan, if set, returns the error of a scan in the other site.
+	failPeerScan        func(requested *roaring.Bitmap) error
 	isForced            bool
 	blockedSince        time.Time
 	incompleteManifests []cluster.NeedleKey
@@ -106,15 +110,25 @@ func (s *fakeSite) GetVolume(_ context.Context, id cluster.VolumeID) (Volume, er
 	return volume, nil
 }
 
-func (s *fakeSite) ScanParts(_ context.Context, _ cluster.Endpoint, request protocol.ScanPartsRequest) (page protocol.ScanPartsResponse, _ error) {
+func (*fakeSite) ListPeerHolders(context.Context, cluster.Volume) ([]cluster.Endpoint, error) {
+	return []cluster.Endpoint{{Site: cluster.SiteB}}, nil
+}
+
+func (s *fakeSite) ScanParts(_ context.Context, store cluster.Endpoint, request protocol.ScanPartsRequest) (page protocol.ScanPartsResponse, _ error) {
 	defer s.beginCall()()
 	volume := s.volumes[request.Volume-1]
 	if !volume.hasRestarted {
 		page.AcknowledgedEnd = cmp.Or(volume.acknowledgedEnd, new(cluster.Sequence(len(volume.needles))))
 	}
 	requested, err := metadata.DecodeBitmap(request.Needles)
+	isPeer := store.Site == cluster.SiteB
+	if isPeer && s.failPeerScan != nil {
+		if err := s.failPeerScan(requested); err != nil {
+			return page, err
+		}
+	}
 	for sequence, held := range volume.needles {
-		if requested.ContainsInt(sequence) && !held.isUnreadable {
+		if requested.ContainsInt(sequence) && !held.isUnreadable && (isPeer || !held.isOnlyInPeer) {
 			if page.NamedParts = held.named; held.named == nil {
 				page.Parts = []cluster.Sequence{cluster.Sequence(sequence)}
 			}

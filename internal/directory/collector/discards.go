@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -42,13 +43,20 @@ func (s *sweep) findRecoverableParts(ctx context.Context) (map[cluster.NeedleKey
 			return nil, err
 		}
 		trash := roaring.AndNot(volume.Tombstones, roaring.AddOffset64(volume.Tombstones, -int64(cluster.FirstDiscardMark)))
-		volume.Tombstones = roaring.Flip(trash, 0, uint64(cluster.FirstUploadFence)) // scanVolume skips these
-		// Every purged needle is unreadable, so the error is expected.
-		_ = s.scanVolume(ctx, volume, func(page protocol.ScanPartsResponse) {
+		volume.Tombstones = roaring.Flip(trash, 0, uint64(cluster.FirstUploadFence)) // scanHolders skips these
+		markRecoverable := func(page protocol.ScanPartsResponse) {
 			for _, part := range page.NamedParts {
 				isRecoverable[part] = true
 			}
-		})
+		}
+		// Every purged needle is unreadable, so needles are expected to remain.
+		remaining, _, _ := s.scanHolders(ctx, volume, markRecoverable)
+		if !s.needsPeer {
+			continue
+		}
+		if err := s.scanPeerHolders(ctx, volume, remaining, markRecoverable); err != nil && !remaining.IsEmpty() {
+			return nil, fmt.Errorf("search the trash of volume %s in the other site: %w", id, err)
+		}
 	}
 	return isRecoverable, ctx.Err()
 }

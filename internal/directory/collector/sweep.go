@@ -30,6 +30,8 @@ type sweep struct {
 	// Unless isForced is set, no part is deleted then.
 	ambiguity error
 	isForced  bool
+	// needsPeer is set once this site's holders have lacked a live needle.
+	needsPeer bool
 	// manifestsByAbsentPart has the named parts that the last search did not find.
 	manifestsByAbsentPart map[cluster.NeedleKey]cluster.NeedleKey
 }
@@ -173,44 +175,71 @@ func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 	return parts, nil
 }
 
-// scanVolume asks the holders in turn until each live needle has been examined by one of them. Without a confirmed length it
-// asks them all, and takes the greatest end: a store may have been rolled back with its memory.
+// scanVolume visits every live needle. The other site supplies those that no holder here has, as in a lost data fragment.
 func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(protocol.ScanPartsResponse)) error {
-	remaining := roaring.New()
+	remaining, hasLength, failure := s.scanHolders(ctx, volume, visit)
+	if !hasLength {
+		return errors.Join(errors.New("its length is unconfirmed, so it may have further manifests"), failure)
+	}
+	s.needsPeer = s.needsPeer || !remaining.IsEmpty()
+	if peerFailure := s.scanPeerHolders(ctx, volume, remaining, visit); !remaining.IsEmpty() {
+		return errors.Join(fmt.Errorf("needle %d is unreadable, and may be a manifest", remaining.Minimum()), failure, peerFailure)
+	}
+	return nil
+}
+
+// scanHolders asks this site's holders in turn until each live needle has been examined by one of them, and returns the other needles.
+// Without a confirmed length it asks them all, and takes the greatest end: a store may have been rolled back with its memory.
+func (s *sweep) scanHolders(ctx context.Context, volume Volume, visit func(protocol.ScanPartsResponse)) (remaining *roaring.Bitmap, hasLength bool, failure error) {
+	remaining = roaring.New()
 	remaining.AddRange(0, uint64(cluster.FirstUploadFence))
 	length, hasLength := volume.Length, volume.IsLengthConfirmed
 	if hasLength {
 		removeNeedlesFrom(remaining, length)
 	}
 	remaining.AndNot(volume.Tombstones)
-	writeReplicas := slices.Concat(volume.WriteReplicas[0][:], volume.WriteReplicas[1][:])
-	var failure error
 	for _, store := range volume.Holders {
 		requested, hasEnd := remaining.Clone(), volume.IsLengthConfirmed
-		for hasProgress := true; hasProgress && !requested.IsEmpty(); {
-			page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, WriteReplicas: writeReplicas, Needles: metadata.EncodeBitmap(requested)})
-			examined, decodeErr := metadata.DecodeBitmap(page.Examined)
-			if err = cmp.Or(err, decodeErr); err != nil {
-				failure = err
-				break
-			}
+		err := s.scanStore(ctx, store, volume, requested, func(page protocol.ScanPartsResponse, examined *roaring.Bitmap) {
 			if page.AcknowledgedEnd != nil && !hasEnd {
 				length, hasLength, hasEnd = max(length, *page.AcknowledgedEnd), true, true
 				removeNeedlesFrom(requested, length)
 			}
 			visit(page)
-			hasProgress = requested.Intersects(examined)
-			requested.AndNot(examined)
 			remaining.AndNot(examined)
-		}
+		})
+		failure = cmp.Or(err, failure)
 	}
 	removeNeedlesFrom(remaining, length)
 	remaining.AndNot(volume.Lost)
-	switch {
-	case !hasLength:
-		return errors.Join(errors.New("its length is unconfirmed, so it may have further manifests"), failure)
-	case !remaining.IsEmpty():
-		return errors.Join(fmt.Errorf("needle %d is unreadable, and may be a manifest", remaining.Minimum()), failure)
+	return remaining, hasLength, failure
+}
+
+// scanPeerHolders removes from remaining the needles that a store of the other site has examined. It returns the last failure.
+func (s *sweep) scanPeerHolders(ctx context.Context, volume Volume, remaining *roaring.Bitmap, visit func(protocol.ScanPartsResponse)) error {
+	if remaining.IsEmpty() {
+		return nil
+	}
+	holders, failure := s.site.ListPeerHolders(ctx, volume.Volume)
+	for _, store := range holders {
+		err := s.scanStore(ctx, store, volume, remaining, func(page protocol.ScanPartsResponse, _ *roaring.Bitmap) { visit(page) })
+		failure = cmp.Or(err, failure)
+	}
+	return failure
+}
+
+// scanStore fetches pages while they have progress, and removes their examined needles from requested.
+func (s *sweep) scanStore(ctx context.Context, store cluster.Endpoint, volume Volume, requested *roaring.Bitmap, visit func(_ protocol.ScanPartsResponse, examined *roaring.Bitmap)) error {
+	writeReplicas := slices.Concat(volume.WriteReplicas[0][:], volume.WriteReplicas[1][:])
+	for hasProgress := true; hasProgress && !requested.IsEmpty(); {
+		page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, WriteReplicas: writeReplicas, Needles: metadata.EncodeBitmap(requested)})
+		examined, decodeErr := metadata.DecodeBitmap(page.Examined)
+		if err = cmp.Or(err, decodeErr); err != nil {
+			return err
+		}
+		visit(page, examined)
+		hasProgress = requested.Intersects(examined)
+		requested.AndNot(examined)
 	}
 	return nil
 }

@@ -1,0 +1,40 @@
+package collector
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+func TestOtherSiteSuppliesTheManifestsOfALostFragment(t *testing.T) {
+	site := newFakeSite()
+	livePart, trashPart := site.appendNeedle(1), site.appendNeedle(1)
+	liveManifest, trashManifest := site.appendNeedle(1, livePart), site.appendNeedle(1, trashPart)
+	abandonedPart := site.appendNeedle(1)
+	site.deletedAt[trashManifest] = time.Now()
+	for index := range site.volumes[1].needles {
+		site.volumes[1].needles[index].isOnlyInPeer = true
+	}
+
+	for _, failing := range []cluster.NeedleKey{liveManifest, trashManifest} {
+		site.failPeerScan = func(requested *roaring.Bitmap) error {
+			if requested.Contains(uint32(failing.Sequence)) {
+				return errors.New("injected failure")
+			}
+			return nil
+		}
+		require.ErrorContains(t, site.runPass(t.Context()), "injected failure")
+		require.Len(t, site.deletedAt, 1)
+	}
+
+	site.failPeerScan = nil
+	require.NoError(t, site.runPass(t.Context()))
+	require.False(t, site.isDeleted(livePart))
+	require.True(t, site.isDeleted(trashPart))
+	require.Equal(t, []cluster.NeedleKey{abandonedPart}, site.discards)
+}
