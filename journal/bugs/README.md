@@ -720,3 +720,5 @@ Models found, fixed and checked all of these.
 - [Without a spool, a paused download kept the segments that it had verified in advance](gateway/preloaded-segments-stay-without-spool.md)
 - [The remote copy of an expired key replaced the key's next use](uploads/expired-remote-copy-overrules-reused-key.md)
 - [A test of the name table stopped one site before the other's directory had imported](testing/table-test-stops-site-before-import.md)
+- [A store served uploaded content as another needle, from a file without a superblock](store/salvage-serves-embedded-record.md)
+- [One absent data fragment stopped the search for abandoned parts](deletes/lost-fragment-blocks-collector.md)
