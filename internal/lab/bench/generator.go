@@ -31,6 +31,8 @@ type Generator struct {
 	random   *rand.Rand
 	// readHeader has further header lines for reads.
 	readHeader string
+	// observe, unless nil, receives every request of a run.
+	observe func(Sample)
 
 	stopHealthChecks context.CancelFunc
 	healthChecks     sync.WaitGroup
@@ -102,7 +104,7 @@ func (g *Generator) preloadFrom(ctx context.Context, source *workload, objectCou
 	objects := make([]*object, len(sizes))
 	err := g.runInParallel(ctx, len(sizes), func(index int) error {
 		return retryRefusals(ctx, func() (err error) {
-			if objects[index], err = g.uploadObject(sizes[index]); err == nil {
+			if objects[index], err = g.uploadObject(g.router, sizes[index]); err == nil {
 				g.router.loadLocations(objects[index].Reference)
 			}
 			return err
@@ -195,6 +197,7 @@ func (g *Generator) Run(ctx context.Context, rate float64) (*Result, error) {
 		return nil, err
 	}
 	recorder := newRecorder(g.config, rate, time.Now().Add(g.config.Warmup))
+	recorder.observe = g.observe
 	var usage CPUUsage
 	var tasks sync.WaitGroup
 	tasks.Go(func() { usage = measureCPU(ctx, g.meters, recorder.start, recorder.end) })

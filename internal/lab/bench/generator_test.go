@@ -109,11 +109,11 @@ func TestDeletedObjectMayBeServedOnlyWithinTheLimit(t *testing.T) {
 	require.NoError(t, generator.executeOperation(read).err)
 	deleted.deleteTime.Store(new(time.Now().Add(-deleteVisibilityLimit - time.Second)))
 	require.ErrorIs(t, generator.executeOperation(read).err, ErrWrongAnswer)
-	require.NoError(t, generator.deleteObject(deleted))
+	require.NoError(t, generator.deleteObject(generator.router, deleted))
 	require.NoError(t, generator.executeOperation(read).err)
 
 	deleted.Path = "/v1/objects/forgotten"
-	require.ErrorIs(t, generator.deleteObject(deleted), ErrWrongAnswer)
+	require.ErrorIs(t, generator.deleteObject(generator.router, deleted), ErrWrongAnswer)
 }
 
 func TestOnlyADeleteMayBreakADownload(t *testing.T) {
@@ -121,7 +121,7 @@ func TestOnlyADeleteMayBreakADownload(t *testing.T) {
 	generator := startGenerator(t, cluster, setSmallReads)
 	mayBreakByObject := map[*object]bool{}
 	for size, mayBreak := range map[int64]bool{10_000: false, 6 << 20: false, 6<<20 + 1: true} {
-		uploaded, err := generator.uploadObject(size)
+		uploaded, err := generator.uploadObject(generator.router, size)
 		require.NoError(t, err)
 		mayBreakByObject[uploaded] = mayBreak
 	}

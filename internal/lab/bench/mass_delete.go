@@ -16,7 +16,7 @@ func (g *Generator) RunDeletes(ctx context.Context) *Result {
 		clients.Go(func() {
 			for start := time.Now(); start.Before(recorder.end) && ctx.Err() == nil; start = time.Now() {
 				deleted := objects[int(deleteCount.Add(1))%len(objects)]
-				recorder.recordOutcome(Delete, start, 0, outcome{err: g.deleteObject(deleted)})
+				recorder.recordOutcome(Delete, start, 0, outcome{err: g.deleteObject(g.router, deleted)})
 			}
 		})
 	}

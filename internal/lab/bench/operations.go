@@ -24,6 +24,8 @@ const localRetryDelay = 250 * time.Millisecond
 type outcome struct {
 	err       error
 	byteCount int64
+	// server received the request, or is nil.
+	server *Server
 	// isUnrouted marks a read that did not take the configured route.
 	isUnrouted bool
 	isCold     bool
@@ -47,13 +49,16 @@ func (g *Generator) executeWithRetries(op operation, end time.Time) outcome {
 func (g *Generator) executeOperation(op operation) outcome {
 	switch op.class {
 	case ImageUpload, ClipUpload:
-		uploaded, err := g.uploadObject(op.length)
+		servers := gatewayTracker{router: g.router}
+		uploaded, err := g.uploadObject(&servers, op.length)
 		if err == nil {
 			g.workload.addObject(uploaded)
 		}
-		return outcome{err: err, byteCount: op.length}
+		return outcome{err: err, byteCount: op.length, server: servers.gateway}
 	case Delete:
-		return outcome{err: g.deleteObject(op.object)}
+		servers := gatewayTracker{router: g.router}
+		err := g.deleteObject(&servers, op.object)
+		return outcome{err: err, server: servers.gateway}
 	}
 	server, isRouted, err := g.router.pickForRead(op.object.Reference, op.coldSite)
 	if err != nil {
@@ -63,22 +68,22 @@ func (g *Generator) executeOperation(op operation) outcome {
 	if err != nil {
 		err = fmt.Errorf("%s of %s%s: %w", op.class, server.URL, op.object.Path, err)
 	}
-	return outcome{err: err, byteCount: byteCount, isUnrouted: !isRouted, isCold: op.coldSite != nil}
+	return outcome{err: err, byteCount: byteCount, server: server, isUnrouted: !isRouted, isCold: op.coldSite != nil}
 }
 
-func (g *Generator) uploadObject(size int64) (*object, error) {
+func (g *Generator) uploadObject(servers Servers, size int64) (*object, error) {
 	payload := newPayload(size)
 	payload.isCompressible = g.config.IsCompressible
-	reference, err := g.target.Upload(g.router, payload)
+	reference, err := g.target.Upload(servers, payload)
 	if err != nil {
 		return nil, err
 	}
 	return &object{Reference: reference, payload: payload}, nil
 }
 
-func (g *Generator) deleteObject(deleted *object) error {
+func (g *Generator) deleteObject(servers Servers, deleted *object) error {
 	deleted.isDeleteStarted.Store(true)
-	err := g.target.Delete(g.router, deleted.Reference)
+	err := g.target.Delete(servers, deleted.Reference)
 	if err == nil {
 		deleted.deleteTime.CompareAndSwap(nil, new(time.Now()))
 	} else if errors.Is(err, StatusError(http.StatusNotFound)) {

@@ -10,6 +10,7 @@ import (
 // goodput if it completed inside. A wrong answer counts at any time.
 type recorder struct {
 	start, end time.Time
+	observe    func(Sample)
 
 	mutex  sync.Mutex
 	result *Result
@@ -35,6 +36,9 @@ func (r *recorder) recordOutcome(class Class, dueTime time.Time, lag time.Durati
 	isWrong := errors.Is(outcome.err, ErrWrongAnswer)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.observe != nil {
+		r.observe(Sample{class, outcome.server, dueTime, lag, now.Sub(dueTime), outcome.byteCount, outcome.err})
+	}
 	result := r.result
 	if isWrong {
 		result.WrongAnswerCount++

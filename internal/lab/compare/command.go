@@ -54,7 +54,8 @@ func NewCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  o.runComparison,
 	}
-	command.AddCommand(newProductionCommand(&o), newOverloadCommand(&o), newRoutesCommand(&o), newDisksCommand(), newLoadCommand())
+	command.AddCommand(newProductionCommand(&o), newOverloadCommand(&o), newRoutesCommand(&o), newBreakdownCommand(&o), newFloorCommand(&o),
+		newDisksCommand(), newLoadCommand())
 	flags := command.PersistentFlags()
 	flags.StringVar(&o.haystorePath, "haystore", "", "haystore `binary` (default: built from the current module)")
 	flags.StringVar(&o.baselinePath, "baseline", "", "an older haystore `binary` to run as well")
