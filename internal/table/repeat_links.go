@@ -51,7 +51,7 @@ func listConcatenationLinks(texts []string) []metadata.CopyLink {
 	return []metadata.CopyLink{{Object: ids[0].Needle, CopyID: protocol.NewConcatenationID(size, combineChecksums(ids)).FormatUnsigned()}}
 }
 
-// listUnusedPartLinks records the unbound parts of an ended multipart upload in their content groups. A repeat of that
+// listUnusedPartLinks records the unbound parts of a multipart upload in their content groups. A repeat of that
 // upload replaces none of their rows.
 func listUnusedPartLinks(texts []string, isBound map[string]bool) (links []metadata.CopyLink) {
 	for _, text := range texts {

@@ -187,6 +187,22 @@ func TestOnlyAbortedAndUnusedPartsAreRecordedInTheirContentGroups(t *testing.T) 
 	})
 }
 
+func TestEachAttemptOfAnAbortedPartIsRecordedInItsContentGroup(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		first, repeat := newContentID(0, 7), newContentID(1, 7)
+		uploadID := f.startUpload(first)
+		for range 2 {
+			require.NoError(t, f.clients[0].PutPart(t.Context(), f.bucket, "key", uploadID, names.Part{Number: 1, ID: repeat}))
+			require.Equal(t, []string{first.FormatUnsigned()}, f.listContentGroup(7))
+		}
+		require.NoError(t, f.clients[0].AbortUpload(t.Context(), f.bucket, "key", uploadID))
+		for sequence := range 2 { // a replaced object is not recorded
+			require.NoError(t, f.putID(f.clients[0], newContentID(2+sequence, 7), names.Condition{}))
+		}
+		require.Equal(t, []string{first.FormatUnsigned(), repeat.FormatUnsigned()}, f.listContentGroup(7))
+	})
+}
+
 // findOtherUploads follows the link from id to its upload group as an erasure does. It returns the ID of the group's open
 // upload, and its unused parts.
 func (f *fixture) findOtherUploads(id objectid.ID) (uploadID string, partIDs []string) {

@@ -137,7 +137,11 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			return write, err
 		}
 		replaceRow(previous, row)
-		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, listRepeatLinks(row.ObjectIDs, previous.ObjectIDs)...)
+		repeatLinks := listRepeatLinks(row.ObjectIDs, previous.ObjectIDs)
+		if len(repeatLinks) > 0 && row.Key[0] != protocol.ObjectRowPrefix { // an abort finds only the last attempt of a part
+			repeatLinks = append(repeatLinks, listUnusedPartLinks(previous.ObjectIDs, nil)...)
+		}
+		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, repeatLinks...)
 		write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, listConcatenationLinks(row.ObjectIDs)...)
 		for _, id := range row.ObjectIDs {
 			isBound[id] = true

@@ -59,6 +59,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [`erased` ignored the first attempt of a part that was aborted under another key](deletes/erased-despite-repeated-part-of-other-key.md)
 - [A drain dropped the fragments that stay after `accept-loss`](directory/drain-drops-fragments-kept-after-accept-loss.md)
 - [The search for a duplicate's winner freed a signed path after two old logs](access/winner-search-rewrites-old-register.md)
 - [The remote copy of an expired key blocked the copy of its next use](uploads/expired-remote-copy-blocks-next-copy.md)
