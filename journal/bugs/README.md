@@ -723,3 +723,4 @@ Models found, fixed and checked all of these.
 - [A test of the name table stopped one site before the other's directory had imported](testing/table-test-stops-site-before-import.md)
 - [A store served uploaded content as another needle, from a file without a superblock](store/salvage-serves-embedded-record.md)
 - [One absent data fragment stopped the search for abandoned parts](deletes/lost-fragment-blocks-collector.md)
+- [The nginx cache answered ranges and `If-Modified-Since` of an empty object with 200](balancers/cdn-misanswers-empty-object.md)

@@ -45,6 +45,30 @@ func TestCDNAnswersUnusualRequests(t *testing.T) {
 			require.Equal(t, expected, response.StatusCode, header)
 		}
 	})
+	t.Run("ranges and conditions of an empty object", func(t *testing.T) {
+		url, future := startCDNBeforeGateway(t, c), time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
+		emptyID, oneByteID := c.UploadObject(c.Sites[0].Nodes[0].URL, 0).ID, c.UploadObject(c.Sites[0].Nodes[0].URL, 1).ID
+		for _, testCase := range []struct {
+			id                  string
+			header              http.Header
+			expectedStatus      int
+			expectedCacheStatus string
+		}{
+			{emptyID, http.Header{"Range": {"bytes=0-"}}, http.StatusRequestedRangeNotSatisfiable, ""},
+			{emptyID, http.Header{"If-Modified-Since": {future}}, http.StatusNotModified, ""},
+			{emptyID, http.Header{}, http.StatusOK, "MISS"},
+			{oneByteID, http.Header{"Range": {"bytes=0-"}}, http.StatusPartialContent, "MISS"},
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/v1/objects/"+testCase.id, nil)
+			require.NoError(t, err)
+			request.Header = testCase.header
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			assert.Equal(t, testCase.expectedStatus, response.StatusCode, testCase.header)
+			assert.Equal(t, testCase.expectedCacheStatus, response.Header.Get("X-Cache"), testCase.header)
+		}
+	})
 	t.Run("requests that a gateway accepts", func(t *testing.T) {
 		url, path := startCDNBeforeGateway(t, c), "/v1/objects/"+c.UploadObject(c.Sites[0].Nodes[0].URL, 500).ID
 		assert.Contains(t, sendHalfClosedRequest(t, url, "GET "+path+" HTTP/1.1\r\nHost: cdn\r\n\r\n"), " 200 ")
