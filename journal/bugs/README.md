@@ -724,3 +724,4 @@ Models found, fixed and checked all of these.
 - [A store served uploaded content as another needle, from a file without a superblock](store/salvage-serves-embedded-record.md)
 - [One absent data fragment stopped the search for abandoned parts](deletes/lost-fragment-blocks-collector.md)
 - [The nginx cache answered ranges and `If-Modified-Since` of an empty object with 200](balancers/cdn-misanswers-empty-object.md)
+- [The documented import and migration failed on keys with `‛`](clients/s3-import-fails-on-quote-character.md)

@@ -36,7 +36,10 @@ func startS3Guide(t *testing.T, settings ...string) (importScript, exportScript 
 		output, _ := runProgram(t, "env", "--ignore-environment", "--chdir", workDirectory, "PATH="+workDirectory+":"+os.Getenv("PATH"),
 			"HAYSTORE_URL="+c.Sites[0].Nodes[0].URL, "HAYSTORE_TOKEN="+c.GetDescription().Token, "RCLONE_CONFIG="+os.DevNull,
 			"RCLONE_CONFIG_S3_TYPE=s3", "RCLONE_CONFIG_S3_PROVIDER=Rclone", "RCLONE_CONFIG_S3_ENDPOINT=http://"+address,
-			"RCLONE_CONFIG_S3_ACCESS_KEY_ID=user", "RCLONE_CONFIG_S3_SECRET_ACCESS_KEY=secret", "bash", "-ec", script)
+			"RCLONE_CONFIG_S3_ACCESS_KEY_ID=user", "RCLONE_CONFIG_S3_SECRET_ACCESS_KEY=secret", "AWS_EC2_METADATA_DISABLED=true",
+			"RCLONE_CONFIG_HAYSTORE_TYPE=s3", "RCLONE_CONFIG_HAYSTORE_PROVIDER=Other", "RCLONE_CONFIG_HAYSTORE_ENDPOINT="+c.Sites[0].Nodes[0].URL,
+			"RCLONE_CONFIG_HAYSTORE_ACCESS_KEY_ID="+c.GetDescription().S3AccessKey, "RCLONE_CONFIG_HAYSTORE_SECRET_ACCESS_KEY="+c.GetDescription().S3SecretKey,
+			"bash", "-ec", script)
 		return output
 	}
 }
@@ -54,6 +57,20 @@ func TestS3ImportAccountsForEveryKey(t *testing.T) {
 	runScript("haystore get imported.csv -d restored")
 	for _, key := range validKeys {
 		require.Equal(t, key, runScript("cat 'restored/staging/photos/2027/"+key+"'"))
+	}
+
+	// rclone's own server cannot hold dot segments. Its arguments have the encoding of its listings.
+	encodedKeys := map[string]string{"a‛‛b": "a‛b", "‛‛41": "‛41", "‛．‛．/x": "．．/x", "．．/escaped": "../escaped"}
+	runScript("rm -r imported.csv restored; rclone mkdir haystore:photos")
+	for encodedKey, key := range encodedKeys {
+		runScript(fmt.Sprintf("printf %s | rclone rcat --s3-encoding Raw haystore:photos/2027/%s", key, encodedKey))
+	}
+	require.Equal(t, "1\n", runScript("set +e; (\n"+strings.ReplaceAll(importScript, "s3:photos", "haystore:photos")+"); echo $?"))
+	require.Equal(t, "．．/escaped\n", runScript("cat skipped.txt"))
+	require.NotContains(t, runScript("cat imported.csv"), "escaped")
+	runScript("haystore get imported.csv -d restored")
+	for _, key := range []string{"a‛b", "‛41", "．．/x"} {
+		require.Equal(t, key, runScript("cat restored/staging/photos/2027/"+key))
 	}
 }
 

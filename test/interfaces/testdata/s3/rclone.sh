@@ -19,6 +19,7 @@ test "$(wc -l < migrate.sh)" = 2
 for key in ．/dog a/．/bird a/．．/fish; do # the default encoding stores a fullwidth dot as "."
   printf photo | rclone rcat "old:migration-source/$key"
 done
+printf photo | rclone rcat --s3-encoding Raw old:migration-source/a‛‛b # the key has one quote character
 bash -e migrate.sh
-rclone lsf --recursive --files-only --fast-list --s3-encoding Slash,InvalidUtf8 haystore:migration-target
-test "$(rclone size --json --s3-encoding Slash,InvalidUtf8 haystore:migration-target | grep -o '"count":[0-9]*')" = '"count":3'
+rclone lsf --recursive --files-only --fast-list --s3-encoding Raw haystore:migration-target
+test "$(rclone size --json --s3-encoding Raw haystore:migration-target | grep -o '"count":[0-9]*')" = '"count":4'
