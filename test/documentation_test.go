@@ -91,6 +91,13 @@ func TestManualNamesExistingTests(t *testing.T) {
 	}
 }
 
+// The status lists no removed node, so the command cannot find its site.
+func TestManualGivesConfirmDestroyedASite(t *testing.T) {
+	for path, page := range loadPages(t, "docs/*/*.md") {
+		assert.Equal(t, strings.Count(page, "confirm-destroyed NODE"), strings.Count(page, "confirm-destroyed NODE --only-site"), path)
+	}
+}
+
 // listAnchors returns the fragment identifier of each heading of a Markdown page.
 func listAnchors(page string) (anchors []string) {
 	for _, match := range regexp.MustCompile(`(?m)^#+ (.*)`).FindAllStringSubmatch(page, -1) {

@@ -725,3 +725,4 @@ Models found, fixed and checked all of these.
 - [One absent data fragment stopped the search for abandoned parts](deletes/lost-fragment-blocks-collector.md)
 - [The nginx cache answered ranges and `If-Modified-Since` of an empty object with 200](balancers/cdn-misanswers-empty-object.md)
 - [The documented import and migration failed on keys with `‛`](clients/s3-import-fails-on-quote-character.md)
+- [Two pages of the manual omitted the `--only-site` that `confirm-destroyed` needs for a removed node](operations/confirm-destroyed-needs-site.md)
