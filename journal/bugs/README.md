@@ -16,6 +16,7 @@ Models found, fixed and checked all of these.
 - [A stripe that stays after `accept-loss` keeps deleted bytes](deletes/kept-stripe-holds-deleted-bytes.md)
 - [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
 - [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
+- [Beyond its retry budget, nginx leaves a dark site after 0.8 to 0.9 s instead of 0.5 s](balancers/nginx-leaves-dark-site-late.md)
 
 ## Narrowed
 
@@ -44,7 +45,6 @@ Models found, fixed and checked all of these.
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
-- [HAProxy held image reads for 11 s at a paused gateway](balancers/haproxy-waits-11s-at-paused-gateway.md)
 
 ## Only in unsupported configurations
 
@@ -726,3 +726,5 @@ Models found, fixed and checked all of these.
 - [The nginx cache answered ranges and `If-Modified-Since` of an empty object with 200](balancers/cdn-misanswers-empty-object.md)
 - [The documented import and migration failed on keys with `‛`](clients/s3-import-fails-on-quote-character.md)
 - [Two pages of the manual omitted the `--only-site` that `confirm-destroyed` needs for a removed node](operations/confirm-destroyed-needs-site.md)
+- [HAProxy held image reads for 11 s at a paused gateway](balancers/haproxy-waits-11s-at-paused-gateway.md)
+- [HAProxy waited 15 s for a dark gateway of the other site, and then failed the read](balancers/haproxy-waits-for-dark-gateway-of-other-site.md)

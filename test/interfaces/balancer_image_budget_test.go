@@ -1,8 +1,11 @@
 package interfaces
 
 import (
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,26 +114,71 @@ func TestHAProxyLeavesAPausedGatewayBeyondTheRetryBudget(t *testing.T) {
 func TestHAProxyLeavesAPausedGatewayAfterAHolderHasFailed(t *testing.T) {
 	findProgram(t, "haproxy")
 	harness.RunInNetworkNamespace(t, func(network harness.Network) {
-		// The holder answers the first read and disconnects the second. Every gateway is silent from then on.
-		const waitTimeout = 2 * time.Second
-		var readCount atomic.Int64
-		replacements := []string{"div(5),add(100)", "mul(0)", "rate(200ms)", "rate(1h)", "server 100ms", "server 5s", "server 500ms", "server 1s", "server 11s", "server " + waitTimeout.String()}
-		f := startFakeSites(t, network, "haproxy", func(_ *fakeSites, response http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == imagePath+"/gateway" {
-				response.Header().Set("Haystore-Gateway", "a-node-0")
-				response.WriteHeader(http.StatusNoContent)
-			} else if count := readCount.Add(1); count == 2 {
-				panic(http.ErrAbortHandler)
-			} else if count > 2 {
+		for _, failure := range []string{"disconnect", "viral object", "withdrawal"} {
+			t.Run(failure, func(t *testing.T) {
+				// Every gateway answers lookups, and only the holder answers reads.
+				var hasFailed atomic.Bool
+				serveGateway := func(isHolder bool, response http.ResponseWriter, request *http.Request) {
+					switch isRead := request.URL.Path == imagePath; {
+					case request.URL.Path == imagePath+"/gateway":
+						response.Header().Set("Haystore-Gateway", "a-node-0")
+						response.WriteHeader(http.StatusNoContent)
+					case !isHolder:
+						<-request.Context().Done()
+					case hasFailed.Load() && isRead && failure == "disconnect":
+						panic(http.ErrAbortHandler)
+					case hasFailed.Load() && isRead && failure == "viral object":
+						response.WriteHeader(http.StatusTooEarly)
+					case hasFailed.Load() && !isRead && failure == "withdrawal":
+						response.WriteHeader(http.StatusServiceUnavailable)
+					default:
+						_, _ = io.WriteString(response, "holder")
+					}
+				}
+				holder := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { serveGateway(true, response, request) }))
+				t.Cleanup(holder.Close)
+				// The budget is 0, and a read that waits for a refusal outlasts the client's timeout.
+				f := startFakeSites(t, network, "haproxy", func(_ *fakeSites, response http.ResponseWriter, request *http.Request) {
+					serveGateway(false, response, request)
+				},
+					"a-node-0.example:9000", holder.Listener.Addr().String(), "div(5),add(100)", "mul(0)", "rate(200ms)", "rate(1h)",
+					"server 100ms", "server 5s", "server 11s", "server 1h", "server 15s", "server 1h")
+				waitForContent := func(expected string) {
+					harness.WaitUntil(t, "a read returns "+expected, func() error {
+						if _, _, content := f.sendRequest(http.MethodGet, imagePath, nil); content != expected {
+							return fmt.Errorf("content is %q", content)
+						}
+						return nil
+					})
+				}
+				waitForContent("holder")
+				hasFailed.Store(true)
+				waitForContent("other")
+			})
+		}
+	})
+}
+
+func TestNginxLeavesADarkSiteAfterHalfASecondBeyondTheRetryBudget(t *testing.T) {
+	findProgram(t, "nginx")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		silentListener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer silentListener.Close()
+		// Reads are silent from their arrival, and so are the health checks. The budget ends after two reads.
+		f := startFakeSites(t, network, "nginx", func(_ *fakeSites, _ http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != imagePath+"/gateway" {
 				<-request.Context().Done()
 			}
-		}, slices.Concat(replacements, haproxyBudgetReplacements)...)
-		f.sendRequest(http.MethodGet, imagePath, nil)
-		start := time.Now()
-		status, _, _ := f.sendRequest(http.MethodGet, imagePath, nil)
-		duration := time.Since(start)
-		require.Equal(t, http.StatusOK, status)
-		knownbug.ExpectFailure(t, "haproxy-waits-11s-at-paused-gateway", func(t require.TestingT) { require.Less(t, duration, waitTimeout*3/4) })
+		}, "rate=500r/s", "rate=1r/m", "burst=100", "burst=1", "haystore_checks/readyz", silentListener.Addr().String()+"/readyz",
+			"max_fails=3", "max_fails=0", "_timeout 50ms", "_timeout 5s")
+		var duration time.Duration
+		for range 3 {
+			start := time.Now()
+			f.requireContent(imagePath, "other")
+			duration = time.Since(start)
+		}
+		knownbug.ExpectFailure(t, "nginx-leaves-dark-site-late", func(t require.TestingT) { require.Less(t, duration, 700*time.Millisecond) })
 	})
 }
 

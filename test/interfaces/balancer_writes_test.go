@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -151,5 +152,42 @@ func TestNginxLeavesADarkGatewayOfTheOtherSite(t *testing.T) {
 			reads.Go(func() { f.requireContent(imagePath, "other") })
 		}
 		reads.Wait()
+	})
+}
+
+func TestHAProxyLeavesADarkGatewayOfTheOtherSiteUnlessThatIsOverloaded(t *testing.T) {
+	findProgram(t, "haproxy")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		// The health checks divert no read. serveRead replaces gatewayCount gateways of the other site.
+		startSites := func(t *testing.T, serveRead http.HandlerFunc, gatewayCount int, replacements ...string) *fakeSites {
+			server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == imagePath {
+					serveRead(response, request)
+				}
+			}))
+			t.Cleanup(server.Close)
+			for index := range gatewayCount {
+				replacements = append(replacements, fmt.Sprintf("b-node-%d.example:9000", index), server.Listener.Addr().String())
+			}
+			refuseRead := func(_ *fakeSites, response http.ResponseWriter, _ *http.Request) {
+				response.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return startFakeSites(t, network, "haproxy", refuseRead, append(replacements, "fall 2", "fall 1000", "server 15s", "server 1h")...)
+		}
+		t.Run("dark gateway", func(t *testing.T) {
+			f := startSites(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }, 1)
+			var reads sync.WaitGroup
+			for range 3 { // one for each gateway
+				reads.Go(func() { f.requireContent(imagePath, "other") })
+			}
+			reads.Wait()
+		})
+		t.Run("overload", func(t *testing.T) {
+			// Any read in progress exceeds the limit.
+			startSites(t, func(response http.ResponseWriter, _ *http.Request) {
+				time.Sleep(time.Second)
+				_, _ = io.WriteString(response, "slow")
+			}, 3, "div(4),add(100)", "mul(0)", "set-timeout server 3s", "set-timeout server 100ms").requireContent(imagePath, "slow")
+		})
 	})
 }

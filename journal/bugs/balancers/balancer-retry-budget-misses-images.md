@@ -8,7 +8,7 @@ Status: narrowed
 - **Fix:** timeouts count against the budget. Beyond it, a read waits up to 11 s for a gateway that is still answering, so a silent site's reads still move at once. HAProxy waits for the read's holder if that has answered in the last 0.2 s, and nginx sends a health check.
   The read of an image also waits for a connection slot for only a quarter of `max_queue_delay`.
 - **What remains:** nginx takes a gateway whose health check lasts over 0.3 s for silent. It has no shared variable in which to note other responses. With 1 s for the check, 5,406 of 12,000 reads still moved in a heavy overload, and the failover from a paused site would miss its target.
-  HAProxy repeats a slow read without a budget if it knows no holder: after a failed lookup, for an S3 key, or with `Haystore-Routing`. Such reads once waited too, [also for a paused gateway](haproxy-waits-11s-at-paused-gateway.md).
+  HAProxy repeats a slow read without a budget if it knows no holder: after a failed lookup, for an S3 key or a viral object, or with `Haystore-Routing`. Such reads once waited too, [also for a paused gateway](haproxy-waits-11s-at-paused-gateway.md).
 - **Measured,** once each, with the nearest site's three nodes on one shared core of a busy machine:
 
   | reads that the other site served | before | after |
