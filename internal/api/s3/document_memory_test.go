@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestStalledBodiesWithoutASpoolLeaveMemoryToOthers(t *testing.T) {
@@ -54,5 +55,29 @@ func TestStalledBodiesWithoutASpoolLeaveMemoryToOthers(t *testing.T) {
 		stallEnd.CloseWithError(io.ErrUnexpectedEOF)
 		synctest.Wait()
 		require.Zero(t, api.bodyMemory.GetStatus().Used+api.writeMemory.GetStatus().Used)
+	})
+}
+
+func TestUnreadListingsWithoutASpoolLeaveMemoryToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseBytes, pageBytes = 4 << 20, 1000 * listedObjectBytes
+		api := &API{
+			server:     &frontend.Server{Service: &gateway.Service{Objects: &objects.Service{}}},
+			readMemory: memory.NewPool(memory.Options{Limit: 16 << 20}),
+		}
+		api.server.Objects.Spool = spool.New(vfs.NewMemory(), "/", 0, nil)
+		newListing := func() *request { return &request{API: api, ctx: t.Context(), operation: gateway.OperationRead} }
+		for range 3 {
+			r := newListing()
+			require.NoError(t, r.reserveMemory(pageBytes))
+			body := r.newDocumentBody(make([]byte, responseBytes))
+			defer body.Close()
+			r.documentMemory.Release()
+			body.SpillToSpool(responseBytes)
+		}
+		r := newListing()
+		defer r.documentMemory.Release()
+		err := r.reserveMemory(pageBytes)
+		knownbug.ExpectFailure(t, "s3-unread-listings-without-spool", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
