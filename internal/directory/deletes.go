@@ -23,6 +23,9 @@ const (
 	maxMergedNeedles = 2048
 	// maxQueuedRecords bounds the records that wait for their commit.
 	maxQueuedRecords = 64
+	// maxQueueDelay leaves 2 s of a gateway's timeout for the commit and its confirmation. Without it, a backlog would use
+	// all commits for requests that have timed out.
+	maxQueueDelay = 3 * time.Second
 	// commitInterval bounds the rate of records that are not full. See journal/decisions/gateway/delete-spacing.md.
 	commitInterval = 5 * time.Millisecond
 	// A call costs the leader far more than a needle in it. For a second after the calls have exceeded busyCallRate, it
@@ -73,8 +76,9 @@ func validateRequests(request protocol.DeleteNeedlesRequest) error {
 // deleteRecord is one DeleteNeedles command. err is valid once done is closed.
 type deleteRecord struct {
 	deleteBatch
-	done chan struct{}
-	err  error
+	queuedAt time.Time
+	done     chan struct{}
+	err      error
 }
 
 func newDeleteQueue(needlesPerSecond int) *deleteQueue {
@@ -108,7 +112,7 @@ func (q *deleteQueue) addRequest(request protocol.DeleteNeedlesRequest) (*delete
 		return nil, errcode.Errorf(errcode.Overloaded, "deletes exceed %.0f needles per second", q.limiter.Limit())
 	}
 	if last := len(q.records) - 1; last < 0 || len(q.records[last].needles)+len(needles) > maxMergedNeedles {
-		q.records = append(q.records, &deleteRecord{done: make(chan struct{})})
+		q.records = append(q.records, &deleteRecord{queuedAt: time.Now(), done: make(chan struct{})})
 	}
 	record := q.records[len(q.records)-1]
 	record.addRequest(request)
@@ -180,6 +184,11 @@ func (l *leader) commitDeletes() {
 			continue
 		}
 		takenAt := time.Now()
+		if delay := takenAt.Sub(record.queuedAt); hasMore && delay > maxQueueDelay {
+			record.err = errcode.Errorf(errcode.Overloaded, "deletes have waited %s for their commit, limit is %s", delay.Round(time.Millisecond), maxQueueDelay)
+			close(record.done)
+			continue
+		}
 		outboxEnd, err := l.commitTombstones(record.deleteBatch)
 		confirmations.Go(func() {
 			if record.err = err; err == nil {

@@ -8,7 +8,6 @@ Models found, fixed and checked all of these.
 - [The Go client of cluster version 3 stores eight objects for one failed upload with a tenant's key](clients/old-client-repeats-tenant-upload.md)
 - [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
-- [Deletes fail while a wiped member rejoins a very large directory](directory/member-rejoin-fails-deletes.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [In a full site, a compacted stripe keeps its old fragments if a holder is lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
@@ -729,3 +728,5 @@ Models found, fixed and checked all of these.
 - [Two pages of the manual omitted the `--only-site` that `confirm-destroyed` needs for a removed node](operations/confirm-destroyed-needs-site.md)
 - [HAProxy held image reads for 11 s at a paused gateway](balancers/haproxy-waits-11s-at-paused-gateway.md)
 - [HAProxy waited 15 s for a dark gateway of the other site, and then failed the read](balancers/haproxy-waits-for-dark-gateway-of-other-site.md)
+- [Deletes failed while a wiped member rejoined a very large directory](directory/member-rejoin-fails-deletes.md)
+- [The benchmark of a large directory no longer started](testing/scale-benchmark-gets-no-lease.md)

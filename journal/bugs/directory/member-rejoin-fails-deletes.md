@@ -1,10 +1,12 @@
-# Deletes fail while a wiped member rejoins a very large directory
+# Deletes failed while a wiped member rejoined a very large directory
 
-Status: open
+Status: fixed
 
 - **Found by:** a model's [benchmark](../../measurements/version-4-runs.md), in one run with 9 million volumes and 50,000 deletes/s. 20% of them were refused or failed; with 3 million volumes none was.
-- **Cause:** not found. The snapshot of 8 GiB took 104 s, beside a load that already had a p99 of 3.6 s.
-- **Ruled out by a staging:** that a delete waits for the transfer. In `TestSlowSnapshotToAWipedMemberDelaysNoDelete` a snapshot takes 9 s of virtual time and the log overflows meanwhile. No delete fails, and the slowest takes 10 ms.
-- **Ruled out by reading:** the Raft loop only opens the iterator. The transfer has its own goroutine and stream, and a buffer of 64 KiB. The log in memory stays within `log_size`, and the rest is archived without a sync.
-- **Not ruled out:** contention for the leader's cores, disk and block cache, which virtual time does not show. The queue of deletes holds about 131,000 needles, or 2.6 s of that load, so it was probably almost full before the snapshot. Any loss of throughput then refuses deletes.
-- **Test:** none fails, because it has shown only at that size.
+- **Cause:** the leader's queue of deletes had a limit on its length only. Above the directory's capacity, its delay passed the gateways' timeout of 5 s, and the leader committed only requests that had already failed. That run had a p99 of 3.6 s before the rejoin, so it was near that capacity. Without one member of three, each commit also waits for the slower follower.
+- **Fix:** while further records wait, one that has waited for 3 s is refused instead of committed.
+- **Staging:** three members per site with 200,000 volumes and a block cache of 48 MiB got 20,000 deletes/s, on a busy machine. Before the fix, goodput fell to zero even before a member was wiped. After it, 7,200 to 9,800/s succeeded during a rejoin and none failed; without a rejoin, 7,900 to 10,700/s did. In one more run without a rejoin, at a load average of 129 on 32 cores, the leader missed heartbeats for 25 s and deletes failed.
+- **Not measured again:** 9 million volumes. That this run had the same cause is an inference.
+- **Wrong guesses:** that a delete waits for the transfer (`TestSlowSnapshotToAWipedMemberDelaysNoDelete`), and that the truncation of an overflowing log piles up range deletions.
+- **Cost:** deletes beyond the capacity still get 429, after up to 3 s.
+- **Test:** `TestDeletesBeyondTheCapacityOfTheRemainingMembersKeepTheirGoodput`.
