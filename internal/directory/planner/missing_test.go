@@ -11,7 +11,6 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestLengthOfClusterVersion1RisesToItsLongestShard(t *testing.T) {
@@ -89,19 +88,6 @@ func TestDecodableNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
 	require.True(t, mayHold(state.Shard{Damaged: true}, 1, 2, 3, 4))
 	require.False(t, mayHold(state.Shard{Damaged: true}, 1, 2, 4, 4))
 	require.False(t, mayHold(state.Shard{End: 2, Omitted: missing}, 1, 2, 3, 4, 5))
-}
-
-// Both parity fragments are corrupt at the needle's offset, so the job that built the replica has omitted it.
-func TestUndecodableNeedleDoesNotBarTheAcceptanceOfItsLoss(t *testing.T) {
-	volume, missing := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 8}}, metadata.NewNeedleSet(roaring.BitmapOf(0))
-	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 2, 4, 6, 8}}
-	peer := protocol.DescribeVolumeResponse{Sources: []protocol.JobSource{{Report: volume.GetReport(state.Shard{End: 8, Omitted: missing})}}}
-	for fragment := uint8(1); fragment < cluster.StripeFragments; fragment++ {
-		peer.Sources = append(peer.Sources, protocol.JobSource{Report: volume.GetReport(state.Shard{Stripe: stripe, Fragment: fragment})})
-	}
-	knownbug.ExpectFailure(t, "accept-loss-refuses-undecodable-needle", func(t require.TestingT) {
-		require.False(t, planner.MayPeerHoldAny(volume, peer, missing))
-	})
 }
 
 func TestManifestWithADeletedPartFailsTheAuditUntilItIsDeletedOrGivenUp(t *testing.T) {

@@ -50,7 +50,9 @@ func listSuspectedTail(ctx context.Context, missing *roaring.Bitmap, sources *so
 
 // findNeedle serves protocol.FindNeedle.
 func (r *Runner) findNeedle(ctx context.Context, request protocol.FindNeedleRequest) (response protocol.FindNeedleResponse, err error) {
-	sources := r.sources.OpenSet(source.Options{Volume: request.Volume, Salt: request.Salt, Priority: metadata.PriorityRepair, Holders: request.Holders})
+	sources := r.sources.OpenSet(source.Options{
+		Volume: request.Volume, Salt: request.Salt, Priority: metadata.PriorityRepair, Holders: request.Holders, ReportBadNeedle: r.sources.ReportBadNeedle,
+	})
 	err = sources.VisitIntactNeedles(ctx, request.Needles.ToBitmap(), func(cluster.Sequence, int64) bool {
 		response.IsFound = true
 		return false

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -81,6 +82,39 @@ func TestVerificationMarksAShardWithALostNeedleDamaged(t *testing.T) {
 	_, err := rpc.Call(t.Context(), c.caller, holder.endpoint, protocol.VerifyShard, shard)
 	require.NoError(t, err)
 	require.True(t, holder.getShard().IsDamaged())
+}
+
+// Parity that counts as intact bars the acceptance of the needle's loss in the other site.
+func TestFailedDecodeMarksCorruptParityAsDamaged(t *testing.T) {
+	for name, isFoundByJob := range map[string]bool{"job": true, "search": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.generateRecords(12, 5000)
+			holders, target := c.addStripe(cluster.SiteA), c.addNodes(cluster.SiteA, 1)[0]
+			holders[0].corruptNeedle(0)
+			parityHolders := holders[cluster.DataFragments:]
+			for _, holder := range parityHolders {
+				holder.flipAreaByte(48)
+				if !isFoundByJob {
+					holder.stop()
+				}
+			}
+			require.NoError(t, c.runJob(c.newOmittingJob(metadata.BuildReplicas, target)))
+			c.requireNeedles(target.getShard(), 0)
+			if !isFoundByJob {
+				for index, holder := range parityHolders {
+					parityHolders[index] = c.restartNode(holder)
+				}
+				require.False(t, c.canFindOmitted(target))
+			}
+			for _, holder := range parityHolders {
+				waittest.WaitUntil(t, "the parity fragment is damaged", holder.getShard().IsDamaged)
+			}
+			for _, holder := range holders[1:cluster.DataFragments] {
+				require.False(t, holder.getShard().IsDamaged())
+			}
+		})
+	}
 }
 
 // The directory ends a job whose progress stands still, and the first pass over a full volume takes long.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
@@ -169,6 +170,10 @@ func (s *Set) fillFromSpan(ctx context.Context, from reader, span index.Extent, 
 	}
 	data, err := from.readRange(ctx, span.Offset, int(span.Length))
 	if err != nil {
+		// A needle of a failed span is read again by itself.
+		if !from.isDirect() && len(members) == 1 && errcode.GetCode(err) == errcode.Corrupt {
+			s.reportBadNeedle(from, s.getKey(members[0].sequence))
+		}
 		return
 	}
 	defer data.Release()
@@ -177,8 +182,18 @@ func (s *Set) fillFromSpan(ctx context.Context, from reader, span index.Extent, 
 		header, err := needle.VerifyRecord(record.Bytes, key, s.options.Salt)
 		if err == nil && header.Layout.GetRecordLength() == len(record.Bytes) {
 			member.record = record.Retain()
-		} else if from.isDirect() && s.options.ReportBadNeedle != nil {
-			s.options.ReportBadNeedle(from.inputs[0].holder.endpoint, key)
+		} else {
+			s.reportBadNeedle(from, key)
+		}
+	}
+}
+
+// reportBadNeedle has the shard of a direct reader checked, or the undamaged parity fragments of a decoding one.
+func (s *Set) reportBadNeedle(from reader, key cluster.NeedleKey) {
+	for _, input := range from.inputs {
+		isSuspect := from.isDirect() || input.report.Info.Form == cluster.ParityFragment && !input.report.Damaged
+		if isSuspect && s.options.ReportBadNeedle != nil {
+			s.options.ReportBadNeedle(input.holder.endpoint, key)
 		}
 	}
 }
