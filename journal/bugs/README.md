@@ -10,7 +10,6 @@ Models found, fixed and checked all of these.
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
-- [In a full site, a compacted stripe keeps its old fragments if a holder is lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
 - [A stripe that stays after `accept-loss` keeps deleted bytes](deletes/kept-stripe-holds-deleted-bytes.md)
 - [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
 - [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
@@ -58,6 +57,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [In a full site, a compacted stripe kept its old fragments if a holder was lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
 - [`accept-loss` refused a needle that neither site can decode](directory/accept-loss-refuses-undecodable-needle.md)
 - [`erased` ignored the first attempt of a part that was aborted under another key](deletes/erased-despite-repeated-part-of-other-key.md)
 - [A drain dropped the fragments that stay after `accept-loss`](directory/drain-drops-fragments-kept-after-accept-loss.md)

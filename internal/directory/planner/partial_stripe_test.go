@@ -13,7 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 // newDegradedSite returns a site whose stripe has 30% of measured garbage, and the lostCount disks that it has lost.
@@ -86,13 +85,13 @@ func TestCompactedStripeThatLosesADataFragmentErasesTheOldStripe(t *testing.T) {
 	s.advanceTime(2 * s.input.Policy.EraseDeadline)
 	decision := s.settleRecord()
 	require.NotZero(t, s.getVolume().GetOldestGarbageUnix())
-	canProgress := decision.Removal != nil || decision.Purge != nil
-	for job := decision.Job; job != nil; job = job.Fallback {
-		canProgress = canProgress || job.Placement.Priority == space.Critical
-	}
-	knownbug.ExpectFailure(t, "old-stripe-stays-after-loss-of-data-fragment", func(t require.TestingT) {
-		require.True(t, canProgress, "no removal, purge or job with critical space priority is planned")
-	})
+	require.Nil(t, decision.Removal)
+	job := s.findPartialStripeJob()
+	require.NotNil(t, job)
+	require.Equal(t, space.Critical, job.Placement.Priority)
+	require.True(t, s.runJob(job))
+	require.Len(t, s.settleRecord().Removal.Candidates, 2*(cluster.StripeFragments-1))
+	require.Nil(t, s.findPartialStripeJob(), "the rewrite is not repeated")
 }
 
 func TestPartialStripeIsNoWitnessForTheOutputOfAnAbortedJob(t *testing.T) {

@@ -41,7 +41,7 @@ func (l *layout) planRepair() *Job {
 		if l.CannotRebuild || l.isPurgeDue() { // the fragments may be corrupt, or hold bytes that must be erased
 			job.Placement.Priority = space.Critical
 		}
-		if l.isSettled() && l.isCompactionDue() { // which would otherwise wait for the repair
+		if l.needsCompactionBeforeRepair() {
 			job.Fallback = chainFallbacks(l.planShrinkingReplicas(urgency), l.planPartialStripe(urgency))
 		}
 		return job
@@ -61,7 +61,7 @@ func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
 	if l.lacksRedundancy() { // if only machines within the stripe have space
 		job = l.planRewrite(metadata.BuildReplicas, Repair, urgency)
 	}
-	if l.isSettled() && l.isCompactionDue() { // which would otherwise wait for the repair
+	if l.needsCompactionBeforeRepair() {
 		if replicas := l.planShrinkingReplicas(urgency); replicas != nil {
 			job = replicas
 		}
@@ -79,6 +79,16 @@ func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
 		rebuild.Targets, rebuild.Fallback, job = rebuild.Targets[:1], job, rebuild
 	}
 	return job
+}
+
+// needsCompactionBeforeRepair reports whether a degraded stripe's compaction is due, or the removal of an earlier stripe
+// waits only for a lost data fragment. Either would otherwise wait until the repair has space.
+func (l *layout) needsCompactionBeforeRepair() bool {
+	awaitsDataFragment := func(stored state.Shard) bool {
+		return isAvailable(l.Disks[stored.Disk]) && l.isSupersededFragment(stored) && !l.hasMoreFragmentsThanKept(stored.Stripe)
+	}
+	lacksDataFragment := l.CanBuildPartialStripes && len(l.listDataFragments()) < cluster.DataFragments
+	return l.isSettled() && (l.isCompactionDue() || lacksDataFragment && slices.ContainsFunc(l.surplus, awaitsDataFragment))
 }
 
 // planShrinkingReplicas returns nil unless two replicas are smaller than the kept fragments. They may then use the
