@@ -55,6 +55,8 @@ func classifyUploadError(err error) *frontend.Error {
 		return frontend.NewError(fasthttp.StatusGone, "object_expired", objects.ErrObjectExpired.Error())
 	case errors.Is(err, objects.ErrHeadersUnsupported):
 		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", objects.ErrHeadersUnsupported.Error())
+	case errors.Is(err, objects.ErrUnknownClusterVersion):
+		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", objects.ErrUnknownClusterVersion.Error())
 	case errors.Is(err, register.ErrMayBeLost):
 		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", "the state of this signed path or resumable upload may have been lost with its nodes; use a new one")
 	case errors.Is(err, resumable.ErrNotFound):

@@ -104,3 +104,21 @@ func TestOvertakenRepeatIsDeletedWhileAHolderIsDown(t *testing.T) {
 	require.Equal(t, first.id, f.parseCreated(late.sendText("1").readResponse(), []byte(body)).id)
 	require.True(t, f.isAppendDeleted(1))
 }
+
+func TestPatchBeforeTheFirstHeartbeatDelaysNoErasure(t *testing.T) {
+	f := newIdempotencyFixture(t)
+	location, options := f.createTusUpload(signedurl.UploadsPath), f.Options
+	f.stopGateway()
+	options.Registerer = nil
+	f.startGateway(options)
+	waittest.WaitUntil(t, "the gateway knows its site", f.Routes.IsReady)
+	now := f.Clock.GetWallTime().UnixMilli()
+	f.Objects.ExpiryClock.RecordSiteTime(now, now) // as from the other site, without a cluster version
+	f.Objects.StoresOrigins.Store(false)
+	f.setRegisterFault(failChunkRecords)
+	f.sendFirstPatch(location, "1").requireError(t, http.StatusServiceUnavailable, "unavailable")
+	f.setRegisterFault(nil)
+	f.confirmClock()
+	require.NotEmpty(t, f.sendLastPatch(location).header.Get(headerObjectID))
+	require.False(t, f.hasUnknownChunkLink())
+}

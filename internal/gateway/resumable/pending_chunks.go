@@ -18,6 +18,9 @@ const (
 
 // announceChunk must precede the append of a chunk, so that the completion knows of it even after a crash.
 func (u *Upload) announceChunk(ctx context.Context, token uint64) error {
+	if err := u.objects.AwaitClusterVersion(ctx); err != nil {
+		return err
+	}
 	return u.updateState(ctx, func(state *State) error {
 		if state.ObjectID != "" || slices.Contains(state.PendingChunks, token) {
 			return nil
