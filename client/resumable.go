@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,6 +48,10 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 	source, err := newUploadSource(ctx, body)
 	if err != nil || source.stream != nil {
 		return Info{}, fmt.Errorf("read upload body: %w", cmp.Or(err, errors.New("a long stream cannot be resumed")))
+	}
+	if source.getSize() == 0 && !settings.hasUploadURL {
+		// The creation would complete the upload, and its repeat another. Put has a random key.
+		return c.Put(ctx, source.replayable, contentType, append(slices.Clip(options), WithIdempotencyKey(""))...)
 	}
 	info := Info{Size: source.getSize(), ContentType: cmp.Or(contentType, "application/octet-stream"), storedHeaders: settings.storedHeaders}
 	creation := request{method: http.MethodPost, path: settings.path, header: http.Header{

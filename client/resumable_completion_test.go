@@ -42,3 +42,20 @@ func TestPutResumableWaitsOnlyForACompletionThatAdvances(t *testing.T) {
 		})
 	}
 }
+
+// A gateway completes an empty tus upload at its creation, so a repeated creation would store a second object.
+func TestPutResumableRepeatsAnEmptyFileUnderOneKey(t *testing.T) {
+	store, cluster := startClient(t, 1, 0, client.Options{MaxAttempts: 2})
+	keys := make(chan string, 2)
+	cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if keys <- r.Header.Get("Idempotency-Key"); len(keys) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		next.ServeHTTP(w, r)
+	})
+	_, err := store.PutResumable(t.Context(), strings.NewReader(""), "", client.WithIdempotencyKey("ignored"))
+	firstKey := <-keys
+	require.NotContains(t, []string{"", "ignored"}, firstKey)
+	require.NoError(t, err)
+	require.Equal(t, firstKey, <-keys)
+}
