@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +31,43 @@ func TestInterruptedPutWaitsForTheReplyOfASlowLink(t *testing.T) {
 }
 
 func TestInterruptedPutRetriesAfterALostReply(t *testing.T) {
+	checkInterruptedPutRetries(t, func(http.ResponseWriter) { panic(http.ErrAbortHandler) })
+}
+
+func TestInterruptedPutRetriesAfterTheErrorOfABalancer(t *testing.T) {
+	checkInterruptedPutRetries(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) })
+}
+
+func TestInterruptedResumablePutConfirmsItsID(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree("tree", map[string]string{"photo": "content"})
+	id := f.requireSuccess("content", "put", "-")
+	ctx, interrupt := context.WithCancel(t.Context())
+	var delayCount atomic.Int32
+	f.SetInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) { // the fake gateway has no tus
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("Location", "/v1/uploads/1")
+		w.Header().Set("Upload-Offset", "0")
+		if r.Method == http.MethodPost {
+			return
+		}
+		w.Header().Set("Upload-Offset", "7")
+		w.Header().Set("Haystore-Object-Id", id)
+		if r.Method == http.MethodPatch {
+			interrupt()
+		}
+		// The next request starts 16 s after the interrupt, and none has stalled or lost its reply.
+		if delayCount.Add(1) <= 4 {
+			time.Sleep(4 * time.Second)
+			if r.Method == http.MethodHead {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}
+	})
+	requirePutRecordsOneObject(ctx, t, f, "--resumable")
+}
+
+func checkInterruptedPutRetries(t *testing.T, replaceReply func(http.ResponseWriter)) {
 	f := startClientFixture(t)
 	f.writeTree("tree", map[string]string{"photo": "content"})
 	ctx, interrupt := context.WithCancel(t.Context())
@@ -42,7 +80,8 @@ func TestInterruptedPutRetriesAfterALostReply(t *testing.T) {
 			next.ServeHTTP(recorder, r)
 			repliesByKey.Store(key, recorder.Body.Bytes())
 			interrupt()
-			panic(http.ErrAbortHandler)
+			replaceReply(w)
+			return
 		}
 		_, _ = io.Copy(io.Discard, r.Body)
 		_, _ = w.Write(reply.([]byte))
@@ -50,9 +89,9 @@ func TestInterruptedPutRetriesAfterALostReply(t *testing.T) {
 	requirePutRecordsOneObject(ctx, t, f)
 }
 
-func requirePutRecordsOneObject(ctx context.Context, t *testing.T, f clientFixture) {
+func requirePutRecordsOneObject(ctx context.Context, t *testing.T, f clientFixture, flags ...string) {
 	root := newRootCommand()
-	root.SetArgs([]string{"put", "tree", "-m", "manifest.csv"})
+	root.SetArgs(append([]string{"put", "tree", "-m", "manifest.csv"}, flags...))
 	root.SetErr(io.Discard)
 	require.NoError(t, root.ExecuteContext(ctx))
 	f.SetInterceptor(nil)

@@ -13,16 +13,17 @@ const interruptTimeout = 15 * time.Second
 
 // newUploadContext returns a context that ends interruptTimeout after interrupt, but not during a request that has been
 // written completely. That one may store an object, so only the client's stall timeout ends the wait for its reply.
-// If that reply is lost, only the client's attempts bound the retries.
-func newUploadContext(interrupt context.Context) (_ context.Context, hasLostReply func() bool, _ context.CancelFunc) {
+// If that reply is lost, or mayBeStored is set, only the client's attempts bound the further requests.
+func newUploadContext(interrupt context.Context) (_ context.Context, mayBeStored *atomic.Bool, _ context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(interrupt))
+	mayBeStored = new(atomic.Bool)
 	var isReplyPending, isReplyLost atomic.Bool
 	var mutex sync.Mutex
 	var hasTimedOut, isRequestWritten bool
 	setFlag := func(flag *bool, value bool) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if *flag = value; hasTimedOut && !isRequestWritten && !isReplyLost.Load() {
+		if *flag = value; hasTimedOut && !isRequestWritten && !isReplyLost.Load() && !mayBeStored.Load() {
 			cancel()
 		}
 	}
@@ -38,7 +39,7 @@ func newUploadContext(interrupt context.Context) (_ context.Context, hasLostRepl
 		},
 		GotFirstResponseByte: func() { isReplyPending.Store(false) },
 	}
-	return httptrace.WithClientTrace(ctx, trace), isReplyLost.Load, func() {
+	return httptrace.WithClientTrace(ctx, trace), mayBeStored, func() {
 		stop()
 		cancel()
 	}

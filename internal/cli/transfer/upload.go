@@ -39,7 +39,7 @@ func (b Batch) uploadFile(ctx context.Context, localPath, contentType string, ad
 // uploadContent stops sending when ctx ends, so an incomplete upload stores nothing. A complete one still waits for
 // its ID, without which the object could never be deleted.
 func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType string, addBytes func(int)) (client.ID, error) {
-	callContext, hasLostReply, cancel := newUploadContext(ctx)
+	callContext, mayBeStored, cancel := newUploadContext(ctx)
 	defer cancel()
 
 	options := []client.PutOption{client.WithTTL(b.TTL), client.WithIdempotencyKey(b.IdempotencyKey), client.WithUploadURL(b.UploadURL)}
@@ -57,7 +57,7 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	if b.IsResumable {
 		put = b.Client.PutResumable
 	}
-	source := &interruptibleFile{File: file, ctx: ctx, hasLostReply: hasLostReply, initial: before, addBytes: addBytes}
+	source := &interruptibleFile{File: file, ctx: ctx, wasSentWhole: mayBeStored, initial: before, addBytes: addBytes}
 	info, err := put(callContext, source, contentType, options...)
 	if err != nil {
 		return "", err
@@ -104,14 +104,13 @@ type interruptibleFile struct {
 	addBytes  func(int)
 	readBytes atomic.Int64
 
-	// If both are true, the object may exist and only a retry returns its ID, so the end of ctx stops no read.
-	hasLostReply func() bool
-	wasSentWhole atomic.Bool
+	// Once this is true, the object may exist and only a further request returns its ID, so the end of ctx stops no read.
+	wasSentWhole *atomic.Bool
 }
 
 // ReadAt withholds the last bytes of a file that has changed, so that its upload stores nothing.
 func (f *interruptibleFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := f.ctx.Err(); err != nil && (!f.wasSentWhole.Load() || !f.hasLostReply()) {
+	if err := f.ctx.Err(); err != nil && !f.wasSentWhole.Load() {
 		return 0, err
 	}
 	count, err := f.File.ReadAt(buffer, offset)
