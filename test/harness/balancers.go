@@ -43,7 +43,8 @@ func startBalancer(t testing.TB, gateways []clusterfile.Process, program, config
 	config, path := strings.NewReplacer(replacements...).Replace(config), filepath.Join(directory, "balancer.conf")
 	command := exec.Command(program, "-db", "-f", path)
 	if program == "nginx" {
-		config = "daemon off; master_process off; pid nginx.pid; events { worker_connections 16384; } http { access_log off; client_body_temp_path body; " + config + "}"
+		// Debian's nginx.conf has "gzip on" too.
+		config = "daemon off; master_process off; pid nginx.pid; events { worker_connections 16384; } http { gzip on; access_log off; client_body_temp_path body; " + config + "}"
 		command = exec.Command(program, "-e", "nginx.log", "-p", directory, "-c", path)
 	}
 	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))

@@ -97,6 +97,19 @@ func TestProxiesPassTheLargestStoredHeaders(t *testing.T) {
 	}
 }
 
+func TestNginxCompressesNoObject(t *testing.T) {
+	for _, fileName := range []string{"cdn-nginx.conf", "nginx.conf"} {
+		t.Run(fileName, func(t *testing.T) {
+			header := getThroughProxy(t, "nginx", fileName, "/v1/objects/id", func(response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set("Content-Type", "text/html")
+				response.Header().Set("ETag", `"strong"`)
+				fmt.Fprint(response, strings.Repeat("v", 100))
+			})
+			require.Equal(t, []string{`"strong"`, "100"}, []string{header.Get("ETag"), header.Get("Content-Length")})
+		})
+	}
+}
+
 func TestBalancersPassTheExpiryToACache(t *testing.T) {
 	findProgram(t, "haproxy")
 	findProgram(t, "nginx")
