@@ -84,6 +84,13 @@ func checkS3PublicReads(t *testing.T, f *s3Fixture) {
 	f.sendAnonymous("GET", "/shared/key", "").requireResult(403, "AccessDenied")
 	f.publishPrefix("shared/")
 	require.Equal(t, "must-revalidate, max-age=10", f.sendAnonymous("GET", "/shared/key", "").requireResult(200, "shared").header.Get("Cache-Control"))
+	// A copy in parts takes its headers from HeadObject.
+	signedDefault := f.sendSigned("HEAD", "/shared/key", "").header.Get("Cache-Control")
+	require.Contains(t, signedDefault, "private, no-cache")
+	for sent, expected := range map[string]string{signedDefault: "", "private, no-cache": "private, no-cache, "} {
+		f.sendSigned("PUT", "/shared/copy", "shared", "Cache-Control", sent).requireResult(200, "")
+		require.Equal(t, expected+"must-revalidate, max-age=10", f.sendAnonymous("GET", "/shared/copy", "").header.Get("Cache-Control"))
+	}
 	const yearLifetime = "public, max-age=31536000"
 	f.sendSigned("PUT", "/shared/cached", "text", "Cache-Control", yearLifetime).requireResult(200, "")
 	presigned, err := s3.NewPresignClient(f.sites[1]).PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("shared/cached")})

@@ -110,7 +110,7 @@ func (r *request) parseMetadata() (metadata attributes, _ error) {
 		}
 		if suffix, isUserMetadata := strings.CutPrefix(name, metadataPrefix); isUserMetadata {
 			userBytes += len(suffix) + len(value)
-		} else if !isMetadata(name) || value == "" {
+		} else if !isMetadata(name) || value == "" || name == headerCacheControl && value == copyableDefaultCacheControl {
 			continue
 		}
 		if err := checkField(field{name, value}); err != nil {

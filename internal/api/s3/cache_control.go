@@ -9,18 +9,24 @@ import (
 	"github.com/mipic/haystore/internal/api/frontend"
 )
 
+// copyableDefaultCacheControl is the default for tools that copy metadata. Its last directive, which caches ignore, keeps a write from storing it.
+const copyableDefaultCacheControl = "private, no-cache, haystore-default"
+
 // selectCacheControl returns the Cache-Control of a read. requested is the stored or overriding value, or empty.
 func (r *request) selectCacheControl(requested string) (string, error) {
+	// Tools that copy metadata sign the header, and need the stored value.
+	isHeaderSigned := !r.isAnonymous() && strings.HasPrefix(r.header["authorization"], "AWS")
 	// Without Cache-Control, caches derive a lifetime from Last-Modified, and would outlast a delete.
 	switch {
 	case requested == "" && r.isAnonymous():
 		return string(frontend.FormatCacheControl(r.server.GetMaxAge(r.owner))), nil
+	case requested == "" && isHeaderSigned:
+		return copyableDefaultCacheControl, nil
 	case requested == "":
 		return "private, no-cache", nil
 	}
 	owner, err := r.server.Tenants.FindTenant(r.bucket.Tenant)
-	// Tools that copy metadata sign the header, and need the stored value.
-	if r.isAnonymous() || !strings.HasPrefix(r.header["authorization"], "AWS") {
+	if !isHeaderSigned {
 		requested = limitCacheLifetime(requested, r.server.GetMaxAge(owner))
 	}
 	if r.server.IsPrivate(owner) {
