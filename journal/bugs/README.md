@@ -730,3 +730,9 @@ Models found, fixed and checked all of these.
 - [HAProxy waited 15 s for a dark gateway of the other site, and then failed the read](balancers/haproxy-waits-for-dark-gateway-of-other-site.md)
 - [Deletes failed while a wiped member rejoined a very large directory](directory/member-rejoin-fails-deletes.md)
 - [The benchmark of a large directory no longer started](testing/scale-benchmark-gets-no-lease.md)
+- [nginx compressed HTML objects, and rclone then wrote unreadable copies](balancers/nginx-inherits-gzip.md)
+- [Behind a balancer, an interrupted `put` did not retry after a lost reply](clients/interrupted-put-takes-balancer-503-for-reply.md)
+- [An interrupted `put --resumable` received its ID and wrote no row](clients/interrupted-resumable-put-drops-id.md)
+- [`PutResumable` stored an empty file twice after a lost response](clients/resumable-empty-upload-stores-twice.md)
+- [A tus PATCH at a starting gateway kept the object's erasure `pending` for 13 days](deletes/starting-gateway-delays-tus-erasure.md)
+- [`aws s3 cp` and `rclone --metadata` stored `private, no-cache` in their copies](names/s3-copy-stores-default-cache-control.md)
