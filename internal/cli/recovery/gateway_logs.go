@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -50,11 +51,11 @@ func (s Selection) addLoggedDeletes(ctx context.Context, source Cluster, search 
 			return nil
 		}
 		listed, err := source.ListDeletes(ctx, log.site, log.name, filter)
+		log.matchedIDs = slices.DeleteFunc(listed.IDs, isNamedObject)
 		mutex.Lock()
 		defer mutex.Unlock()
-		log.matchedIDs = listed.IDs
-		s.addMatches(listed.IDs, "")
-		s.addMatches(listed.AlreadyDeletedIDs, protocol.DeletedEarlier)
+		s.addMatches(log.matchedIDs, "")
+		s.addMatches(slices.DeleteFunc(listed.AlreadyDeletedIDs, isNamedObject), protocol.DeletedEarlier)
 		return err
 	})
 	isSelected := map[string]bool{}
@@ -95,6 +96,12 @@ func (s Selection) addLoggedDeletes(ctx context.Context, source Cluster, search 
 		})
 	}
 	return failures
+}
+
+// isNamedObject reports whether text is the ID of an S3 key's content, whose recovered copy would have no name.
+func isNamedObject(text string) bool {
+	id, err := objectid.Parse(text)
+	return err == nil && id.IsNamed()
 }
 
 // getUncertainInterval bounds the deletes before the search's range whose tombstones may be dated within it: they
