@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -34,4 +36,20 @@ func TestNewLogIsIncompleteUnlessItHasNoPredecessor(t *testing.T) {
 			require.Equal(t, hasPredecessor, err != nil)
 		})
 	}
+}
+
+func TestGapOfANewLogWaitsForAHeartbeatWithAMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{Log: newLogFixture(vfs.NewMemory()).Log}
+		service.Log.DetectNewDirectory()
+		mark := metadata.Cursor{Incarnation: 1, Version: 2}
+		listAfterHeartbeat := func(sentMark metadata.Cursor) error {
+			service.HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: cluster.Version5, PredecessorUnix: new(time.Now().Unix()), Mark: sentMark})
+			time.Sleep(time.Minute) // of simulated time
+			_, _, err := service.Log.ListDeletes(protocol.ListDeletesRequest{BeforeUnixMilli: time.Now().UnixMilli(), BackupCursors: metadata.Cursors{mark}})
+			return err
+		}
+		require.ErrorIs(t, listAfterHeartbeat(metadata.Cursor{}), ErrLogIncomplete)
+		require.NoError(t, listAfterHeartbeat(mark))
+	})
 }

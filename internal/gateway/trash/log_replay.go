@@ -50,8 +50,10 @@ func (s *Service) FillHeartbeat(request *protocol.HeartbeatRequest) {
 
 // HandleHeartbeat learns whether a new log has replaced another, and whether a restore has skipped the logs.
 func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
-	if response.PredecessorUnix != nil {
-		s.Log.RecordPredecessor(*response.PredecessorUnix, cmp.Or(response.PredecessorMark, response.Mark))
+	// An unverified leader sends no Mark. A gap without one would refuse the next hour's backups, so the log stays pending.
+	endUnix, mark := response.PredecessorUnix, cmp.Or(response.PredecessorMark, response.Mark)
+	if endUnix != nil && (*endUnix == 0 || mark.Incarnation != 0 || response.ClusterVersion < cluster.Version5) {
+		s.Log.RecordPredecessor(*endUnix, mark)
 	}
 	if response.ClusterVersion >= cluster.Version5 {
 		s.Log.requiresEntry.Store(true)
