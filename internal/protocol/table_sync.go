@@ -144,6 +144,10 @@ type TableBackupPage struct {
 	End  []byte     `cbor:"End"`
 	// IsIncomplete is set until the group has merged its peer, and while it returns ErrNamesLost.
 	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
+	// UnconfirmedRows has the KeyDigest, Version and HashRange of the latest rows that the peer has not confirmed. It is valid
+	// if ListsUnconfirmedRows is set, which it is in the last page from cluster.Version5 on.
+	UnconfirmedRows      []TableRow `cbor:"UnconfirmedRows,omitempty"`
+	ListsUnconfirmedRows bool       `cbor:"ListsUnconfirmedRows,omitempty"`
 }
 
 // TableStatus is one member's view of its group.

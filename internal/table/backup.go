@@ -13,6 +13,9 @@ import (
 	"github.com/mipic/haystore/internal/table/state"
 )
 
+// maxUnconfirmedRows bounds protocol.TableBackupPage.UnconfirmedRows, at about 30 bytes each.
+const maxUnconfirmedRows = 10_000
+
 var errNoTable = errors.New("this member has no copy of the name table")
 
 // scanRows serves protocol.ScanTable. It needs no verified history, as the directory's backup does not.
@@ -21,7 +24,7 @@ func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.Tabl
 		return page, err
 	}
 	err = l.viewState(func(view state.View) error {
-		page, err = readBackupPage(view, start)
+		page, err = readBackupPage(view, start, l.stream.GetStatus().ConfirmedEnd)
 		return err
 	})
 	page.IsIncomplete = page.IsIncomplete && !l.hasNeverStoredNames()
@@ -35,7 +38,8 @@ func (l *leader) hasNeverStoredNames() bool {
 		l.hasAwaitedNodes.Load() && l.options.Directory.IsFirstIncarnation()
 }
 
-func readBackupPage(view state.View, start []byte) (page protocol.TableBackupPage, _ error) {
+// readBackupPage takes the outbox entries below confirmedEnd, and the trimmed ones, as confirmed.
+func readBackupPage(view state.View, start []byte, confirmedEnd uint64) (page protocol.TableBackupPage, _ error) {
 	meta, err := view.GetMeta()
 	if err != nil {
 		return page, err
@@ -51,7 +55,27 @@ func readBackupPage(view state.View, start []byte) (page protocol.TableBackupPag
 	if len(start) == 0 && meta.RowVersion > 0 {
 		page.Rows = append(page.Rows, protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), Version: meta.RowVersion, IsDeleted: true})
 	}
+	if page.ListsUnconfirmedRows = err == nil && len(page.End) == 0; page.ListsUnconfirmedRows {
+		page.UnconfirmedRows, err = readUnconfirmedRows(view, confirmedEnd, meta.OutboxEnd)
+	}
 	return page, err
+}
+
+// readUnconfirmedRows returns protocol.TableBackupPage.UnconfirmedRows for the outbox entries from start to end.
+func readUnconfirmedRows(view state.View, start, end uint64) (unconfirmed []protocol.TableRow, err error) {
+	for start < end && err == nil {
+		var rows []protocol.TableRow
+		if rows, start, err = view.ReadOutbox(start, sitestream.MaxPushBytes); len(rows) == 0 {
+			break
+		}
+		for _, row := range rows {
+			if len(row.Key) > 0 { // no log has a covered mark
+				unconfirmed = append(unconfirmed, protocol.TableRow{KeyDigest: state.GetKeyDigest(row), Version: row.Version, HashRange: row.HashRange})
+			}
+		}
+		unconfirmed = unconfirmed[max(len(unconfirmed)-maxUnconfirmedRows, 0):]
+	}
+	return unconfirmed, err
 }
 
 // ReadStoppedMember passes read the equivalent of protocol.ScanTable for a stopped directory member's data directory.
@@ -72,7 +96,7 @@ func ReadStoppedMember(parentDirectory string, read func(readPage func(start []b
 			}
 		}
 		err := read(func(start []byte) (protocol.TableBackupPage, error) {
-			return readBackupPage(state.View{Reader: member.State}, start)
+			return readBackupPage(state.View{Reader: member.State}, start, 0)
 		})
 		if err == nil && member.UnreadTail != nil {
 			return member.UnreadTail

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/format/codec"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -46,6 +47,9 @@ type Header struct {
 	ClusterVersion cluster.Version `json:"ClusterVersion,omitempty"`
 	// Omissions says what the backup may lack. Reading the file sets it, from the endPage.
 	Omissions []string `json:"-"`
+	// These are those of the last protocol.TableBackupPage. Reading the file sets them too.
+	unconfirmedRows      []protocol.TableRow
+	listsUnconfirmedRows bool
 }
 
 // CheckComplete fails if a backup has omissions.
@@ -167,6 +171,9 @@ func readAllPages(input io.Reader, handleRecords func(metadata.SyncRecords) erro
 			err = handleRecords(page.SyncRecords)
 		} else if rows, err = page.decodeRows(); err == nil {
 			hasRows, err = true, handleRows(rows)
+		}
+		if err == nil && page.UnconfirmedRows != nil {
+			header.listsUnconfirmedRows, err = true, codec.DecodeRecord(page.UnconfirmedRows, &header.unconfirmedRows)
 		}
 		if err != nil {
 			return header, err

@@ -23,18 +23,19 @@ type nameReplay struct {
 	// gateways has those that have answered, including unlisted ones.
 	gateways []Store
 	// logStart is the latest protocol.GatewayRecords.NameLogStartUnix.
-	logStart time.Time
-	buckets  names.BucketSet
-	losses   lossFilter
+	logStart    time.Time
+	buckets     names.BucketSet
+	losses      lossFilter
+	unconfirmed unconfirmedWrites
 	// problems is the set of reasons why acknowledged writes may be missing.
 	problems       map[string]bool
 	loggedRowCount int
 }
 
-// importNames takes the version of the backup's header, and the gateways that the restore has left unread.
-func (r *restore) importNames(ctx context.Context, backupVersion cluster.Version, unreadGateways []metadata.SkippedStore, totals *Totals) error {
+// importNames takes the backup's own header, and the gateways that the restore has left unread.
+func (r *restore) importNames(ctx context.Context, backup Header, unreadGateways []metadata.SkippedStore, totals *Totals) error {
 	replay := &r.nameReplay
-	replay.problems = map[string]bool{}
+	replay.problems, replay.unconfirmed = map[string]bool{}, newUnconfirmedWrites(backup)
 	request := r.newNameLogRequest()
 	if err := r.visitNameRows(ctx, request, replay.buckets.AddRows); err != nil {
 		return err
@@ -66,9 +67,9 @@ func (r *restore) importNames(ctx context.Context, backupVersion cluster.Version
 	if err != nil {
 		return err
 	}
-	totals.NameLogProblems = r.listNameLogProblems(backupVersion, unreadGateways)
+	totals.NameLogProblems = r.listNameLogProblems(backup, unreadGateways)
 	// A cluster that has never logged is restored as its own release would have done.
-	if hasLogs := backupVersion >= cluster.Version5 || totals.LoggedRowCount > 0; hasLogs && len(totals.NameLogProblems) > 0 && !r.AcceptsIncomplete {
+	if hasLogs := backup.ClusterVersion >= cluster.Version5 || totals.LoggedRowCount > 0; hasLogs && len(totals.NameLogProblems) > 0 && !r.AcceptsIncomplete {
 		return fmt.Errorf("S3 writes and deletes since the backup may be missing: %s\nstart those gateways, restore a newer backup, or pass --accept-incomplete",
 			strings.Join(totals.NameLogProblems, "; "))
 	}
@@ -120,6 +121,7 @@ func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewa
 			if r.nameReplay.loggedRowCount += len(page.NameRows); page.LogProblem != "" {
 				r.nameReplay.problems[fmt.Sprintf("the name log of gateway %s has a gap", gateway.getID())] = true
 			}
+			r.nameReplay.unconfirmed.addLoggedRows(page.NameRows)
 			if err := cmp.Or(losses.addLoggedRows(page.NameRows), visit(losses.omitAbandonedRows(page.NameRows))); err != nil {
 				return err
 			}
@@ -129,10 +131,12 @@ func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewa
 	return nil
 }
 
-func (r *restore) listNameLogProblems(backupVersion cluster.Version, unreadGateways []metadata.SkippedStore) []string {
+func (r *restore) listNameLogProblems(backup Header, unreadGateways []metadata.SkippedStore) []string {
 	problems := r.nameReplay.problems
-	if backupVersion < cluster.Version5 {
+	if backup.ClusterVersion < cluster.Version5 {
 		problems["the backup predates cluster version 5, with which the name logs begin"] = true
+	} else if r.nameReplay.unconfirmed.mayBeAbandoned(backup, r.header.Keys) {
+		problems[problemAbandonedWrites] = true
 	}
 	if !r.nameReplay.losses.isExact() {
 		problems[problemAcceptedLoss] = true

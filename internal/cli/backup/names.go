@@ -66,9 +66,12 @@ func copyNames(output io.Writer, readPage func(start []byte) (protocol.TableBack
 		if page, readErr = readPage(page.End); page.IsIncomplete {
 			incompleteErr = ErrTableMerging
 		}
-		if rows := slices.DeleteFunc(page.Rows, filter.IsOrphanRow); len(rows) > 0 {
-			encoded, err := cbor.Marshal(rows)
-			if err := errors.Join(err, json.NewEncoder(compressor).Encode(tablePage{TableRows: encoded})); err != nil {
+		if rows := slices.DeleteFunc(page.Rows, filter.IsOrphanRow); len(rows) > 0 || page.ListsUnconfirmedRows {
+			var encoded tablePage
+			if encoded.TableRows, err = cbor.Marshal(rows); err == nil && page.ListsUnconfirmedRows {
+				encoded.UnconfirmedRows, err = cbor.Marshal(page.UnconfirmedRows)
+			}
+			if err := errors.Join(err, json.NewEncoder(compressor).Encode(encoded)); err != nil {
 				return 0, err
 			}
 			rowCount += countLiveRows(rows)
@@ -91,6 +94,8 @@ func countLiveRows(rows []protocol.TableRow) (rowCount int) {
 type tablePage struct {
 	// TableRows is a []protocol.TableRow in CBOR.
 	TableRows []byte `json:"TableRows"`
+	// UnconfirmedRows, unless nil, is that of the last protocol.TableBackupPage in CBOR.
+	UnconfirmedRows []byte `json:"UnconfirmedRows,omitempty"`
 }
 
 func (p tablePage) decodeRows() (rows []protocol.TableRow, err error) {

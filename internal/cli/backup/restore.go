@@ -170,7 +170,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err
 	}
-	if err := r.importNames(ctx, backupHeader.ClusterVersion, slices.Concat(r.listSkippedGateways(gateways), unreadGateways), &totals); err != nil {
+	if err := r.importNames(ctx, backupHeader, slices.Concat(r.listSkippedGateways(gateways), unreadGateways), &totals); err != nil {
 		return totals, fmt.Errorf("restore the names: %w", err)
 	}
 	gatewayRecords := r.listGatewayRecords(gateways, unreadGateways)

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/state"
+)
+
+// A backup has the writes that the other site had not confirmed. A rebuild or a rollback of its site drops them without
+// an entry in the name logs. Their restore could bind deleted objects, and queue acknowledged ones as garbage.
+
+const problemAbandonedWrites = "the backup may have unacknowledged writes that its site has lost since, and their restore may delete the objects that they would have replaced"
+
+// unconfirmedWrites compares Header.unconfirmedRows with the name logs.
+type unconfirmedWrites struct {
+	// unloggedRowByDigest has the rows for whose key no log has that version or a later one.
+	unloggedRowByDigest map[string]protocol.TableRow
+	// lastVersion is the highest of Header.unconfirmedRows, and lastLoggedVersions that of the logs for each home site.
+	lastVersion        uint64
+	lastLoggedVersions [2]uint64
+}
+
+func newUnconfirmedWrites(header Header) unconfirmedWrites {
+	writes := unconfirmedWrites{unloggedRowByDigest: map[string]protocol.TableRow{}}
+	for _, row := range header.unconfirmedRows { // in the order of their versions
+		writes.unloggedRowByDigest[string(row.KeyDigest)], writes.lastVersion = row, row.Version
+	}
+	return writes
+}
+
+func getHomeSite(row protocol.TableRow) cluster.Site {
+	return protocol.TableHash(row.HashRange).GetHomeSite()
+}
+
+func (w *unconfirmedWrites) addLoggedRows(rows []protocol.TableRow) {
+	if len(w.unloggedRowByDigest) == 0 {
+		return
+	}
+	for _, row := range rows {
+		w.lastLoggedVersions[getHomeSite(row)] = max(w.lastLoggedVersions[getHomeSite(row)], row.Version)
+		if digest := string(state.GetKeyDigest(row)); w.unloggedRowByDigest[digest].Version <= row.Version {
+			delete(w.unloggedRowByDigest, digest)
+		}
+	}
+}
+
+// mayBeAbandoned reports whether the backup's site has continued without a write of the backup. keys includes those of the gateways.
+func (w *unconfirmedWrites) mayBeAbandoned(backup Header, keys []cluster.Key) bool {
+	isRebuilt := func(site cluster.Site) bool {
+		return slices.ContainsFunc(keys, func(key cluster.Key) bool { return key.Site == site && !slices.Contains(backup.Keys, key) })
+	}
+	if !backup.listsUnconfirmedRows { // an earlier build's backup is likely to have some if it did not reach the other site
+		return backup.UnlistedSite != nil && isRebuilt(backup.UnlistedSite.GetPeer())
+	}
+	for _, row := range w.unloggedRowByDigest {
+		if site := getHomeSite(row); isRebuilt(site) || w.lastLoggedVersions[site] > w.lastVersion {
+			return true
+		}
+	}
+	return false
+}
