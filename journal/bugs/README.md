@@ -57,6 +57,9 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [A restore revived S3 writes that a rebuild had abandoned, and destroyed acknowledged objects](restore/restore-revives-abandoned-s3-writes.md)
+- [`recover --since` stored the content of deleted S3 keys again](restore/recover-since-stores-deleted-s3-objects.md)
+- [A restore refused the backup that followed an interrupted substitution](restore/restore-refuses-backup-after-interrupted-substitution.md)
 - [In a full site, a compacted stripe kept its old fragments if a holder was lost before their removal](deletes/old-stripe-stays-after-loss-of-data-fragment.md)
 - [`accept-loss` refused a needle that neither site can decode](directory/accept-loss-refuses-undecodable-needle.md)
 - [`erased` ignored the first attempt of a part that was aborted under another key](deletes/erased-despite-repeated-part-of-other-key.md)
