@@ -14,10 +14,11 @@ Models found, fixed and checked all of these.
 - [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
 - [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
 - [Beyond its retry budget, nginx leaves a dark site after 0.8 to 0.9 s instead of 0.5 s](balancers/nginx-leaves-dark-site-late.md)
-- [Without a spool, unread S3 listings block other tenants' listings](gateway/s3-unread-listings-without-spool.md)
 
 ## Narrowed
 
+- [Records in uploaded content can hide an intact needle of a file without a superblock](store/embedded-record-hides-intact-needle.md)
+- [Without a spool, unread S3 listings block other tenants' listings](gateway/s3-unread-listings-without-spool.md)
 - [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [A signed path or key takes a second object after holders return with old logs](access/two-old-register-logs-reuse-path.md)
 - [The balancers' retry budget misses images that wait for a gateway's CPU or memory](balancers/balancer-retry-budget-misses-images.md)

@@ -28,6 +28,7 @@ type API struct {
 	readMemory, writeMemory *memory.Pool
 	// bodyMemory holds the XML bodies that arrive while the spool is unavailable.
 	bodyMemory  *memory.Pool
+	shares      responseShares
 	corsLookups *semaphore.Weighted
 }
 

@@ -32,11 +32,20 @@ func (r *request) getMemoryPool() *memory.Pool {
 	return r.readMemory
 }
 
+func (r *request) getShareKey() shareKey { return shareKey{r.getMemoryPool(), r.credential.Tenant} }
+
 // reserveMemory waits for byteCount bytes, which the request holds until its handler returns. Its first reservation
 // must cover any later one, since two requests could otherwise wait for each other.
 func (r *request) reserveMemory(byteCount int) (err error) {
-	if byteCount > maxUnchargedBytes && r.documentMemory.GetSize() == 0 {
-		r.documentMemory, err = r.getMemoryPool().Acquire(r.ctx, byteCount, memory.BurstTimeout)
+	if byteCount <= maxUnchargedBytes || r.documentMemory.GetSize() > 0 {
+		return nil
+	}
+	if r.documentMemory, err = r.getMemoryPool().Acquire(r.ctx, byteCount, memory.BurstTimeout); err != nil {
+		return err
+	}
+	// The tenant's earlier requests may have filled its share during the wait.
+	if err = r.shares.checkShare(r.getShareKey()); err != nil {
+		r.documentMemory.Release()
 	}
 	return err
 }
@@ -98,6 +107,10 @@ type documentBody struct {
 	encoded []byte
 	grant   memory.Grant
 	spool   *spool.Spool
+	// shares counts grant, and failedSpillCount, which is at most 1, under shareKey.
+	shares           *responseShares
+	shareKey         shareKey
+	failedSpillCount int
 	// spooled, unless nil, replaces encoded. ReadPieces has returned its bytes before offset, the last of them in block.
 	spooled *spool.File
 	offset  int
@@ -106,9 +119,10 @@ type documentBody struct {
 
 // newDocumentBody never fails, since the request may have changed data. Its reservation has bounded encoded.
 func (r *request) newDocumentBody(encoded []byte) *documentBody {
-	body := &documentBody{encoded: encoded, spool: r.server.Objects.Spool}
+	body := &documentBody{encoded: encoded, spool: r.server.Objects.Spool, shares: &r.shares, shareKey: r.getShareKey()}
 	if len(encoded) > maxUnchargedBytes {
 		body.grant = r.getMemoryPool().ForceAcquire(cap(encoded))
+		body.shares.addUsage(body.shareKey, body.grant.GetSize(), 0)
 	}
 	return body
 }
@@ -130,13 +144,23 @@ func (b *documentBody) SpillToSpool(unsentLength int) bool {
 	file, err := b.spool.WriteDownloadFile(b.encoded[len(b.encoded)-unsentLength:])
 	if err == nil {
 		b.spooled, b.encoded = file, nil
-		b.grant.Release()
+		b.releaseMemory()
+	} else if b.failedSpillCount == 0 {
+		b.failedSpillCount = 1
+		b.shares.addUsage(b.shareKey, 0, 1)
 	}
 	return err == nil
 }
 
+func (b *documentBody) releaseMemory() {
+	if byteCount := b.grant.GetSize(); byteCount > 0 {
+		b.shares.addUsage(b.shareKey, -byteCount, -b.failedSpillCount)
+		b.grant.Release()
+	}
+}
+
 func (b *documentBody) Close() {
-	b.grant.Release()
+	b.releaseMemory()
 	b.block.Release()
 	if b.spooled != nil {
 		b.spooled.Close()

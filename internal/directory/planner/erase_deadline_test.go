@@ -26,6 +26,27 @@ func TestStripeWithOneFragmentKeepsTheEraseDeadline(t *testing.T) {
 	knownbug.ExpectFailure(t, "degraded-stripe-outlasts-deadline", func(t require.TestingT) { require.Zero(t, oldestUnix) })
 }
 
+func TestStripeWithFourFragmentsInAFullSiteKeepsTheEraseDeadline(t *testing.T) {
+	countUnpurgedShards := func(hasSpace bool) (unpurgedCount int) {
+		s := newPurgeSite(t, 8)
+		s.isFull = !hasSpace
+		s.setAvailability(cluster.DataFragments, planner.Lost)
+		s.setAvailability(cluster.DataFragments+1, planner.Lost)
+		s.advanceTime(2 * s.input.Policy.EraseDeadline)
+		s.runPurges()
+		for _, stored := range s.getVolume().Shards {
+			start, end := stored.GetRange()
+			if s.input.Disks[stored.Disk].Availability == planner.Available && start <= 1 && 1 < end && stored.DroppedCount+stored.Purged.Count == 0 {
+				unpurgedCount++
+			}
+		}
+		return unpurgedCount
+	}
+	require.Zero(t, countUnpurgedShards(true))
+	unpurgedCount := countUnpurgedShards(false)
+	knownbug.ExpectFailure(t, "degraded-stripe-outlasts-deadline", func(t require.TestingT) { require.Zero(t, unpurgedCount) })
+}
+
 // The parity may still arrive on another reused disk, and could not decode around a purged needle.
 func TestLatePurgeOfReusedDataFragmentsWaitsForBothParityFragments(t *testing.T) {
 	for _, fragments := range [][]int{{0, 1}, {0, 1, 4}} {

@@ -107,3 +107,28 @@ func TestNeedleBelowTheMinimumLengthIsNeverDismissed(t *testing.T) {
 	peer := protocol.DescribeVolumeResponse{Sources: []protocol.JobSource{{Report: metadata.ShardReport{End: 9, Omitted: tail}}}}
 	require.Equal(t, []uint32{8}, planner.PlanTailDismissal(volume, peer).Unacknowledged.ToBitmap().ToArray())
 }
+
+// HasSoleReplicaOn ignores a volume that has a stripe, which is safe only while no read reaches such a replica.
+func TestReplicaWithANeedleThatItsStripeOmitsIsOnlyASourceOfTheRepair(t *testing.T) {
+	s := newSite(t, 8, true)
+	replica := s.getVolume().GetReport(s.getVolume().Shards[0])
+	s.editDisk(replica.Disk, func(disk *planner.Disk) { disk.Draining = true })
+	s.advanceTime(7 * day)
+	s.runUntilStable()
+	fragments := s.detachShards()
+	for index := range fragments {
+		fragments[index].IsUnverified = false
+		if fragments[index].Info.Fragment == 0 {
+			fragments[index].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(7))
+		}
+	}
+	s.attachShards(append(fragments, replica))
+	for s.decideNext().Revise != nil {
+		s.takeStep()
+	}
+	volume := s.getVolume()
+	require.EqualValues(t, 1, volume.MissingCount)
+	require.Len(t, volume.Shards, cluster.StripeFragments+1)
+	require.NotNil(t, volume.GetRoute().Stripe)
+	require.NotContains(t, volume.GetRoute().Disks, replica.Disk)
+}

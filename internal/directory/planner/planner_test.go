@@ -33,6 +33,8 @@ type site struct {
 	input   planner.Input
 	id      cluster.VolumeID
 	lastID  cluster.ShardID
+	// isFull leaves no disk space for a job.
+	isFull bool
 }
 
 func newSite(t *testing.T, diskCount int, isSealed bool) *site {
@@ -128,7 +130,7 @@ func (s *site) takeStep() (decision planner.Decision, hasActed bool) {
 func (s *site) runJob(plan *planner.Job) bool {
 	var candidates []placement.Disk
 	for id := cluster.DiskID(1); int(id) <= len(s.input.Disks); id++ {
-		if disk := s.input.Disks[id]; disk.IsSettled && !disk.Draining && id != s.input.MoveFrom {
+		if disk := s.input.Disks[id]; !s.isFull && disk.IsSettled && !disk.Draining && id != s.input.MoveFrom {
 			candidates = append(candidates, placement.Disk{ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, Space: space.Disk{FreeBytes: 1 << 40}})
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func buildPartRecord(sequence cluster.Sequence) []byte {
@@ -128,6 +129,41 @@ func TestSalvageIgnoresDamagedAndForgedHeaders(t *testing.T) {
 		_, err := c.Verify(t.Context(), nil)
 		require.ErrorContains(t, err, "superblock and index file are lost")
 	}
+}
+
+// salvageWithEmbeddedRecords returns a shard without metadata, and its two records. The first has lost its header, and
+// its content has a record of another salt for each of embeddedSequences.
+func salvageWithEmbeddedRecords(t *testing.T, embeddedSequences ...cluster.Sequence) (*Shard, [][]byte) {
+	content := make([]byte, needle.Alignment-needle.HeaderSize)
+	for _, sequence := range embeddedSequences {
+		content = append(content, needletest.BuildRecord(cluster.NeedleKey{Volume: testVolume, Sequence: sequence}, testSalt+1, []byte("embedded"))...)
+	}
+	records := buildRecords(0, 100)
+	records[0] = needletest.BuildRecord(cluster.NeedleKey{Volume: testVolume}, testSalt, content)
+	memory := createClosedShard(t, writeReplicaInfo, records)
+	require.NoError(t, memory.Remove(getFilePath(writeReplicaInfo, IndexSuffix)))
+	editFile(t, memory, getFilePath(writeReplicaInfo, DataSuffix), func(contents []byte) []byte {
+		clear(contents[:areaOffset+needle.HeaderSize])
+		return contents
+	})
+	return openShard(t, memory, writeReplicaInfo), records
+}
+
+func TestSalvageIndexesTheIntactNeedleAfterEmbeddedRecords(t *testing.T) {
+	control, records := salvageWithEmbeddedRecords(t)
+	requireIntactNeedle(t, control, 1, records[1])
+	// One embedded record makes the salt ambiguous, and two confirm their own salt.
+	for _, embeddedSequences := range [][]cluster.Sequence{{1}, {1, 2}} {
+		shard, records := salvageWithEmbeddedRecords(t, embeddedSequences...)
+		knownbug.ExpectFailure(t, "embedded-record-hides-intact-needle", func(t require.TestingT) { requireIntactNeedle(t, shard, 1, records[1]) })
+	}
+}
+
+func TestSalvageExcludesNoNeedleThatEmbeddedRecordsMayHide(t *testing.T) {
+	shard, _ := salvageWithEmbeddedRecords(t, 2, 3)
+	require.True(t, shard.MayHold(1))
+	control, _ := salvageWithEmbeddedRecords(t)
+	require.False(t, control.MayHold(2), "only one salt verifies")
 }
 
 func TestScanContinuesPastUnreadableSectorAndIsRepeated(t *testing.T) {

@@ -30,7 +30,7 @@ func (sh *Shard) MayHold(sequence cluster.Sequence) bool {
 	contents := sh.contents.Load()
 	_, err := contents.locateRecord(sequence)
 	isInBounds := !sh.super.hasKnownEnd() || sh.super.getFirst() <= sequence && sequence < sh.super.end
-	return err == nil || contents.unreadBytes > 0 && isInBounds || sh.super.isSaltAmbiguous
+	return err == nil || contents.unreadBytes > 0 && isInBounds || sh.super.isSaltDisputed
 }
 
 // MayBeEmbedded reports whether the record that is indexed for sequence may be the content of an earlier, damaged needle.

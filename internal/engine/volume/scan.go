@@ -110,6 +110,7 @@ func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, is
 	}
 	isProven := contiguousSalts[bestSalt] || superblocks.confirmsSalt(bestSalt) || verifiedBytes[bestSalt] > 2*needle.MaxContentLength
 	s.source.super.isSaltUnproven = !isProven || s.source.super.isSaltAmbiguous
+	s.source.super.isSaltDisputed = s.source.super.isSaltUnproven && len(verifiedBytes) > 1
 	return bestSalt, len(verifiedBytes) > 0, nil
 }
 

@@ -62,6 +62,8 @@ type superblock struct {
 	isSaltAmbiguous bool
 	// isSaltUnproven is set if uploaded content may have supplied an inferred salt.
 	isSaltUnproven bool
+	// isSaltDisputed is set if records verify with another salt too, and none is proven. The index may then lack intact needles.
+	isSaltDisputed bool
 }
 
 // getRecordSalt returns the salt with which to verify the header at the start of record. If the salt is ambiguous, any

@@ -7,5 +7,7 @@ Status: open
 - **Cause:** a retired fragment is removed and never purged, and the removal proof keeps these.
 - **Done:** a warning in `status` names the needle and the holders, for up to 20 volumes. Deleting the lost object ends the wait. The directory knows only the volume and sequence of its ID.
 - **Why a purge is no fix while the parity is absent:** the decode needs the other data fragments' bytes at the needle's offsets, which may be those of deleted needles. Only the lost fragment and the parity have those offsets. So any purge may lose an acknowledged object, and keeping data comes first.
-- **Left to try,** for a stripe whose holders all answer: remove it once a decode has failed with every fragment present, or purge the needles at other offsets. Neither was attempted. A read error can be transient, so the first needs more evidence than one failure.
+- **Two options for a stripe whose holders all answer** were rejected from reading the code, and not built. Each can remove a byte that may still decode the needle.
+  - *Remove the stripe once a decode has failed with every fragment present.* A read error or a wrong byte can come from a cable, a controller or memory, and end with its replacement. A disk that is not in the record can also return with an intact copy of the corrupt fragment. No number of failures excludes either.
+  - *Purge only the needles at other offsets.* The directory knows no offsets, and `PurgeShard` cannot name a needle to protect, so this needs a change of the protocol. The offsets would come from the parity, which may be the corrupt part. Deleted needles at the same offsets would still outlast the deadline.
 - **Test:** `TestStripeThatMayDecodeAnAcceptedLossKeepsTheEraseDeadline` is expected to fail.
