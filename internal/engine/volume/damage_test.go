@@ -166,6 +166,23 @@ func TestSalvageExcludesNoNeedleThatEmbeddedRecordsMayHide(t *testing.T) {
 	require.False(t, control.MayHold(2), "only one salt verifies")
 }
 
+// The start of the damaged needle looks like the padding before a block boundary, so the index has no bad needle.
+func TestRecordAtABlockBoundaryMayBeEmbeddedInTheNeedleOfItsSequence(t *testing.T) {
+	records, key := buildRecords(100, 0), cluster.NeedleKey{Volume: testVolume, Sequence: 1}
+	content := make([]byte, index.BlockSize-len(records[0])-needle.HeaderSize)
+	records[1] = needletest.BuildRecord(key, testSalt, append(content, needletest.BuildRecord(key, testSalt+1, []byte("embedded"))...))
+	memory := createClosedShard(t, replicaInfo, records)
+	require.NoError(t, memory.Remove(getFilePath(replicaInfo, IndexSuffix)))
+	editFile(t, memory, getFilePath(replicaInfo, DataSuffix), func(contents []byte) []byte {
+		clear(contents[:areaOffset])
+		clear(contents[areaOffset+len(records[0]):][:needle.HeaderSize])
+		return contents
+	})
+	shard := openShard(t, memory, replicaInfo)
+	require.True(t, shard.MayBeEmbedded(1))
+	require.False(t, shard.MayBeEmbedded(0))
+}
+
 func TestScanContinuesPastUnreadableSectorAndIsRepeated(t *testing.T) {
 	runWithReadErrors(t, func(t *testing.T, readErr error) {
 		records := buildRecords(9000, 9000, 9000, 9000)

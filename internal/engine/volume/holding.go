@@ -40,8 +40,10 @@ func (sh *Shard) MayBeEmbedded(sequence cluster.Sequence) bool {
 		return false
 	}
 	contents := sh.contents.Load()
-	_, err := contents.locateRecord(sequence)
-	return err == nil && len(contents.badNeedles) > 0 && contents.badNeedles[0] < sequence
+	extent, err := contents.locateRecord(sequence)
+	followsBadNeedle := len(contents.badNeedles) > 0 && contents.badNeedles[0] < sequence
+	// An ambiguous salt admits an embedded record directly after a real one, if the bytes between them pass for padding.
+	return err == nil && (followsBadNeedle || sh.super.isSaltAmbiguous && extent.Offset > 0)
 }
 
 // CheckNeedle reads one needle from the disk, past the page cache, and verifies it.
