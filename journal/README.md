@@ -172,6 +172,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 
 | entry | question |
 |---|---|
+| [where-the-time-goes](measurements/where-the-time-goes.md) | How far is the mix from the limit of one machine, and what stands in the way? |
 | [machine-tail](measurements/machine-tail.md) | Where does an upload spend its time between separate machines? |
 | [degraded-goodput](measurements/degraded-goodput.md) | What do a paused node and background work cost at the peak? |
 | [background-budget](measurements/background-budget.md) | How much disk time do erasure and scrubbing take? |
