@@ -82,7 +82,7 @@ One upload of 18 MB took 9.5 s, and ended about 5 s after the load. The cause wa
 | 2 x 4 nodes | 20% | 24,000 | 676; 130 | CPU |
 | 2 x 128 nodes | 0 | 25,300 | 836; 130 | CPU; 16,000 TLS handshakes, against 2,000 on 2 x 32 |
 | 2 x 256 nodes, without the stores' caches | 0 | 7,900 | 2,559; 130 | CPU; 29,000 handshakes. **85 deletes and 22 clip uploads among 100,000 requests got `503 unavailable`.** Deletes took 2.2 s on average, and clips waited 1 s for a volume. Both need the directories, which shared the saturated cores. |
-| reads through any gateway | 0 | 17,900 | 1,170; 130 | CPU; nearly every read is forwarded |
+| the mix through any gateway | 0 | 17,900 | 1,170; 130 | CPU; nearly every read is forwarded |
 | one hot clip of 4 MB | 0 | 7,500 | 1,746; 730 | the generator, at 30 GB/s; holders served 269 reads for 20,000 |
 | uploads of 1,000 bytes, local idempotency keys | 0 | 13,300 | **1,581; 56** | CPU; 6.6 internal calls each |
 | the same with random keys | 0 | 12,400 | **1,637; 56** | CPU; 7.6 calls each |
