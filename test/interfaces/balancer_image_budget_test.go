@@ -1,6 +1,7 @@
 package interfaces
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -143,17 +144,25 @@ func TestHAProxyLeavesAPausedGatewayAfterAHolderHasFailed(t *testing.T) {
 				},
 					"a-node-0.example:9000", holder.Listener.Addr().String(), "div(5),add(100)", "mul(0)", "rate(200ms)", "rate(1h)",
 					"server 100ms", "server 5s", "server 11s", "server 1h", "server 15s", "server 1h")
-				waitForContent := func(expected string) {
-					harness.WaitUntil(t, "a read returns "+expected, func() error {
-						if _, _, content := f.sendRequest(http.MethodGet, imagePath, nil); content != expected {
-							return fmt.Errorf("content is %q", content)
-						}
-						return nil
-					})
-				}
-				waitForContent("holder")
+				harness.WaitUntil(t, "a read reaches the holder", func() error {
+					if _, _, content := f.sendRequest(http.MethodGet, imagePath, nil); content != "holder" {
+						return fmt.Errorf("content is %q", content)
+					}
+					return nil
+				})
 				hasFailed.Store(true)
-				waitForContent("other")
+				// Only a withdrawal takes effect later than the next read.
+				harness.WaitUntil(t, "a read leaves the holder", func() error {
+					start := time.Now()
+					status, _, content := f.sendRequest(http.MethodGet, imagePath, nil)
+					require.Equal(t, http.StatusOK, status)
+					require.Less(t, time.Since(start), 1500*time.Millisecond)
+					if failure == "withdrawal" && content == "holder" {
+						return errors.New("the holder has answered")
+					}
+					require.Equal(t, "other", content)
+					return nil
+				})
 			})
 		}
 	})
