@@ -72,6 +72,12 @@ func TestS3ImportAccountsForEveryKey(t *testing.T) {
 	for _, key := range []string{"a‛b", "‛41", "．．/x"} {
 		require.Equal(t, key, runScript("cat restored/staging/photos/2027/"+key))
 	}
+
+	runScript("rm -r imported.csv restored; printf text | rclone rcat --s3-encoding Raw haystore:photos/a‛／b‛‛c/key")
+	runScript(strings.ReplaceAll(importScript, "s3:photos/2027", "haystore:photos/a／b‛c"))
+	runScript("haystore get imported.csv -d restored")
+	require.Equal(t, "text", runScript("cat restored/staging/photos/a／b‛c/key"))
+	require.Equal(t, "1\n", runScript("set +e; (\n"+strings.ReplaceAll(importScript, "s3:photos/2027", "haystore:photos/mistyped")+"); echo $?"))
 }
 
 func TestS3GuideCopiesObjectsBothWays(t *testing.T) {
