@@ -24,6 +24,7 @@ var updateFlag = flag.Bool("update", false, "rewrite testdata/golden")
 var releasedPaths = map[cluster.Version]string{
 	cluster.Version1: "testdata/released.txt", cluster.Version2: "testdata/released-2.txt",
 	cluster.Version3: "testdata/released-3.txt", cluster.Version4: "testdata/released-4.txt",
+	cluster.Version5: "testdata/released-5.txt",
 }
 
 // flattenSample also checks that the encoded sample decodes to a value with the same encoding.
