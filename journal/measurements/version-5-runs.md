@@ -1,7 +1,46 @@
 # What the fixes of cluster version 5 cost
 
-The README's figures came from builds before cluster version 3. A model measured `b71361e9` beside the release `45d35b1d`, without tuning.
-[The manual](../../docs/reference/performance.md) has the medians.
+The README's figures came from builds before cluster version 3. A model measured `b71361e9` beside the release `45d35b1d`, and another then measured `7933a441` in the same way, both without tuning.
+[The manual](../../docs/reference/performance.md) has the medians of `7933a441`. That it would replace `b71361e9` there was decided before it ran.
+
+## `45d35b1d` against `7933a441`
+
+The commands and the order were those of [the next section](#45d35b1d-against-b71361e9), on a new VM of the same kind. Each commit ran its own build of `haystore-lab`. A round took 251 to 266 s.
+Each cell has every run in order, and no run was discarded or repeated. Latencies are p99s in ms. No request failed.
+
+| load | figure | `45d35b1d` | `7933a441` |
+|---|---|---|---|
+| `flash-25ms`, 21 requests/s per disk | image read | 27.0, 25.7, 26.1 | 25.4, 25.6, 26.1 |
+| | clip read | 131, 115, 110 | 103, 156, 137 |
+| | image upload | 44.3, 42.3, 48.7 | 46.5, 43.5, 43.7 |
+| | dispatch lag | 0.94, 0.77, 0.83 | 0.85, 0.84, 0.81 |
+| | % of disk time | 21.8, 19.8, 20.4 | 20.1, 20.4, 21.4 |
+| | MB of writes deferred past the end, all within the limit | 418, 1,108, 168 | 0, 109, 0 |
+| | scrub MB/s per disk; the minimum is 14.1 | 16.6, 16.5, 16.5 | 16.5, 16.6, 16.5 |
+| `flash-40ms`, 110 requests/s per disk | image read | 102, 43.9, 92.5 | 87.6, 197, 47.3 |
+| | clip read | 579, 341, 505 | 457, 707, 322 |
+| | image upload | 1,903, 90.3, 1,151 | 2,245, 1,555, 120 |
+| | dispatch lag | 3.46, 2.35, 3.15 | 2.74, 29.7, 3.25 |
+| | % of disk time | 86.6, 73.9, 84.4 | 85.9, 86.2, 77.4 |
+| | MB of writes deferred past the end | 6,773, 4,013, 7,647 | 4,476, 4,221, 5,145 |
+| | their limit | 3,982, 4,001, 4,046 | 3,967, 3,982, 3,906 |
+| | scrub MB/s per disk | 10.7, 16.5, 10.8 | 12.5, 10.5, 16.5 |
+| | hard disk bytes written per byte uploaded | 4.81, 2.85, 4.65 | 4.69, 4.82, 3.33 |
+| | flash bytes written per byte stored | 0.70, 1.31, 0.72 | 0.88, 0.74, 1.23 |
+| the mix, 3,000/s on 4 cores | requests per CPU second | 1,148, 1,308, 1,218 | 1,172, 971, 1,164 |
+| | image read | 7.36, 4.06, 5.16 | 6.36, 23.0, 5.86 |
+| | image upload | 53.7, 40.4, 52.6 | 57.5, 178, 53.0 |
+| the whole round | s that the vCPUs waited for the host's CPUs | 129, 9, 261 | 190, 176, 180 |
+| | CPU s of the VM, with the generator and the emulators | 2,645, 2,421, 2,653 | 2,758, 2,698, 2,791 |
+
+**This comparison was noisier than that of `b71361e9`.** The vCPUs waited 945 s in all, against 638 s, and over 100 s in five rounds, against three. Only the release had a quiet round, which gave its best figures at 110 and in the mix.
+The wait is known only for a whole round, so it neither explains nor excuses a single figure: `7933a441` waited about as long in each round, and its upload p99 in the mix still ranged from 53 to 178 ms.
+
+Both comparisons agree in direction for the mix: the median of requests per CPU second fell by 3 to 4%, and the upload p99 was higher in all six pairs of runs. The two builds never ran beside each other, so these runs do not rank them.
+
+At 110, the four runs with an upload p99 above 1 s wrote more to the hard disks and less to flash than the other two, with either commit. That suggests uploads that bypassed full flash disks; it was not investigated.
+
+Not measured: the same as in the next section.
 
 ## `45d35b1d` against `b71361e9`
 
@@ -51,7 +90,7 @@ An earlier comparison ran `flash-40ms` on another such VM. No request failed. Th
 | image upload | 1,015, 927, 108 | 617, 227, 210 |
 | clip read | 561, 489, 340 | 387, 338, 372 |
 
-None of the twelve runs at 110 on the two VMs met the 40 ms for reads.
+None of the eighteen runs at 110 on the three VMs met the 40 ms for reads.
 
 ## `45d35b1d` against `1808a778`
 
