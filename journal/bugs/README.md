@@ -14,6 +14,7 @@ Models found, fixed and checked all of these.
 - [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
 - [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
 - [Beyond its retry budget, nginx leaves a dark site after 0.8 to 0.9 s instead of 0.5 s](balancers/nginx-leaves-dark-site-late.md)
+- [In a full site, a converted volume keeps its replicas if a holder is lost before their removal](deletes/replicas-stay-after-conversion-loses-holder.md)
 
 ## Narrowed
 

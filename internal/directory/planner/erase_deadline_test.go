@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
@@ -77,4 +79,31 @@ func TestReusedFragmentsKeepTheEraseDeadlineDuringAResync(t *testing.T) {
 	require.Len(t, decision.Purge.Parity, cluster.ParityFragments)
 	s.recordPurge(decision.Purge)
 	require.Nil(t, s.decideNext().Purge)
+}
+
+func TestConvertedVolumeThatLosesAFragmentInAFullSiteKeepsTheEraseDeadline(t *testing.T) {
+	countUnpurgedReplicas := func(hasSpace bool) (unpurgedCount int) {
+		s := newSite(t, 8, true)
+		s.input.CanPurgeInPlace, s.input.CanBuildPartialStripes = true, true
+		s.advanceTime(8 * day)
+		require.True(t, s.runJob(s.settleRecord().Job))
+		require.Len(t, s.settleRecord().Removal.Candidates, 2, "the replicas await their removal")
+		shards := s.getVolume().Shards
+		lostIndex := slices.IndexFunc(shards, func(stored state.Shard) bool { return stored.Disk != shards[0].Disk && stored.Disk != shards[1].Disk })
+		s.setAvailability(lostIndex, planner.Lost)
+		s.isFull = !hasSpace
+		s.input.Tombstones.Add(1)
+		s.runPurges()
+		s.advanceTime(2 * s.input.Policy.EraseDeadline)
+		s.runPurges()
+		for _, stored := range s.getVolume().Shards {
+			if stored.Stripe == nil && stored.DroppedCount+stored.Purged.Count == 0 {
+				unpurgedCount++
+			}
+		}
+		return unpurgedCount
+	}
+	require.Zero(t, countUnpurgedReplicas(true))
+	unpurgedCount := countUnpurgedReplicas(false)
+	knownbug.ExpectFailure(t, "replicas-stay-after-conversion-loses-holder", func(t require.TestingT) { require.Zero(t, unpurgedCount) })
 }

@@ -88,6 +88,14 @@ func TestDecodableNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
 	require.True(t, mayHold(state.Shard{Damaged: true}, 1, 2, 3, 4))
 	require.False(t, mayHold(state.Shard{Damaged: true}, 1, 2, 4, 4))
 	require.False(t, mayHold(state.Shard{End: 2, Omitted: missing}, 1, 2, 3, 4, 5))
+
+	// A failed decode has marked both parity fragments as damaged.
+	var peer protocol.DescribeVolumeResponse
+	for fragment := uint8(1); fragment < cluster.StripeFragments; fragment++ {
+		stored := state.Shard{Stripe: stripe, Fragment: fragment, Damaged: fragment >= cluster.DataFragments}
+		peer.Sources = append(peer.Sources, protocol.JobSource{Report: volume.GetReport(stored)})
+	}
+	require.False(t, planner.MayPeerHoldAny(volume, peer, missing))
 }
 
 func TestManifestWithADeletedPartFailsTheAuditUntilItIsDeletedOrGivenUp(t *testing.T) {
