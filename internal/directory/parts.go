@@ -138,6 +138,8 @@ func (s collectedSite) GetVolume(_ context.Context, id cluster.VolumeID) (found 
 		for _, shard := range volume.Shards {
 			if owner, exists := topology.FindOwner(shard.Disk); exists && owner.Health != cluster.Down {
 				found.Holders = append(found.Holders, owner.Node.Endpoint)
+			} else {
+				found.HasAbsentHolder = true
 			}
 		}
 	})

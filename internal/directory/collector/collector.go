@@ -45,6 +45,8 @@ type Volume struct {
 	// Lost has the needles that no shard holds, and that were never acknowledged or have been given up.
 	Lost    *roaring.Bitmap
 	Holders []cluster.Endpoint
+	// HasAbsentHolder means that Holders lacks the store of a recorded shard.
+	HasAbsentHolder bool
 }
 
 // Site is the collector's access to its directory and nodes.

@@ -35,6 +35,7 @@ func (s *sweep) deleteParts(ctx context.Context, parts []cluster.NeedleKey) erro
 }
 
 // findRecoverableParts returns the parts of the readable manifests that have a tombstone and no discard mark.
+// It fails if the search for a deleted needle is incomplete in both sites.
 func (s *sweep) findRecoverableParts(ctx context.Context) (map[cluster.NeedleKey]bool, error) {
 	isRecoverable := map[cluster.NeedleKey]bool{}
 	for _, id := range s.volumes {
@@ -50,11 +51,9 @@ func (s *sweep) findRecoverableParts(ctx context.Context) (map[cluster.NeedleKey
 			}
 		}
 		// Every purged needle is unreadable, so needles are expected to remain.
-		remaining, _, _ := s.scanHolders(ctx, volume, markRecoverable)
-		if !s.needsPeer {
-			continue
-		}
-		if err := s.scanPeerHolders(ctx, volume, remaining, markRecoverable); err != nil && !remaining.IsEmpty() {
+		remaining, _, failure := s.scanHolders(ctx, volume, markRecoverable)
+		needsPeer := s.needsPeer || volume.HasAbsentHolder || failure != nil
+		if err := s.scanPeerHolders(ctx, volume, remaining, markRecoverable); err != nil && needsPeer && !remaining.IsEmpty() {
 			return nil, fmt.Errorf("search the trash of volume %s in the other site: %w", id, err)
 		}
 	}

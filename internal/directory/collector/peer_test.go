@@ -38,3 +38,32 @@ func TestOtherSiteSuppliesTheManifestsOfALostFragment(t *testing.T) {
 	require.True(t, site.isDeleted(trashPart))
 	require.Equal(t, []cluster.NeedleKey{abandonedPart}, site.discards)
 }
+
+func TestOtherSiteSuppliesTheTrashOfAnAbsentHolder(t *testing.T) {
+	site := newFakeSite()
+	trashPart, abandonedPart := site.appendNeedle(1), site.appendNeedle(1)
+	trashManifest := site.appendNeedle(1, trashPart)
+	site.deletedAt[trashManifest] = time.Now()
+	site.volumes[1].editRecord = func(volume *Volume) {
+		volume.Length, volume.IsLengthConfirmed, volume.IsExact = 1, true, true
+		volume.Holders, volume.HasAbsentHolder = nil, true
+	}
+
+	site.failPeerScan = func(*roaring.Bitmap) error { return errors.New("injected failure") }
+	require.ErrorContains(t, site.runPass(t.Context()), "injected failure")
+	require.Len(t, site.deletedAt, 1)
+
+	site.failPeerScan = nil
+	require.NoError(t, site.runPass(t.Context()))
+	require.True(t, site.isDeleted(trashPart))
+	require.Equal(t, []cluster.NeedleKey{abandonedPart}, site.discards)
+}
+
+func TestPurgedTrashNeedsNoAnswerFromTheOtherSite(t *testing.T) {
+	site := newFakeSite()
+	abandonedPart, purged := site.appendNeedle(1), site.appendNeedle(1)
+	site.deletedAt[purged], site.volumes[0].needles[1].isUnreadable = time.Now(), true
+	site.failPeerScan = func(*roaring.Bitmap) error { return errors.New("injected failure") }
+	require.NoError(t, site.runPass(t.Context()))
+	require.Equal(t, []cluster.NeedleKey{abandonedPart}, site.discards)
+}
