@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** an abort records only the last attempt in its content group, and the check follows no links of a mere match of size and checksum.
 - **Fix:** the write that repeats a part records the earlier attempt in that group too.
 - **Test:** `TestEachAttemptOfAnAbortedPartIsRecordedInItsContentGroup`.
-- **Cost:** a record for each repeated part. The erasure of an equal object under another key is `pending` until that attempt is discarded, after `table.garbage_delay`, also if its upload was completed. Attempts that earlier builds replaced have no record.
+- **Cost:** a record for each repeated part. The erasure of an equal object under another key is `pending` until that attempt is purged, also if its upload is open or completed. The attempt becomes trash after `table.garbage_delay`, and stays for `directory.trash_retention`: 73 hours by default. `admin erase` of the ID in the `pending` row ends the second wait. If the repeat fails after its record is committed, the record names a live part. `erase` does not purge that, and stays `pending` until the part is deleted and purged, or confirmed with `admin confirm-in-use`. Attempts that earlier builds replaced have no record.
