@@ -59,6 +59,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [The search for abandoned parts discarded those of a recoverable object whose holders were down](deletes/collector-discards-parts-of-unreachable-trash.md)
 - [A restore revived S3 writes that a rebuild had abandoned, and destroyed acknowledged objects](restore/restore-revives-abandoned-s3-writes.md)
 - [`recover --since` stored the content of deleted S3 keys again](restore/recover-since-stores-deleted-s3-objects.md)
 - [A restore refused the backup that followed an interrupted substitution](restore/restore-refuses-backup-after-interrupted-substitution.md)
