@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestOtherSiteSuppliesTheManifestsOfALostFragment(t *testing.T) {
@@ -66,4 +67,18 @@ func TestPurgedTrashNeedsNoAnswerFromTheOtherSite(t *testing.T) {
 	site.failPeerScan = func(*roaring.Bitmap) error { return errors.New("injected failure") }
 	require.NoError(t, site.runPass(t.Context()))
 	require.Equal(t, []cluster.NeedleKey{abandonedPart}, site.discards)
+}
+
+// The other site was rebuilt after the delete, so its holders answer that they lack the manifest.
+func TestTrashThatOnlyAnAbsentHolderHasKeepsItsParts(t *testing.T) {
+	site := newFakeSite()
+	trashPart, _ := site.appendNeedle(1), site.appendNeedle(1)
+	site.deletedAt[site.appendNeedle(1, trashPart)] = time.Now()
+	site.volumes[1].needles[0].isUnreadable = true
+	site.volumes[1].editRecord = func(volume *Volume) {
+		volume.Length, volume.IsLengthConfirmed, volume.IsExact = 1, true, true
+		volume.Holders, volume.HasAbsentHolder = nil, true
+	}
+	_ = site.runPass(t.Context()) // a search that waits is right too
+	knownbug.ExpectFailure(t, "collector-discards-parts-of-unreachable-trash", func(t require.TestingT) { require.NotContains(t, site.discards, trashPart) })
 }
