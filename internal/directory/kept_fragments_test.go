@@ -79,6 +79,28 @@ func TestDrainWaitsForAFragmentThatMayDecodeAnAcceptedLoss(t *testing.T) {
 	})
 }
 
+func TestRemovalRefusesAnAdoptedFragmentThatMayDecodeAnAcceptedLoss(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, id, holders := acceptLossOfDecodableNeedle(t)
+		needle := cluster.NeedleKey{Volume: id}.String()
+		shards := site.getVolume(id).Shards
+		replicaHolder := site.findNode(shards[slices.IndexFunc(shards, func(stored protocol.ShardStatus) bool { return !stored.Retired })].Machine)
+		removed := holders[1]
+		if removed == replicaHolder {
+			removed = holders[2]
+		}
+		replicaHolder.stop()
+		waittest.WaitUntil(t, "the fragment is adopted", func() bool {
+			return slices.ContainsFunc(site.getVolume(id).Shards, func(stored protocol.ShardStatus) bool {
+				return stored.Info.Form == cluster.DataFragment && !stored.Retired && site.findNode(stored.Machine) == removed
+			})
+		})
+		removed.stop()
+		_, err := callSite(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: removed.node.Name})
+		require.ErrorContains(t, err, needle)
+	})
+}
+
 func TestStripeThatMayDecodeAnAcceptedLossKeepsTheEraseDeadline(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site, id, _ := acceptLossOfDecodableNeedle(t)

@@ -8,9 +8,9 @@ import (
 )
 
 // FindNeedleAwaitingDecode returns a live needle whose loss is accepted, and for whose decode ProveRemoval keeps the
-// retired fragment stored. No job moves such a fragment, and neither state.Disk.ShardCount nor an audit counts it.
+// surplus fragment stored. No job moves such a fragment, and no audit counts it. It is retired unless the volume lacks redundancy.
 func FindNeedleAwaitingDecode(volume *state.Volume, tombstones *roaring.Bitmap, stored state.Shard) (_ cluster.NeedleKey, isFound bool) {
-	if !stored.Retired || stored.Stripe == nil || volume.AcceptedLoss.IsZero() {
+	if stored.Stripe == nil || volume.AcceptedLoss.IsZero() || !stored.Retired && stored.IsInLayout(volume.FindStripe()) {
 		return cluster.NeedleKey{}, false
 	}
 	missing := roaring.New()

@@ -13,7 +13,7 @@ import (
 
 const maxKeptStripeWarnings = 20
 
-// keptStripeTable has a warning for each examined volume whose retired fragments stay for the decode of a lost needle.
+// keptStripeTable has a warning for each examined volume whose surplus fragments stay for the decode of a lost needle.
 type keptStripeTable map[cluster.VolumeID]string
 
 func (t keptStripeTable) recordVolume(input *planner.Input) {
