@@ -32,8 +32,8 @@ type nameReplay struct {
 	loggedRowCount int
 }
 
-// importNames takes the backup's own header, and the gateways that the restore has left unread.
-func (r *restore) importNames(ctx context.Context, backup Header, unreadGateways []metadata.SkippedStore, totals *Totals) error {
+// importNames takes the backup's own header, the stores that the restore has read, and the gateways that it has left unread.
+func (r *restore) importNames(ctx context.Context, backup Header, stores []Store, unreadGateways []metadata.SkippedStore, totals *Totals) error {
 	replay := &r.nameReplay
 	replay.problems, replay.unconfirmed = map[string]bool{}, newUnconfirmedWrites(backup)
 	request := r.newNameLogRequest()
@@ -65,6 +65,9 @@ func (r *restore) importNames(ctx context.Context, backup Header, unreadGateways
 		return r.importer.pushTableRows(ctx, rows)
 	})
 	if err != nil {
+		return err
+	}
+	if err := r.detectDiscardedObjects(ctx, stores); err != nil {
 		return err
 	}
 	totals.NameLogProblems = r.listNameLogProblems(backup, unreadGateways)

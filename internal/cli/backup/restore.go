@@ -170,7 +170,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := r.importDisklessGateways(ctx); err != nil {
 		return totals, err
 	}
-	if err := r.importNames(ctx, backupHeader, slices.Concat(r.listSkippedGateways(gateways), unreadGateways), &totals); err != nil {
+	if err := r.importNames(ctx, backupHeader, readStores, slices.Concat(r.listSkippedGateways(gateways), unreadGateways), &totals); err != nil {
 		return totals, fmt.Errorf("restore the names: %w", err)
 	}
 	gatewayRecords := r.listGatewayRecords(gateways, unreadGateways)
@@ -217,7 +217,8 @@ func (r *restore) checkDirectoryLost(ctx context.Context) error {
 	return nil
 }
 
-func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
+// visitStoreVolumes calls visit for each page of the store's volumes.
+func (r *restore) visitStoreVolumes(ctx context.Context, store Store, visit func([]protocol.ListedVolume) error) error {
 	for end := (protocol.PageEnd{More: true}); end.More; {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := rpc.Call(callCtx, r.Lost.Client, store.Endpoint, protocol.ListStoreVolumes, protocol.PageRequest{Start: end.Next})
@@ -225,9 +226,19 @@ func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
 		if err := errors.Join(err, checkListing(store, page)); err != nil {
 			return err
 		}
+		if err := visit(page.Volumes); err != nil {
+			return err
+		}
+		end = page.PageEnd
+	}
+	return nil
+}
+
+func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
+	return r.visitStoreVolumes(ctx, store, func(volumes []protocol.ListedVolume) error {
 		var syncRecords metadata.SyncRecords
 		r.mutex.Lock()
-		for _, volume := range page.Volumes {
+		for _, volume := range volumes {
 			if volume.Tombstones != nil {
 				syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
 			}
@@ -236,12 +247,8 @@ func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
 			}
 		}
 		r.mutex.Unlock()
-		if err := r.importer.pushSyncRecords(ctx, syncRecords); err != nil {
-			return err
-		}
-		end = page.PageEnd
-	}
-	return nil
+		return r.importer.pushSyncRecords(ctx, syncRecords)
+	})
 }
 
 // checkListing refuses an answer that does not cover the store's disks. An added store's name is its address.

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"context"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
 )
@@ -60,4 +63,54 @@ func (w *unconfirmedWrites) mayBeAbandoned(backup Header, keys []cluster.Key) bo
 		}
 	}
 	return false
+}
+
+// detectDiscardedObjects records problemAbandonedWrites if an unlogged row binds a deleted object. A gateway discards the
+// object of a write that a rollback has dropped, and logs no discard, so only the tombstones of stores reveal that.
+func (r *restore) detectDiscardedObjects(ctx context.Context, stores []Store) error {
+	sequencesByVolume, err := r.listUnloggedNeedles()
+	if err != nil || len(sequencesByVolume) == 0 {
+		return err
+	}
+	checkVolumes := func(volumes []protocol.ListedVolume) error {
+		for _, volume := range volumes {
+			if sequences := sequencesByVolume[volume.ID]; len(sequences) > 0 {
+				tombstones, err := metadata.DecodeBitmap(volume.Tombstones)
+				if err != nil {
+					return err
+				}
+				if slices.ContainsFunc(sequences, tombstones.Contains) {
+					r.mutex.Lock()
+					r.nameReplay.problems[problemAbandonedWrites] = true
+					r.mutex.Unlock()
+				}
+			}
+		}
+		return nil
+	}
+	return readNodes("store", stores, func(store Store) error { return r.visitStoreVolumes(ctx, store, checkVolumes) })
+}
+
+// listUnloggedNeedles returns the needles that the backup binds to the keys of unloggedRowByDigest. It ignores the
+// versions, because the backup's scan may have read an earlier unconfirmed write of a key.
+func (r *restore) listUnloggedNeedles() (map[cluster.VolumeID][]uint32, error) {
+	unlogged, sequencesByVolume := r.nameReplay.unconfirmed.unloggedRowByDigest, map[cluster.VolumeID][]uint32{}
+	if len(unlogged) == 0 {
+		return sequencesByVolume, nil
+	}
+	return sequencesByVolume, r.visitBackupRows(func(rows []protocol.TableRow) error {
+		for _, row := range rows {
+			if _, isUnlogged := unlogged[string(state.GetKeyDigest(row))]; !isUnlogged || row.IsDeleted || row.Key[0] == protocol.GarbageKeyPrefix {
+				continue
+			}
+			for _, text := range row.ObjectIDs {
+				id, err := objectid.Parse(text)
+				if err != nil {
+					return err
+				}
+				sequencesByVolume[id.Needle.Volume] = append(sequencesByVolume[id.Needle.Volume], uint32(id.Needle.Sequence))
+			}
+		}
+		return nil
+	})
 }
