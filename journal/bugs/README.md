@@ -18,6 +18,7 @@ Models found, fixed and checked all of these.
 
 ## Narrowed
 
+- [A restore destroyed acknowledged S3 objects after a rollback that nothing had revealed](restore/restore-misses-undetected-rollback.md)
 - [Records in uploaded content can hide an intact needle of a file without a superblock](store/embedded-record-hides-intact-needle.md)
 - [Without a spool, unread S3 listings block other tenants' listings](gateway/s3-unread-listings-without-spool.md)
 - [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
@@ -60,6 +61,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [`remove-node` dropped the fragments kept after `accept-loss` while a replica's holder was down](directory/remove-node-ignores-adopted-fragments.md)
 - [A restore revived S3 writes that a rebuild had abandoned, and destroyed acknowledged objects](restore/restore-revives-abandoned-s3-writes.md)
 - [`recover --since` stored the content of deleted S3 keys again](restore/recover-since-stores-deleted-s3-objects.md)
 - [A restore refused the backup that followed an interrupted substitution](restore/restore-refuses-backup-after-interrupted-substitution.md)
