@@ -14,7 +14,6 @@ Models found, fixed and checked all of these.
 - [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
 - [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
 - [Beyond its retry budget, nginx leaves a dark site after 0.8 to 0.9 s instead of 0.5 s](balancers/nginx-leaves-dark-site-late.md)
-- [In a full site, a converted volume keeps its replicas if a holder is lost before their removal](deletes/replicas-stay-after-conversion-loses-holder.md)
 
 ## Narrowed
 
@@ -61,6 +60,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [In a full site, a converted volume's replicas kept deleted bytes if a holder was lost before their removal](deletes/replicas-stay-after-conversion-loses-holder.md)
 - [`remove-node` dropped the fragments kept after `accept-loss` while a replica's holder was down](directory/remove-node-ignores-adopted-fragments.md)
 - [A restore revived S3 writes that a rebuild had abandoned, and destroyed acknowledged objects](restore/restore-revives-abandoned-s3-writes.md)
 - [`recover --since` stored the content of deleted S3 keys again](restore/recover-since-stores-deleted-s3-objects.md)

@@ -81,29 +81,58 @@ func TestReusedFragmentsKeepTheEraseDeadlineDuringAResync(t *testing.T) {
 	require.Nil(t, s.decideNext().Purge)
 }
 
-func TestConvertedVolumeThatLosesAFragmentInAFullSiteKeepsTheEraseDeadline(t *testing.T) {
-	countUnpurgedReplicas := func(hasSpace bool) (unpurgedCount int) {
-		s := newSite(t, 8, true)
-		s.input.CanPurgeInPlace, s.input.CanBuildPartialStripes = true, true
-		s.advanceTime(8 * day)
-		require.True(t, s.runJob(s.settleRecord().Job))
-		require.Len(t, s.settleRecord().Removal.Candidates, 2, "the replicas await their removal")
-		shards := s.getVolume().Shards
-		lostIndex := slices.IndexFunc(shards, func(stored state.Shard) bool { return stored.Disk != shards[0].Disk && stored.Disk != shards[1].Disk })
-		s.setAvailability(lostIndex, planner.Lost)
-		s.isFull = !hasSpace
-		s.input.Tombstones.Add(1)
-		s.runPurges()
-		s.advanceTime(2 * s.input.Policy.EraseDeadline)
-		s.runPurges()
-		for _, stored := range s.getVolume().Shards {
-			if stored.Stripe == nil && stored.DroppedCount+stored.Purged.Count == 0 {
-				unpurgedCount++
-			}
+// newFullConvertedSite returns a full site whose stripe has lost a fragment before the removal of the replicas.
+func newFullConvertedSite(t *testing.T, droppedNeedles ...uint32) *site {
+	s := newSite(t, 8, true)
+	s.input.CanPurgeInPlace, s.input.CanBuildPartialStripes = true, true
+	s.advanceTime(8 * day)
+	s.input.Tombstones.AddMany(droppedNeedles)
+	require.True(t, s.runJob(s.settleRecord().Job))
+	require.Len(t, s.settleRecord().Removal.Candidates, 2, "the replicas await their removal")
+	shards := s.getVolume().Shards
+	lostIndex := slices.IndexFunc(shards, func(stored state.Shard) bool { return stored.Disk != shards[0].Disk && stored.Disk != shards[1].Disk })
+	s.editDisk(shards[lostIndex].Disk, func(disk *planner.Disk) { disk.Availability = planner.Lost })
+	s.isFull = true
+	return s
+}
+
+func (s *site) listReplicaPurgeCounts() (purgedCounts []int) {
+	for _, stored := range s.getVolume().Shards {
+		if stored.Stripe == nil {
+			purgedCounts = append(purgedCounts, int(stored.Purged.Count))
 		}
-		return unpurgedCount
 	}
-	require.Zero(t, countUnpurgedReplicas(true))
-	unpurgedCount := countUnpurgedReplicas(false)
-	knownbug.ExpectFailure(t, "replicas-stay-after-conversion-loses-holder", func(t require.TestingT) { require.Zero(t, unpurgedCount) })
+	return purgedCounts
+}
+
+func TestConvertedVolumeThatLosesAFragmentInAFullSiteKeepsTheEraseDeadline(t *testing.T) {
+	s := newFullConvertedSite(t)
+	s.input.Tombstones.Add(needleCount - 1)
+	require.Zero(t, s.runPurges())
+	s.advanceTime(s.input.Policy.EraseDeadline - time.Hour)
+	s.runPurges()
+	require.Equal(t, []int{1, 1}, s.listReplicaPurgeCounts())
+	require.Zero(t, s.getVolume().GetOldestGarbageUnix())
+
+	s.isFull = false
+	s.runPurges()
+	require.Empty(t, s.listReplicaPurgeCounts(), "the repair releases the replicas")
+}
+
+func TestReplicasBesideADegradedStripePurgeTheNeedlesThatItDropped(t *testing.T) {
+	s := newFullConvertedSite(t, 1)
+	require.Zero(t, s.runPurges())
+	s.advanceTime(s.input.Policy.EraseDeadline - time.Hour)
+	purge := s.decideNext().Purge
+	require.NotNil(t, purge)
+	require.Empty(t, purge.Parity, "its answer would limit the needles of the replicas")
+	require.Equal(t, 1, s.runPurges())
+	require.Equal(t, []int{1, 1}, s.listReplicaPurgeCounts())
+}
+
+func TestReplicasBesideADegradedStripePurgeMarkedNeedlesAtOnce(t *testing.T) {
+	s := newFullConvertedSite(t)
+	s.input.Tombstones.AddMany([]uint32{needleCount - 1, needleCount - 2, uint32(cluster.FirstEraseMark) + needleCount - 1})
+	s.runPurges()
+	require.Equal(t, []int{1, 1}, s.listReplicaPurgeCounts())
 }

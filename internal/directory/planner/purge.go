@@ -89,15 +89,19 @@ func (l *layout) needsRewriteToPurge() bool {
 		l.getPurgeUrgency() == UrgencyLatePurge && l.listPatchableShards() == nil
 }
 
+// isPatchable excludes a retired shard, which is about to be removed, and a damaged one, which is about to be replaced.
+func (l *layout) isPatchable(stored state.Shard) bool {
+	disk := l.Disks[stored.Disk]
+	return !stored.Retired && !stored.Damaged && !stored.Open && isAvailable(disk) && disk.IsSettled && !disk.IsContested
+}
+
 // listPatchableShards returns the shards of the layout that can be purged now. It returns nil if that would leave a stripe
 // that cannot survive another loss, whereas an absent parity fragment could have saved it.
 func (l *layout) listPatchableShards() (shards []state.Shard) {
 	var isPresent [cluster.StripeFragments]bool
 	presentCount := 0
 	for _, stored := range l.Volume.Shards {
-		disk := l.Disks[stored.Disk]
-		// A retired shard is about to be removed, and a damaged one to be replaced.
-		if !stored.IsInLayout(l.stripe) || stored.Retired || stored.Damaged || stored.Open || !isAvailable(disk) || !disk.IsSettled || disk.IsContested {
+		if !stored.IsInLayout(l.stripe) || !l.isPatchable(stored) {
 			continue
 		}
 		if shards = append(shards, stored); !isPresent[stored.Fragment] {
@@ -121,11 +125,24 @@ func (l *layout) planPurge() (*Purge, time.Time) {
 	if !l.isFull() && l.Now.Before(l.RepairsHeldUntil) { // parity may be unreported
 		return nil, l.RepairsHeldUntil
 	}
-	shards, dueAt, recheckAt := l.listPatchableShards(), l.getPurgeTime(), time.Time{}
+	shards := l.listPatchableShards()
 	// Before a resync, parity reads its inputs over the link, outside the budget. Unrecorded parity may yet arrive on a reused disk.
 	if l.needsResync() && (l.getPurgeUrgency() != UrgencyLatePurge || !hasAllParity(shards)) {
 		return nil, time.Time{}
 	}
+	purge, recheckAt := l.planShardPurge(shards)
+	// Replicas stay beside a degraded stripe. Their purge is separate, because parity reports none of the needles that the stripe dropped.
+	replicas := slices.DeleteFunc(slices.Clone(l.surplus), func(stored state.Shard) bool { return stored.Stripe != nil || !l.isPatchable(stored) })
+	if purge != nil || l.stripe == nil || len(replicas) == 0 {
+		return purge, recheckAt
+	}
+	purge, replicaRecheckAt := l.planShardPurge(replicas)
+	return purge, GetEarliest(recheckAt, replicaRecheckAt)
+}
+
+// planShardPurge is planPurge for shards, which are replicas or the fragments of one stripe.
+func (l *layout) planShardPurge(shards []state.Shard) (*Purge, time.Time) {
+	dueAt, recheckAt := l.getPurgeTime(), time.Time{}
 	// A rewrite, a repair or a restart may be under way.
 	if !dueAt.IsZero() && (l.needsRewriteToPurge() || l.stripe != nil && len(shards) < cluster.StripeFragments) {
 		dueAt = dueAt.Add(l.Policy.getLatePurgeDelay())
