@@ -1,6 +1,6 @@
 # Tests of version 4's release, and of the fixes of version 5
 
-Three models each tested `45d35b1d`, `006f01aa` and `0e006b19`, and 23 others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
+Three models each tested `45d35b1d`, `006f01aa`, `0e006b19` and `7d5e6d88`, and 29 others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
 
 ## Recorded runs
 
@@ -19,6 +19,8 @@ Three models each tested `45d35b1d`, `006f01aa` and `0e006b19`, and 23 others th
 | `0e006b19` | 77,550 boto3 operations, 2,345 tus uploads and the S3 programs through both balancers, 127 faults | no wrong answer |
 | up to `0623424f` | 157,000 requests, 65 faults, aimed at the registers | no second ID. Two false `erased` are attributed to an old disk that the harness restored before its scan. |
 | up to `c3d2ac54` | 792,220 requests, 94 faults; each of three runs ended with the loss of a site plus a machine | no broken promise, once two copies with an error in their 200 were counted as failures |
+| `7d5e6d88` | 712,838 recorded events, 289 faults, 41 of them power losses; each of 13 runs ended with the loss of a site plus a machine | no lost data, wrong bytes, undone delete or false `erased`. Availability was barely judged. |
+| up to `a70eb50b` | 379,000 requests, 49 faults | no broken promise; seven pending erasures and one live duplicate were not examined |
 
 ## Two cores
 
@@ -32,7 +34,8 @@ The README's test command ran once at `0e006b19` on two cores, with priority ove
 - The test of repeated PUTs' links stubs `CommitLinks`. That of a purge without space does not run the loop that grows the reserve.
 - Still relaxed: `TestBacklogOfRetriesKeepsGoodputAndDrains` has 20 s instead of 10, and `TestTombstonesOfAnEmptiedVolumeReachARestoredDirectory` accepts either queue of reports.
 - The directory's model accepts the removal of a degraded stripe with four or five witnesses, as its compaction needs. It counts neither lost nor corrupt fragments of the removed stripe.
-- The known issue of old register logs has a test only for three old logs. `TestS3API` does not use the default `max_object_size`.
+- `TestOnlyHolderOfANeedleIsUnsafeToRestart` passes if no other replica counts, or if tombstones are ignored.
+- `TestS3API` does not use the default `max_object_size`.
 
 ## Leads
 
@@ -41,22 +44,20 @@ The README's test command ran once at `0e006b19` on two cores, with priority ove
 | area | lead |
 |---|---|
 | names | Seen: with stalled disks on all of the other site's members, reads of keys that are being written wait up to 10 s, and once others exceeded 3 s. |
-| names | A gateway's crash between a takedown's abort and its record of the late parts loses their IDs, if the key has no object. Seen: under a leader of version 4, and for an empty object, a repeated takedown says `never_issued`. |
-| names | During an upgrade, an old build sees no `SenderOrigin`, and may report a false rollback. |
-| registers | `findWinner` does not know whether a register's name is unique, so after two old logs it could rewrite a stale value of a signed path. A key's expired remote copy blocks its next one. Remote copies use the other site's capacity. |
-| registers | Seen: a directory that is rebuilt before any node has a register layout records a loss of the site, and refuses half of all new keys. |
-| store | A restart forgets that a purge has released the reserve, which may then not grow on a full disk. With an ambiguous salt, a record inside a damaged needle's content could be indexed. |
-| directory | Seen: an I/O error on a member's disk ends it with a panic. It restarts correctly. |
-| substitution | The audit of `substitute-site` has 15 s, so a large fleet with many unconfirmed shards may need `--force`. |
-| fleet | `findFault` ignores the peers beside one faulty disk, an examination queues a job again at the end, and a demotion has no fallback to replicas. These only delay work. |
-| fleet | Seen: with a node lost, the search for abandoned parts kept failing with "needle is unreadable". With two holders down in a full site, 48 of 231 deleted objects outlasted the deadline. In one full site, 615 of 757 repairs failed. |
-| fleet | Seen: during an upgrade, a new leader repeats a parity measurement that old stores answer with zero. From reading, `HasSoleReplicaOn` counts a replica on a disk that is down. |
-| erasure | The first attempt of a repeated part that was aborted under another key is not linked to an equal object. |
-| erasure | Seen: two duplicates of a keyed upload stayed live through a site's restart, and so did one failed upload. Five erasures stayed `pending`, for tus chunks or an empty object with an equal checksum. |
-| balancers | Seen: with one gateway paused in each site, a few image reads through HAProxy waited for the whole pause of 6 s. |
-| erasure | Seen: `confirm-destroyed` of a removed node needs `--only-site`, which the manual omits. |
-| restore | A new gateway that loses its first heartbeat's response can cause a false refusal. |
-| gateway | Without a spool, unread S3 responses still hold their memory. |
-| clients | Seen: the nginx cache answers conditions and ranges on an empty object with 200 or 416, unlike a gateway. The import fails on a key with `‛`. |
+| names | A gateway's crash between a takedown's abort and its record of the late parts loses their IDs, if the key has no object. Seen: under a leader of version 4, a repeated takedown says `never_issued`. |
+| names | Seen: a key with U+0001 breaks DeleteObjects and boto3's CreateMultipartUpload, because XML 1.0 cannot hold it. |
+| registers | Remote copies use the other site's capacity. |
+| directory | Seen: at a load average of 129, an overloaded leader missed heartbeats for 25 s. On 200,000 volumes, the count of usage took over 90% of the time to apply deletes. |
+| substitution | The audit of `substitute-site` has 15 s, so a fleet with over about 750,000 unconfirmed volumes may need `--force`. |
+| fleet | `findFault` ignores the peers beside one faulty disk, an examination queues a job again at the end, and a demotion has no fallback to replicas. During an upgrade, a new leader repeats a parity measurement that old stores answer with zero. These only delay work. |
+| fleet | Seen once: 615 of 757 repairs failed in a full site. Five further full sites had no failed repair. |
+| fleet | The rewrite of a stripe that has lost a data fragment may stall if the reserves are full. A stripe that was built without a lost needle can lose the one fragment that records this, which would block a drain. |
+| fleet | If both replicas leave a volume with an accepted loss, its kept stripe serves it again, and `remove-node` no longer guards those fragments. |
+| erasure | Beside a degraded stripe in a full site, a damaged replica keeps its deleted bytes until the repair, and intact ones can raise a false `HaystoreErasureOverdue`. |
+| erasure | Seen: a failed upload stayed live, and some erasures stayed `pending`, for tus chunks or an empty object with an equal checksum. |
+| restore | Seen: the gateways of a substitution under version 4 make a restore ask for `--accept-incomplete` without need. A backup of version 4 restores without the later S3 writes, with a warning and exit code 0. |
+| restore | Seen: if a restore needs `--accept-incomplete` anyway, its warning of abandoned S3 writes comes last in a long message. |
+| gateway | Seen: one last tus `PATCH` took over 8 s under a paused leader, and one upload ended 5 s after an overload. |
+| balancers | Seen: HAProxy's goodput in a CPU overload ranged from 28% lower to 24% higher after `bfe3a045`, on a busy machine. |
 
-Never staged: a real power loss during a substitution, faults during a purge of several batches, copies above 4 GiB, and the resumption of a real VM.
+Never staged: a power loss during a purge of several batches, copies above 4 GiB, and the resumption of a real VM.
