@@ -48,6 +48,7 @@ The README's test command ran once at `0e006b19` on two cores, with priority ove
 | names | Seen: a key with U+0001 breaks DeleteObjects and boto3's CreateMultipartUpload, because XML 1.0 cannot hold it. |
 | registers | Remote copies use the other site's capacity. |
 | directory | Seen: at a load average of 129, an overloaded leader missed heartbeats for 25 s. On 200,000 volumes, the count of usage took over 90% of the time to apply deletes. |
+| store | Seen: the salvage of a file with one damaged needle reports two missing ones, although the other objects are readable. |
 | substitution | The audit of `substitute-site` has 15 s, so a fleet with over about 750,000 unconfirmed volumes may need `--force`. |
 | fleet | `findFault` ignores the peers beside one faulty disk, an examination queues a job again at the end, and a demotion has no fallback to replicas. During an upgrade, a new leader repeats a parity measurement that old stores answer with zero. These only delay work. |
 | fleet | Seen once: 615 of 757 repairs failed in a full site. Five further full sites had no failed repair. |

@@ -154,3 +154,13 @@ func TestBurstOfUnreadListingsWithoutASpoolLeavesMemoryToOthers(t *testing.T) {
 		knownbug.ExpectFailure(t, "s3-unread-listings-without-spool", func(t require.TestingT) { require.Equal(t, 1, answeredCount) })
 	})
 }
+
+func TestUnreadListingsWithoutASpoolLeaveMemoryOfASmallPoolToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newListingFixture(t, 0)
+		f.api.readMemory = memory.NewPool(memory.Options{Limit: 16 << 20})
+		require.Positive(t, f.sendUnreadListings("slow", 3, 4<<20))
+		answeredCount := f.sendUnreadListings("other", 1, 100<<10)
+		knownbug.ExpectFailure(t, "s3-unread-listings-without-spool", func(t require.TestingT) { require.Equal(t, 1, answeredCount) })
+	})
+}

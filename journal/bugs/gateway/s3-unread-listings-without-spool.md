@@ -8,4 +8,5 @@ Status: narrowed
 - **Fix:** once the spool has refused one of a tenant's responses, that tenant gets `SlowDown` while its responses hold more of the pool than all responses leave free. Anonymous clients count as one tenant. Beside 12 consecutive unread listings, another tenant's listing then succeeded on real processes.
 - **Open:** listings that are admitted together pass the check before any has a response. Four such pages of 6 MB held 40 MiB of a pool of 32 MiB, and the other tenant got `SlowDown`. A download may pause for an hour, so the gateway must keep those bytes. A share that counted requests in progress would slow a lone tenant at all times, and was not built.
 - **Cost:** without a spool, a lone tenant is refused once its unsent responses hold half of the pool, which is 128 MiB by default. With the 32 MiB pool, 640 ordinary pages for 64 slow clients all succeeded.
-- **Tests:** `TestUnreadListingsWithoutASpoolLeaveMemoryToOthers`, `TestShareRefusesNoOrdinaryListingOfALoneTenant`. `TestBurstOfUnreadListingsWithoutASpoolLeavesMemoryToOthers` is expected to fail.
+- **Also open:** a response's size is unknown at its admission, so the last one can exceed the share. A model testing the fix blocked another tenant with one page at a `read_memory` of 32 MiB, and three consecutive ones at 64 MiB. The fix's first tests had hidden that by a larger pool.
+- **Tests:** `TestUnreadListingsWithoutASpoolLeaveMemoryToOthers`, `TestShareRefusesNoOrdinaryListingOfALoneTenant`. `TestBurstOfUnreadListingsWithoutASpoolLeavesMemoryToOthers` and `TestUnreadListingsWithoutASpoolLeaveMemoryOfASmallPoolToOthers` are expected to fail.
