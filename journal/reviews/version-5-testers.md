@@ -21,6 +21,7 @@ Three models each tested `45d35b1d`, `006f01aa`, `0e006b19` and `7d5e6d88`, and 
 | up to `c3d2ac54` | 792,220 requests, 94 faults; each of three runs ended with the loss of a site plus a machine | no broken promise, once two copies with an error in their 200 were counted as failures |
 | `7d5e6d88` | 712,838 recorded events, 289 faults, 41 of them power losses; each of 13 runs ended with the loss of a site plus a machine | no lost data, wrong bytes, undone delete or false `erased`. Availability was barely judged. |
 | up to `a70eb50b` | 379,000 requests, 49 faults | no broken promise; seven pending erasures and one live duplicate were not examined |
+| up to `5d5f9790` | 403,000 requests with power losses, full disks and two rolling upgrades from `45d35b1d`; each of eight runs ended with the loss of a site plus a machine | no broken promise. In the upgrades, 2 of 22,542 requests got the usual 503 for a tus `DELETE` during a completion. The record omits the clients, balancers, restores, clock steps and corruption. |
 
 ## Two cores
 
@@ -58,6 +59,7 @@ The README's test command ran once at `0e006b19` on two cores, with priority ove
 | erasure | Seen: a failed upload stayed live, and some erasures stayed `pending`, for tus chunks or an empty object with an equal checksum. |
 | restore | Seen: the gateways of a substitution under version 4 make a restore ask for `--accept-incomplete` without need. A backup of version 4 restores without the later S3 writes, with a warning and exit code 0. |
 | restore | Seen: if a restore needs `--accept-incomplete` anyway, its warning of abandoned S3 writes comes last in a long message. |
+| gateway | Seen: in nearly full sites, some uploads of 2 to 3 MB got `unavailable` instead of `site_full`. Once, a chunk of a tus upload that a cut had interrupted stayed readable after its object had expired. |
 | gateway | Seen: one last tus `PATCH` took over 8 s under a paused leader, and one upload ended 5 s after an overload. |
 | balancers | Seen: HAProxy's goodput in a CPU overload ranged from 28% lower to 24% higher after `bfe3a045`, on a busy machine. |
 
