@@ -50,10 +50,17 @@ func (d *Disk) GrowPurgeReserve() error {
 	for _, shard := range d.ListShards() {
 		largestBytes = max(largestBytes, shard.GetState().SizeBytes)
 	}
-	sizeBytes := min(1<<bits.Len64(uint64(largestBytes+vfs.DirectAlignment)), maxPurgeReserveBytes, d.space.capacityBytes.Load()/purgeReserveDivisor)
+	computeSize := func() int64 {
+		return min(1<<bits.Len64(uint64(largestBytes+vfs.DirectAlignment)), maxPurgeReserveBytes, d.space.capacityBytes.Load()/purgeReserveDivisor)
+	}
 	d.purgeReserve.mutex.Lock()
 	defer d.purgeReserve.mutex.Unlock()
-	if d.IsFlash || largestBytes == 0 || sizeBytes <= d.purgeReserve.allocatedBytes || d.checkWritable() != nil {
+	if d.IsFlash || largestBytes == 0 || computeSize() <= d.purgeReserve.allocatedBytes || d.checkWritable() != nil {
+		return nil
+	}
+	d.refreshSpace() // the file keeps its blocks, so an outdated estimate would take them from compactions for good
+	sizeBytes := computeSize()
+	if sizeBytes <= d.purgeReserve.allocatedBytes {
 		return nil
 	}
 	// A purge may have shrunk an existing file, which therefore grows within the reserve of diskSpace too.

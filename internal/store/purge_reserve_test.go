@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +51,23 @@ func TestPurgeReserveRegainsItsSizeOnAFullDisk(t *testing.T) {
 			require.Equal(t, expectedBytes, growReserve())
 		})
 	}
+}
+
+func TestPurgeReserveLeavesTheReserveOfADiskThatHasJustFilled(t *testing.T) {
+	f := newFixture(t, "/disk")
+	f.memory.SetCapacity(8 << 20)
+	f.options.Config.ReserveFraction = 0.25
+	f.startStore()
+	f.createWriteReplica(1, 1).closeAndAwaitReport()
+	disk := f.ListDisks()[0]
+	disk.refreshSpace()
+	usage, err := f.memory.GetUsage("/disk")
+	require.NoError(t, err)
+	filler, err := f.memory.Open("/filler", vfs.Create)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(filler.Allocate(0, usage.AvailableBytes-1<<20), filler.Close()))
+
+	require.Error(t, disk.GrowPurgeReserve())
+	_, err = f.memory.GetSize("/disk/" + purgeReserveFileName)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

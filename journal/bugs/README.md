@@ -745,3 +745,4 @@ Models found, fixed and checked all of these.
 - [A tus PATCH at a starting gateway kept the object's erasure `pending` for 13 days](deletes/starting-gateway-delays-tus-erasure.md)
 - [`aws s3 cp` and `rclone --metadata` stored `private, no-cache` in their copies](names/s3-copy-stores-default-cache-control.md)
 - [The import skipped a prefix with `／`, and exited with 0](clients/s3-import-skips-prefix-with-fullwidth-slash.md)
+- [The purge reserve took the space for compaction on a disk that had just filled](store/purge-reserve-takes-compaction-reserve.md)
