@@ -1,6 +1,6 @@
 # Tests of version 4's release, and of the fixes of version 5
 
-Three models each tested `45d35b1d`, `006f01aa`, `0e006b19` and `7d5e6d88`, and 29 others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
+Three models each tested `45d35b1d`, `006f01aa`, `0e006b19` and `7d5e6d88`, and 30 others the fixes. Their finds are under [bugs](../bugs/README.md). Many of the later finds were regressions of a fix, and most of those needed no fault.
 
 ## Recorded runs
 
