@@ -18,6 +18,7 @@ const (
 	Version3 Version = 3
 	Version4 Version = 4
 	Version5 Version = 5
+	Version6 Version = 6
 )
 
 // The versions that this build supports.
@@ -26,7 +27,7 @@ const (
 	OldestVersion = Version1
 	// OldestWritableVersion is the first whose builds may run beside this one. A new directory starts at it.
 	OldestWritableVersion = Version3
-	NewestVersion         = Version5
+	NewestVersion         = Version6
 )
 
 // Build describes the program that a process runs.
