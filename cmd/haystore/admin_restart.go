@@ -44,12 +44,12 @@ func (s *adminSession) checkRestart(ctx context.Context, site cluster.Site, sele
 		if err != nil || check.Safe {
 			return "", err
 		}
-		obstacle := fmt.Sprintf("%s is not safe to restart: %s", selection, strings.Join(check.Reasons, "; "))
+		blocker := fmt.Sprintf("%s is not safe to restart: %s", selection, strings.Join(check.Reasons, "; "))
 		if check.RequiresSequentialRestart {
-			refusal = sequentialRestartError{unmetConditionError(obstacle)}
+			refusal = sequentialRestartError{unmetConditionError(blocker)}
 			return "", nil
 		}
-		return obstacle, nil
+		return blocker, nil
 	})
 	return cmp.Or(err, refusal)
 }

@@ -109,7 +109,7 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 		var underReplicated []admin.UnderReplicatedVolume
 		var err error
 		if waits {
-			err = session.waitForCondition(ctx, true, func() (string, error) { return session.describeAuditObstacle(ctx) })
+			err = session.waitForCondition(ctx, true, func() (string, error) { return session.describeAuditBlocker(ctx) })
 		} else {
 			underReplicated, err = session.listUnderReplicated(ctx)
 		}
@@ -158,13 +158,13 @@ func (s *adminSession) listUnderReplicated(ctx context.Context) ([]admin.UnderRe
 	return slices.Concat(bySite[:]...), err
 }
 
-// describeAuditObstacle returns "" if an audit of each site finds nothing.
-func (s *adminSession) describeAuditObstacle(ctx context.Context) (string, error) {
+// describeAuditBlocker returns "" if an audit of each site finds nothing.
+func (s *adminSession) describeAuditBlocker(ctx context.Context) (string, error) {
 	status, err := s.client.GetStatus(ctx)
 	if err != nil {
 		return "", err
 	}
-	obstacle := s.runInSites(func(site cluster.Site) error {
+	blocker := s.runInSites(func(site cluster.Site) error {
 		if err := checkAuditable(status.Sites[site]); err != nil {
 			return err
 		}
@@ -176,10 +176,10 @@ func (s *adminSession) describeAuditObstacle(ctx context.Context) (string, error
 		count := max(int64(len(page.Volumes)), counts.Degraded+counts.AtRisk+counts.Unreadable)
 		return fmt.Errorf("%d volumes fail the audit, such as %s: %s", count, first.Volume, first.Reason)
 	})
-	if obstacle == nil {
+	if blocker == nil {
 		return "", nil
 	}
-	return obstacle.Error(), nil
+	return blocker.Error(), nil
 }
 
 func printUnderReplicated(table admin.Table, underReplicated []admin.UnderReplicatedVolume) error {
@@ -190,28 +190,28 @@ func printUnderReplicated(table admin.Table, underReplicated []admin.UnderReplic
 	return table.Flush()
 }
 
-// unmetConditionError is the obstacle that a command without --wait found.
+// unmetConditionError is the blocker that a command without --wait found.
 type unmetConditionError string
 
 func (e unmetConditionError) Error() string { return string(e) }
 
-// waitForCondition polls findObstacle until it returns "". Unless waits is set, the first obstacle is an error.
-func (s *adminSession) waitForCondition(ctx context.Context, waits bool, findObstacle func() (string, error)) error {
+// waitForCondition polls findBlocker until it returns "". Unless waits is set, the first blocker is an error.
+func (s *adminSession) waitForCondition(ctx context.Context, waits bool, findBlocker func() (string, error)) error {
 	if !waits {
-		obstacle, err := findObstacle()
-		if err == nil && obstacle != "" {
-			err = unmetConditionError(obstacle)
+		blocker, err := findBlocker()
+		if err == nil && blocker != "" {
+			err = unmetConditionError(blocker)
 		}
 		return err
 	}
 	var printed string
 	var printedAt time.Time
 	return admin.PollUntil(ctx, func() (bool, error) {
-		obstacle, err := findObstacle()
-		if obstacle != "" && obstacle != printed && time.Since(printedAt) >= progressInterval {
-			printed, printedAt = obstacle, time.Now()
-			fmt.Fprintln(s.progress, "waiting:", obstacle)
+		blocker, err := findBlocker()
+		if blocker != "" && blocker != printed && time.Since(printedAt) >= progressInterval {
+			printed, printedAt = blocker, time.Now()
+			fmt.Fprintln(s.progress, "waiting:", blocker)
 		}
-		return obstacle == "", err
+		return blocker == "", err
 	})
 }

@@ -43,20 +43,20 @@ func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestart
 	case request.Reservation > 0:
 		err = errcode.Errorf(errcode.Invalid, "%q is a directory member, and only nodes can be reserved", request.Name)
 	default:
-		response.Reasons, err = l.listMemberObstacles(ctx, []string{request.Name}), nil
+		response.Reasons, err = l.listMemberBlockers(ctx, []string{request.Name}), nil
 	}
 	response.Safe = len(response.Reasons) == 0 && err == nil
 	return response, err
 }
 
-// reserveNodes returns the obstacles to stopping the nodes. If there is none, it reserves them for a nonzero duration.
+// reserveNodes returns the blockers to stopping the nodes. If there is none, it reserves them for a nonzero duration.
 func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time.Duration) ([]string, error) {
 	if duration == 0 {
-		return l.listNodeObstacles(ctx, nodes)
+		return l.listNodeBlockers(ctx, nodes)
 	}
 	l.drainMutex.Lock()
 	defer l.drainMutex.Unlock()
-	reasons, err := l.listNodeObstacles(ctx, nodes)
+	reasons, err := l.listNodeBlockers(ctx, nodes)
 	if err != nil || len(reasons) > 0 {
 		return reasons, err
 	}
@@ -64,14 +64,14 @@ func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time
 		return nil, err
 	}
 	// A job may have started during the check. No later one has a target on a reserved node.
-	if reasons, err = l.listJobObstacles(l.ListReservedDisks()); len(reasons) > 0 {
+	if reasons, err = l.listJobBlockers(l.ListReservedDisks()); len(reasons) > 0 {
 		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes})
 	}
 	return reasons, err
 }
 
-// listJobObstacles names the volumes that would be unreadable without disks once their running jobs have committed.
-func (l *leader) listJobObstacles(disks []cluster.DiskID) (reasons []string, _ error) {
+// listJobBlockers names the volumes that would be unreadable without disks once their running jobs have committed.
+func (l *leader) listJobBlockers(disks []cluster.DiskID) (reasons []string, _ error) {
 	for _, id := range l.ListJobVolumes(disks) {
 		volume, err := l.state.GetVolume(id)
 		if err != nil {
@@ -107,10 +107,10 @@ func isReadableAfterJob(volume *state.Volume, stoppedDisks []cluster.DiskID) boo
 	return fragmentCount >= cluster.DataFragments
 }
 
-func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons []string, err error) {
+func (l *leader) listNodeBlockers(ctx context.Context, nodes []string) (reasons []string, err error) {
 	// A reservation ends when its node has restarted, so one that ends after this point needs an audit that begins later.
 	disks, reservedDisks := l.ListNodeDisks(nodes...), l.ListReservedDisks()
-	if reasons = l.listMemberObstacles(ctx, nodes); len(reasons) > 0 {
+	if reasons = l.listMemberBlockers(ctx, nodes); len(reasons) > 0 {
 		return reasons, nil
 	}
 	if !l.hasGatewayWithout(ctx, nodes) {
@@ -123,7 +123,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 		return reasons, nil
 	}
 	// The audit covers a job that commits before it.
-	jobReasons, err := l.listJobObstacles(slices.Concat(disks, reservedDisks))
+	jobReasons, err := l.listJobBlockers(slices.Concat(disks, reservedDisks))
 	if reasons = append(reasons, jobReasons...); err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	if err != nil {
 		return nil, err
 	}
-	// A disk that is already missing is no obstacle.
+	// A disk that is already missing is no blocker.
 	disks = l.OmitDetachedDisks(append(disks, reservedDisks...))
 	if err := l.CheckUploadsWithout(disks, audit); err != nil {
 		reasons = append(reasons, err.Error())
@@ -146,7 +146,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 		return len(reasons) < maxRestartReasons
 	})
 	if err == nil && len(reasons) == 0 {
-		reasons, err = l.listSoleReplicaObstacles(audit, incompleteVolumes, disks)
+		reasons, err = l.listSoleReplicaBlockers(audit, incompleteVolumes, disks)
 	}
 	if len(reasons) > 0 && len(reservedDisks) > 0 {
 		reasons = append(reasons, "nodes that are reserved for a restart count as stopped")
@@ -154,8 +154,8 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	return reasons, err
 }
 
-// listSoleReplicaObstacles names those of the volumes that have a needle only on disks.
-func (l *leader) listSoleReplicaObstacles(audit *fleet.Audit, ids []cluster.VolumeID, disks []cluster.DiskID) (reasons []string, err error) {
+// listSoleReplicaBlockers names those of the volumes that have a needle only on disks.
+func (l *leader) listSoleReplicaBlockers(audit *fleet.Audit, ids []cluster.VolumeID, disks []cluster.DiskID) (reasons []string, err error) {
 	err = l.state.View(func(view state.View) error {
 		for _, id := range ids {
 			volume, volumeErr := view.GetVolume(id)
@@ -252,9 +252,9 @@ func (l *leader) includesTooManyShards(ctx context.Context, nodes []string) (isF
 	return isFound, cmp.Or(err, readErr)
 }
 
-// listMemberObstacles requires a majority of the others. It keeps the group working, and is also what the
+// listMemberBlockers requires a majority of the others. It keeps the group working, and is also what the
 // restarted member needs responses from before it votes again.
-func (l *leader) listMemberObstacles(ctx context.Context, names []string) []string {
+func (l *leader) listMemberBlockers(ctx context.Context, names []string) []string {
 	if !l.includesMember(names) {
 		return nil
 	}
@@ -274,7 +274,7 @@ func (l *leader) listMemberObstacles(ctx context.Context, names []string) []stri
 		}
 	}
 	if liveCount > voterCount/2 {
-		return listTableObstacles(statuses, stopped)
+		return listTableBlockers(statuses, stopped)
 	}
 	return []string{fmt.Sprintf("%d other voting members are live and not reserved, and a quorum is %d", liveCount, voterCount/2+1)}
 }

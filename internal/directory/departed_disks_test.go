@@ -25,11 +25,11 @@ func (s *testSite) requirePendingUntilDestroyed(volume cluster.VolumeID, node st
 	var located protocol.LocateDeletedResponse
 	waittest.WaitUntil(s.t, "the directory has settled", func() bool {
 		located = mustCall(s, protocol.LocateDeleted, request)
-		return !located.HasOtherFiles || strings.Contains(located.Obstacle, "confirm-destroyed "+node)
+		return !located.HasOtherFiles || strings.Contains(located.Blocker, "confirm-destroyed "+node)
 	})
 	require.True(s.t, located.HasOtherFiles)
 	mustCall(s, protocol.ConfirmDestruction, protocol.NameRequest{Name: node})
-	waittest.WaitUntil(s.t, "no obstacle remains", func() bool { return !mustCall(s, protocol.LocateDeleted, request).HasOtherFiles })
+	waittest.WaitUntil(s.t, "no blocker remains", func() bool { return !mustCall(s, protocol.LocateDeleted, request).HasOtherFiles })
 }
 
 func startWithStoppedHolder(t *testing.T) (site *testSite, volume cluster.VolumeID, holder string) {
@@ -70,12 +70,12 @@ func TestErasureWaitsForADiskThatReturnedAfterItsConfirmedDestruction(t *testing
 		site.awaitVolume(volume, "replicated")
 		site.addNode()
 		removeNode()
-		var obstacle string
+		var blocker string
 		waittest.WaitUntil(t, "the removed disk's shard is replaced", func() bool {
-			obstacle = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).Obstacle
-			return obstacle == "" || strings.Contains(obstacle, "confirm-destroyed")
+			blocker = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).Blocker
+			return blocker == "" || strings.Contains(blocker, "confirm-destroyed")
 		})
-		require.NotEmpty(t, obstacle)
+		require.NotEmpty(t, blocker)
 
 		// The other site has the new generation too, and a second confirmation holds.
 		site.stopDirectory()

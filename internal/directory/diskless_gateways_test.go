@@ -37,7 +37,7 @@ func TestRestoreAwaitsADisklessGatewayUntilItRegisters(t *testing.T) {
 
 		site.registerWithoutDisks(name)
 		site.awaitStatus("the gateway is registered", func(status protocol.SiteStatus) bool { return !slices.Contains(status.UnregisteredNodes, name) })
-		waittest.WaitUntil(t, "no erasure obstacle remains", func() bool {
+		waittest.WaitUntil(t, "no erasure blocker remains", func() bool {
 			return !mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume}).HasOtherFiles
 		})
 	})

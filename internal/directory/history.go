@@ -16,7 +16,7 @@ import (
 func (d *Directory) describeDirectory(_ context.Context, caller cluster.Incarnation) (protocol.DescribeDirectoryResponse, error) {
 	// The cursor is read first, so that the marks cover it.
 	response := protocol.DescribeDirectoryResponse{Confirmed: d.leases.GetConfirmedCursor(caller), IsLeaderless: d.state.Group.GetStatus().Leader == ""}
-	response.IsUnverified = !d.state.CanVouch()
+	response.IsUnverified = !d.state.CanAttestHistory()
 	if response.Identity = d.state.GetMeta().GetIdentity(); response.Identity.Incarnation == 0 {
 		return response, errcode.Errorf(errcode.Unavailable, "this member has no state yet")
 	}
@@ -52,6 +52,6 @@ func (l *leader) commitRollback(_ context.Context, found protocol.Rollback) (_ p
 	l.options.Logger.Error("this directory was rolled back; it grants nothing until it has imported the other site's state. Take a new backup afterwards",
 		"evidence", found.Evidence, "new_incarnation", key.GetIncarnation())
 	l.metrics.rollbacks.Inc()
-	_, err = l.state.Propose(l.term, state.Reincarnate{Previous: found.Incarnation, Key: key})
+	_, err = l.state.Propose(l.term, state.RotateIncarnation{Previous: found.Incarnation, Key: key})
 	return protocol.Empty{}, err
 }

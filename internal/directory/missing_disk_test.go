@@ -26,9 +26,9 @@ func TestErasureWaitsForADiskThatIsMissingSinceARollback(t *testing.T) {
 		var located protocol.LocateDeletedResponse
 		waittest.WaitUntil(t, "the directory has settled", func() bool {
 			located = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume})
-			return !located.HasOtherFiles || strings.Contains(located.Obstacle, holder.disk.String())
+			return !located.HasOtherFiles || strings.Contains(located.Blocker, holder.disk.String())
 		})
-		require.Contains(t, located.Obstacle, "is missing")
+		require.Contains(t, located.Blocker, "is missing")
 		mustCall(site, protocol.RemoveDisk, protocol.DiskRequest{Node: holder.node.Name, Disk: holder.disk.String()})
 		site.requirePendingUntilDestroyed(volume, holder.node.Name)
 	})

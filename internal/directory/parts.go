@@ -170,7 +170,7 @@ func (s collectedSite) ScanParts(ctx context.Context, store cluster.Endpoint, re
 func (s collectedSite) ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error) {
 	var writer state.Node
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) { writer = topology.Nodes[volume.WriterNode] })
-	if volume.WriterProcess == 0 || writer.Node.Process != volume.WriterProcess || s.leader.IsWriterGone(volume) {
+	if volume.WriterProcess == 0 || writer.Node.Process != volume.WriterProcess || s.leader.HasWriterExited(volume) {
 		return nil, true, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, collectorCallTimeout)

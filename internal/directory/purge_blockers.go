@@ -15,10 +15,10 @@ import (
 )
 
 // findPurgeBlocker describes a file of the volume that no store can be asked about, or returns "".
-func (l *leader) findPurgeBlocker(view state.View, volume *state.Volume) (obstacle string, _ error) {
-	l.state.ReadTopology(func(topology *replicated.Topology) { obstacle = l.findTopologyObstacle(topology, volume) })
-	if obstacle != "" {
-		return obstacle, nil
+func (l *leader) findPurgeBlocker(view state.View, volume *state.Volume) (blocker string, _ error) {
+	l.state.ReadTopology(func(topology *replicated.Topology) { blocker = l.findTopologyBlocker(topology, volume) })
+	if blocker != "" {
+		return blocker, nil
 	}
 	if l.HasUnknownShard(volume.Volume.ID) {
 		return "a store has a copy that the directory has yet to adopt: wait, or see \"admin audit\"", nil
@@ -44,9 +44,9 @@ func (l *leader) findPurgeBlocker(view state.View, volume *state.Volume) (obstac
 		}
 	}
 	if l.mayPredateDirectory(volume) {
-		obstacle = l.findMissingDisk()
+		blocker = l.findMissingDisk()
 	}
-	return obstacle, errors.Join(err, formerErr, unregisteredErr, departedErr)
+	return blocker, errors.Join(err, formerErr, unregisteredErr, departedErr)
 }
 
 func (l *leader) isNodeKnown(name string) (isKnown bool) {
@@ -55,19 +55,19 @@ func (l *leader) isNodeKnown(name string) (isKnown bool) {
 }
 
 // findMissingDisk describes a disk that no node has, or returns "". It may never have reported its shards to this directory.
-func (l *leader) findMissingDisk() (obstacle string) {
+func (l *leader) findMissingDisk() (blocker string) {
 	l.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, disk := range topology.Disks {
 			if disk.Detached && !disk.Abandoned {
-				obstacle = fmt.Sprintf("disk %s of node %s may have a copy, and is missing: mount it, or run \"admin remove-disk\"", disk.ID, disk.Node)
+				blocker = fmt.Sprintf("disk %s of node %s may have a copy, and is missing: mount it, or run \"admin remove-disk\"", disk.ID, disk.Node)
 				return
 			}
 		}
 	})
-	return obstacle
+	return blocker
 }
 
-func (l *leader) findTopologyObstacle(topology *replicated.Topology, volume *state.Volume) string {
+func (l *leader) findTopologyBlocker(topology *replicated.Topology, volume *state.Volume) string {
 	if volume.Job != nil {
 		return "a job is rewriting the volume: wait for it"
 	}

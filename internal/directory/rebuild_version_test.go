@@ -32,8 +32,8 @@ func TestRebuiltDirectoryCommitsNoVersionBeforeItsNodesRegister(t *testing.T) {
 		time.Sleep(2 * time.Second) // the leaders negotiate twice a second
 
 		oldNode.editLocked(func() { oldNode.isPaused = false })
-		siteA.awaitStatus("the old build is the obstacle", func(status protocol.SiteStatus) bool {
-			return status.Versions.Committed > cluster.Version3 || strings.Contains(status.Versions.Obstacle, "previous")
+		siteA.awaitStatus("the old build is the blocker", func(status protocol.SiteStatus) bool {
+			return status.Versions.Committed > cluster.Version3 || strings.Contains(status.Versions.Blocker, "previous")
 		})
 		require.Equal(t, cluster.Version3, siteA.getStatus().Versions.Committed)
 		oldNode.editLocked(func() { oldNode.build = cluster.Build{} })

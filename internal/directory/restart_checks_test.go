@@ -117,14 +117,14 @@ func TestRestartCheckCountsTheMembersOfARackAndOfReservedNodes(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site, _ := startCluster(t, newTestConfig(), 3, 3)
 		requests := registerSharedRack(site)
-		requireQuorumObstacle := func(request protocol.CheckRestartRequest) {
+		requireQuorumBlocker := func(request protocol.CheckRestartRequest) {
 			response := mustCall(site, protocol.CheckRestart, request)
 			assert.Contains(t, fmt.Sprint(response.Reasons), "a quorum is 2")
 			assert.Equal(t, request.Rack != "", response.RequiresSequentialRestart)
 		}
-		requireQuorumObstacle(protocol.CheckRestartRequest{Rack: "shared"})
+		requireQuorumBlocker(protocol.CheckRestartRequest{Rack: "shared"})
 		waittest.WaitUntil(t, "the first node is reserved", func() bool { return mustCall(site, protocol.CheckRestart, requests[0]).Safe })
-		requireQuorumObstacle(requests[1])
+		requireQuorumBlocker(requests[1])
 	})
 }
 

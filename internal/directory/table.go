@@ -55,7 +55,7 @@ func (d *Directory) IsFirstIncarnation() bool {
 }
 
 // IsVerified implements table.Directory.
-func (d *Directory) IsVerified() bool { return d.state.CanVouch() }
+func (d *Directory) IsVerified() bool { return d.state.CanAttestHistory() }
 
 // GetClusterVersion returns the committed one.
 func (d *Directory) GetClusterVersion() cluster.Version { return d.state.GetMeta().ClusterVersion }

@@ -78,8 +78,8 @@ func listTableWarnings(member protocol.MemberStatus) (warnings []protocol.Warnin
 	return warnings
 }
 
-// listTableObstacles is listMemberObstacles for a table that has rows. statuses has those of the members that answered.
-func listTableObstacles(statuses map[string]protocol.MemberStatus, stopped []string) []string {
+// listTableBlockers is listMemberBlockers for a table that has rows. statuses has those of the members that answered.
+func listTableBlockers(statuses map[string]protocol.MemberStatus, stopped []string) []string {
 	var members []protocol.DirectoryMember
 	hasRows := false
 	for name, status := range statuses {

@@ -60,14 +60,14 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		if response.UnreplayedLog, err = l.findUnreplayedLog(view, volume); err != nil {
 			return err
 		}
-		response.Obstacle, err = l.findPurgeBlocker(view, volume)
-		response.Obstacle = cmp.Or(response.Obstacle, response.UnreplayedLog)
-		if l.isAllocatedAfterRestore(volume) { // Obstacle stays: the gateway may know the first attempt of a repeated upload
+		response.Blocker, err = l.findPurgeBlocker(view, volume)
+		response.Blocker = cmp.Or(response.Blocker, response.UnreplayedLog)
+		if l.isAllocatedAfterRestore(volume) { // Blocker stays: the gateway may know the first attempt of a repeated upload
 			response.UnreplayedLog = ""
 		}
 		return err
 	})
-	response.HasOtherFiles = response.Obstacle != ""
+	response.HasOtherFiles = response.Blocker != ""
 	return response, err
 }
 

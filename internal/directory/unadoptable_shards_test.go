@@ -15,8 +15,8 @@ func TestUnadoptableShardBlocksErasureAndListing(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site, _ := startUpgradedCluster(t, 1)
 		node, keyless := site.nodes[0], cluster.ShardInfo{Volume: 0xabc, Shard: 7}
-		getObstacle := func() string {
-			return mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: keyless.Volume}).Obstacle
+		getBlocker := func() string {
+			return mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: keyless.Volume}).Blocker
 		}
 		checkListing := func() error {
 			_, err := callSite(site, protocol.ListVolumes, protocol.ListVolumesRequest{OmitDropped: true})
@@ -30,7 +30,7 @@ func TestUnadoptableShardBlocksErasureAndListing(t *testing.T) {
 		restartDirectory()
 		require.ErrorContains(t, checkListing(), keyless.Volume.String())
 		restartDirectory()
-		require.Contains(t, getObstacle(), "yet to adopt")
+		require.Contains(t, getBlocker(), "yet to adopt")
 
 		// The leader attempts the shards in the order of their IDs, so this adoption follows the attempt for keyless.
 		adoptable := cluster.ShardInfo{Volume: node.writeVolume().ID + 100, Shard: keyless.Shard + 1, Salt: 1}
@@ -40,12 +40,12 @@ func TestUnadoptableShardBlocksErasureAndListing(t *testing.T) {
 			return len(mustCall(site, protocol.ListVolumes, protocol.ListVolumesRequest{}).Volumes) == 2
 		})
 		require.ErrorContains(t, checkListing(), keyless.Volume.String())
-		require.Contains(t, getObstacle(), "yet to adopt")
+		require.Contains(t, getBlocker(), "yet to adopt")
 
 		node.editLocked(func() { delete(node.disks[node.disk], keyless.Shard) })
 		waittest.WaitUntil(t, "an audit has found the shard absent", func() bool {
 			site.listUnderReplicated()
-			return checkListing() == nil && getObstacle() == ""
+			return checkListing() == nil && getBlocker() == ""
 		})
 	})
 }

@@ -22,6 +22,6 @@ func TestStoppedStoresOfARecoveredVolumeBlockErasure(t *testing.T) {
 			unsettled = mustCall(site, protocol.ListUnsettledWriters, request)
 			return len(unsettled.PossibleRepeats.Volumes) > 0
 		})
-		require.Contains(t, unsettled.PossibleRepeats.Obstacle, "may have an unfinished append")
+		require.Contains(t, unsettled.PossibleRepeats.Blocker, "may have an unfinished append")
 	})
 }

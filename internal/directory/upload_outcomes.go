@@ -11,7 +11,7 @@ import (
 func newOutcomeRecorder(l *leader) *outcomes.Recorder {
 	return outcomes.NewRecorder(outcomes.Options{
 		State: l.state, Client: l.options.Client, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
-		IsWriterGone: l.IsWriterGone, DiscardNeedles: l.discardNeedles, LocateDeleted: l.locateDeleted,
+		HasWriterExited: l.HasWriterExited, DiscardNeedles: l.discardNeedles, LocateDeleted: l.locateDeleted,
 	})
 }
 

@@ -1,13 +1,13 @@
 package gateway
 
 import (
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
 // NewNamedService connects the gateway to the name table. Requests for IDs do not depend on it.
-func (s *Service) NewNamedService() *named.Service {
-	return &named.Service{Table: s.newNameClient(), Objects: s.Objects, Link: s.Link, Resolver: s.nameResolver}
+func (s *Service) NewNamedService() *namedobjects.Service {
+	return &namedobjects.Service{Table: s.newNameClient(), Objects: s.Objects, Link: s.Link, Resolver: s.nameResolver}
 }
 
 func (s *Service) newNameClient() *names.Client {
@@ -17,6 +17,6 @@ func (s *Service) newNameClient() *names.Client {
 }
 
 // NewNamedTrash returns Trash with takedowns of names.
-func (s *Service) NewNamedTrash() named.Trash {
-	return named.Trash{Service: s.Trash, Names: s.NewNamedService()}
+func (s *Service) NewNamedTrash() namedobjects.Trash {
+	return namedobjects.Trash{Service: s.Trash, Names: s.NewNamedService()}
 }

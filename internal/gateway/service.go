@@ -14,15 +14,15 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/direct"
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/readiness"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
-	"github.com/mipic/haystore/internal/gateway/resumption"
 	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/tenants"
 	"github.com/mipic/haystore/internal/gateway/trash"
@@ -86,10 +86,10 @@ type Service struct {
 	writer       NeedleWriter
 	sender       *sitelink.Sender
 	deletion     *deletion.Batcher
-	resumption   *resumption.Guard
+	resumption   *snapshotguard.Guard
 	deleteLog    *trash.Log
 	collector    *names.Collector
-	nameResolver *named.Resolver
+	nameResolver *namedobjects.Resolver
 	logPeers     logPeers
 
 	readiness     *readiness.Monitor
@@ -145,7 +145,7 @@ func New(options Options) (*Service, error) {
 		FindOpenUploads: s.newNameClient().FindOpenUploads,
 	}
 	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
-	s.nameResolver = named.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
+	s.nameResolver = namedobjects.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.nameResolver.LoadQueue(options.FS, options.DataDirectory, options.Client.GetIdentity().Cluster)
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()

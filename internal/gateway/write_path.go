@@ -6,7 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/ledger"
-	"github.com/mipic/haystore/internal/gateway/resumption"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
@@ -69,8 +69,8 @@ func (s *Service) newLedger() *ledger.Ledger {
 }
 
 // newResumptionGuard precedes s.Objects, which the guard uses only once the gateway runs.
-func (s *Service) newResumptionGuard() *resumption.Guard {
-	return resumption.NewGuard(resumption.Options{
+func (s *Service) newResumptionGuard() *snapshotguard.Guard {
+	return snapshotguard.NewGuard(snapshotguard.Options{
 		GetOwnCount:          func() sitetime.Count { return s.Objects.ExpiryClock.PeekCount() },
 		GetClusterVersion:    func() cluster.Version { return s.Objects.GetClusterVersion() },
 		ListUnsettledNeedles: func() []cluster.NeedleKey { return s.Objects.Ledger.ListUnsettledNeedles() },

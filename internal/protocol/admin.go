@@ -289,7 +289,7 @@ type DrainNodeRequest struct {
 // named node or member.
 type CheckRestartResponse struct {
 	Safe bool `cbor:"Safe"`
-	// Reasons explains the first few obstacles.
+	// Reasons explains the first few blockers.
 	Reasons []string `cbor:"Reasons"`
 	// RequiresSequentialRestart is set if no wait lets the rack's nodes stop together.
 	RequiresSequentialRestart bool `cbor:"RequiresSequentialRestart,omitempty"`

@@ -169,13 +169,13 @@ type TableStatus struct {
 // TableGroup is the directory's record of the group that its members' processes run.
 type TableGroup struct {
 	// Founders lists the first members, until ID is set.
-	Founders []TableFounder `cbor:"Founders,omitempty"`
+	Founders []BootstrapMember `cbor:"Founders,omitempty"`
 	// ID is the Raft group's.
 	ID uint64 `cbor:"ID,omitempty"`
 }
 
-// TableFounder is a member with which a group is bootstrapped.
-type TableFounder struct {
+// BootstrapMember is a member with which a group is bootstrapped.
+type BootstrapMember struct {
 	Name    string `cbor:"Name"`
 	Address string `cbor:"Address"`
 }

@@ -87,8 +87,8 @@ type LocateDeletedResponse struct {
 	Shards []JobSource `cbor:"Shards"`
 	// HasOtherFiles is set if a job is writing shards, no node has the disk of one, or a disk has yet to report its shards.
 	HasOtherFiles bool `cbor:"HasOtherFiles"`
-	// Obstacle describes those files, and the step that resolves them.
-	Obstacle string `cbor:"Obstacle,omitempty"`
+	// Blocker describes those files, and the step that resolves them.
+	Blocker string `cbor:"Obstacle,omitempty"`
 	// Garbage has all needles of the volume that are deleted, expired or beyond its exact length.
 	Garbage metadata.NeedleSet `cbor:"Garbage,omitzero"`
 	// Purgeable has the garbage that is not trash in this site.

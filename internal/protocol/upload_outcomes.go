@@ -73,13 +73,13 @@ func (r OutcomeReport) ListLinks() (links []metadata.CopyLink) {
 // UnsettledWriters answers ListUnsettledWriters.
 type UnsettledWriters struct {
 	Writers []cluster.Node `cbor:"Writers"`
-	// Obstacle, unless empty, describes such a volume whose writer is gone, or one with unrecorded needles beyond its length.
-	Obstacle        string          `cbor:"Obstacle,omitempty"`
+	// Blocker, unless empty, describes such a volume whose writer is gone, or one with unrecorded needles beyond its length.
+	Blocker         string          `cbor:"Obstacle,omitempty"`
 	PossibleRepeats PossibleRepeats `cbor:"PossibleRepeats,omitzero"`
 }
 
-// PossibleRepeats has the requested volumes whose objects may repeat an unfinished append. Obstacle describes its location.
+// PossibleRepeats has the requested volumes whose objects may repeat an unfinished append. Blocker describes its location.
 type PossibleRepeats struct {
-	Volumes  []cluster.VolumeID `cbor:"Volumes"`
-	Obstacle string             `cbor:"Obstacle"`
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+	Blocker string             `cbor:"Obstacle"`
 }

@@ -15,6 +15,6 @@ type SiteVersions struct {
 	Committed cluster.Version `json:"committed"`
 	// Supported is the newest version that the site could commit.
 	Supported cluster.Version `json:"supported"`
-	// Obstacle says why Committed is older than the newest version of the leader's build.
-	Obstacle string `json:"obstacle,omitempty"`
+	// Blocker says why Committed is older than the newest version of the leader's build.
+	Blocker string `json:"obstacle,omitempty"`
 }

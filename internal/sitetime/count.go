@@ -2,7 +2,7 @@
 // process runs. It is therefore a lower bound of the true time. Only it ends an object's lifetime or its trash
 // retention; wall clocks can only postpone that.
 //
-// Each directory member has a Keeper, each node a Clock, and Raft holds a Record. The package does no I/O.
+// Each directory member has a ElapsedTimeTracker, each node a Clock, and Raft holds a Record. The package does no I/O.
 // docs/design/time.md explains the rules.
 package sitetime
 

@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/clock"
 )
 
-// model runs two sites of Keepers and Clocks in a synctest bubble, whose time is the true time. It makes the calls
+// model runs two sites of ElapsedTimeTrackers and Clocks in a synctest bubble, whose time is the true time. It makes the calls
 // that package timekeeping makes.
 type model struct {
 	sites [2]*modelSite
@@ -22,7 +22,7 @@ type model struct {
 
 type modelSite struct {
 	// members and nodes have nil for a stopped process.
-	members    [3]*Keeper
+	members    [3]*ElapsedTimeTracker
 	nodes      [3]*Clock
 	leader     int
 	record     Record
@@ -66,7 +66,7 @@ func (s *modelSite) startProcesses() {
 	}
 	for index := range s.members {
 		if s.members[index] == nil {
-			s.members[index] = &Keeper{Local: s.newLocalClock(index)}
+			s.members[index] = &ElapsedTimeTracker{Local: s.newLocalClock(index)}
 			s.members[index].RestoreRecord(s.record)
 		}
 		if s.nodes[index] == nil {
@@ -75,7 +75,7 @@ func (s *modelSite) startProcesses() {
 	}
 }
 
-func (s *modelSite) stopMembers() { s.members = [3]*Keeper{} }
+func (s *modelSite) stopMembers() { s.members = [3]*ElapsedTimeTracker{} }
 
 func (s *modelSite) stopProcesses() {
 	s.stopMembers()
@@ -84,7 +84,7 @@ func (s *modelSite) stopProcesses() {
 
 func (s *modelSite) electLeader(index int) { s.leader = index }
 
-func (s *modelSite) getLeader() *Keeper { return s.members[s.leader] }
+func (s *modelSite) getLeader() *ElapsedTimeTracker { return s.members[s.leader] }
 
 func (m *model) startProcesses() {
 	for _, site := range m.sites {

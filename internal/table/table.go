@@ -204,7 +204,7 @@ func (t *Table) awaitGroupRecord(ctx context.Context) {
 		} else if status.IsLeader {
 			for _, member := range status.Members {
 				if member.Voter {
-					record.Founders = append(record.Founders, protocol.TableFounder(member.Member))
+					record.Founders = append(record.Founders, protocol.BootstrapMember(member.Member))
 				}
 			}
 			_ = directory.RecordTableGroup(record) // repeated until the record is there

@@ -34,22 +34,22 @@ func listObjectIDs(c *harness.Cluster, arguments ...string) (ids []string) {
 }
 
 // requireLiveObjectsListed returns the number of listed objects whose IDs were never issued.
-func requireLiveObjectsListed(c *harness.Cluster, situation string) (unissuedCount int) {
+func requireLiveObjectsListed(c *harness.Cluster, scenario string) (unissuedCount int) {
 	c.T.Helper()
 	live, deleted := history.SplitUploads(c.GetEvents())
 	listed := listObjectIDs(c)
-	require.Subset(c.T, listed, harness.ListIDs(live), situation)
+	require.Subset(c.T, listed, harness.ListIDs(live), scenario)
 	for _, id := range harness.ListIDs(deleted) {
-		require.NotContains(c.T, listed, id, situation)
+		require.NotContains(c.T, listed, id, scenario)
 	}
 	return len(listed) - len(live)
 }
 
 // requireExactListing allows the duplicate of a hedged upload only until its tombstone is committed.
-func requireExactListing(c *harness.Cluster, situation string) {
+func requireExactListing(c *harness.Cluster, scenario string) {
 	c.T.Helper()
-	harness.WaitUntil(c.T, "the listing has no duplicates with "+situation, func() error {
-		if count := requireLiveObjectsListed(c, situation); count > 0 {
+	harness.WaitUntil(c.T, "the listing has no duplicates with "+scenario, func() error {
+		if count := requireLiveObjectsListed(c, scenario); count > 0 {
 			return fmt.Errorf("%d listed IDs were never issued", count)
 		}
 		return nil

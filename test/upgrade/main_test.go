@@ -22,14 +22,14 @@ func waitUntilCommitted(c *harness.Cluster, version cluster.Version) admin.Statu
 	})
 }
 
-// waitForObstacle also requires that the site is still at version.
-func waitForObstacle(c *harness.Cluster, site cluster.Site, version cluster.Version, obstacle string) {
+// waitForBlocker also requires that the site is still at version.
+func waitForBlocker(c *harness.Cluster, site cluster.Site, version cluster.Version, blocker string) {
 	c.T.Helper()
 	shell := harness.Shell{T: c.T, Environment: []string{"HAYSTORE_URL=" + c.Sites[site].Nodes[0].URL, "HAYSTORE_TOKEN=" + c.GetDescription().AdminToken}}
-	shell.WaitForStatus("the status says: "+obstacle, func(status admin.Status) bool {
+	shell.WaitForStatus("the status says: "+blocker, func(status admin.Status) bool {
 		versions := status.Sites[site].ClusterVersion
 		require.LessOrEqual(c.T, versions.Committed, version)
-		return strings.Contains(versions.Obstacle, obstacle)
+		return strings.Contains(versions.Blocker, blocker)
 	})
 }
 

@@ -53,7 +53,7 @@ func requireRollingUpgrade(t *testing.T, released *harness.Build, releasedVersio
 	c.WaitUntilRecovered()
 	firstIndex := len(c.GetEvents())
 	c.RestartAllUnderLoad(func() {
-		waitForObstacle(c, cluster.SiteB, releasedVersion, "node b-node-0 runs build")
+		waitForBlocker(c, cluster.SiteB, releasedVersion, "node b-node-0 runs build")
 		for _, build := range []*harness.Build{released, harness.ReleaseBuild} {
 			c.SetExecutable(build.GetExecutable(t))
 			c.RestartSafely(slices.Concat(c.Sites[0].Directory, c.Sites[0].Nodes[1:], c.Sites[1].Nodes[1:2])...)
@@ -71,7 +71,7 @@ func TestClusterOfVersion2TakesNoUploadUntilItsLastNodeIsUpgraded(t *testing.T) 
 	c, requireIntact := startReleasedCluster(t, harness.GetVersion2Build(t))
 	lastNode := c.Sites[1].Nodes[3]
 	c.SwitchBuild(harness.ReleaseBuild, slices.Concat(c.ListSiteProcesses(cluster.SiteA), c.Sites[1].Nodes[:3], c.Sites[1].Directory)...)
-	waitForObstacle(c, cluster.SiteB, cluster.Version2, "node "+lastNode.Name+" runs build")
+	waitForBlocker(c, cluster.SiteB, cluster.Version2, "node "+lastNode.Name+" runs build")
 	refusal := c.TryUpload(c.Sites[0].Nodes[0].URL, 1000)
 	require.Equal(t, http.StatusServiceUnavailable, refusal.Reply.Status, "%s", refusal)
 

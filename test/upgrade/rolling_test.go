@@ -26,7 +26,7 @@ func TestRunbookRollingUpgrade(t *testing.T) {
 	c.WaitUntilRecovered()
 	firstIndex := len(c.GetEvents())
 	c.RestartAllUnderLoad(func() {
-		waitForObstacle(c, cluster.SiteB, cluster.NewestVersion, "node b-node-0 runs build")
+		waitForBlocker(c, cluster.SiteB, cluster.NewestVersion, "node b-node-0 runs build")
 		// A rollback of members whose logs have the registrations of the upgraded nodes.
 		for _, build := range []*harness.Build{harness.ReleaseBuild, nextBuild} {
 			c.SetExecutable(build.GetExecutable(t))

@@ -65,15 +65,15 @@ func TestRunbookUpgradeFromVersion1AfterACrashAndARollback(t *testing.T) {
 	c.SwitchBuild(previous, siteB...)
 	c.SwitchBuild(harness.ReleaseBuild, siteA...)
 	c.ConfirmDisks(cluster.SiteA)
-	waitForObstacle(c, cluster.SiteA, cluster.Version1, "the other site is unreachable or runs an older build")
+	waitForBlocker(c, cluster.SiteA, cluster.Version1, "the other site is unreachable or runs an older build")
 	requireServed(c, cluster.SiteA)
 	requireServed(c, cluster.SiteB)
 
 	// One node of the previous release keeps both sites at version 1, under which only deletes are written.
 	lastNode := c.Sites[1].Nodes[6]
 	c.SwitchBuild(harness.ReleaseBuild, slices.Concat(c.Sites[1].Nodes[:6], c.Sites[1].Directory)...)
-	waitForObstacle(c, cluster.SiteB, cluster.Version1, "node "+lastNode.Name+" runs an older build")
-	waitForObstacle(c, cluster.SiteA, cluster.Version1, "the other site supports only cluster version 1")
+	waitForBlocker(c, cluster.SiteB, cluster.Version1, "node "+lastNode.Name+" runs an older build")
+	waitForBlocker(c, cluster.SiteA, cluster.Version1, "the other site supports only cluster version 1")
 	refusal := c.TryUpload(url, 1000)
 	require.Equal(t, http.StatusServiceUnavailable, refusal.Reply.Status, "%s", refusal)
 	live, _ := history.SplitUploads(c.GetEvents())

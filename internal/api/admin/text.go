@@ -45,7 +45,7 @@ func (s Status) WriteText(output io.Writer) error {
 		table.AddRow(cells...)
 	}
 	addResyncs(table, s.Sites)
-	addUpgradeObstacles(table, s.Sites)
+	addUpgradeBlockers(table, s.Sites)
 	addUnhealthyParts(table, slices.Concat(s.Summary.Unhealthy, s.Summary.Warnings))
 	addOperations(table, s.Sites)
 	addJobs(table, s.Sites)

@@ -15,11 +15,11 @@ func describeVersions(site Site) string {
 	return fmt.Sprintf("%d; processes: %s", site.ClusterVersion.Committed, formatCounts(counts))
 }
 
-func addUpgradeObstacles(table Table, sites [2]Site) {
+func addUpgradeBlockers(table Table, sites [2]Site) {
 	for _, site := range sites {
-		if versions := site.ClusterVersion; versions.Obstacle != "" {
+		if versions := site.ClusterVersion; versions.Blocker != "" {
 			table.AddRow()
-			table.AddRow(fmt.Sprintf("Site %s stays at cluster version %d: %s", site.Name, versions.Committed, versions.Obstacle))
+			table.AddRow(fmt.Sprintf("Site %s stays at cluster version %d: %s", site.Name, versions.Committed, versions.Blocker))
 		}
 	}
 }

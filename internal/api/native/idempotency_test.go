@@ -236,8 +236,8 @@ func TestLosingProposalStaysIfItsHoldersForgetARepeat(t *testing.T) {
 		isIdempotencyRecordLost bool
 	}{
 		"prompt loser":                  {0, false},
-		"slow loser":                    {register.RestartSilence, false}, // needs the reconciler's proof
-		"slow loser with a lost record": {register.RestartSilence, true},
+		"slow loser":                    {register.RestartVoteDelay, false}, // needs the reconciler's proof
+		"slow loser with a lost record": {register.RestartVoteDelay, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newIdempotencyFixture(t)

@@ -10,7 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway"
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/latency/memory"
@@ -35,7 +35,7 @@ func TestPreloadOfANamedObjectFindsTheUnreadableEndOfItsLastPart(t *testing.T) {
 	for _, store := range f.fakeWriter.stores {
 		store.flipByte(last.id.Needle, partSize-1)
 	}
-	service := &named.Service{Objects: f.Objects}
+	service := &namedobjects.Service{Objects: f.Objects}
 	download, err := service.OpenContent(t.Context(), "", names.Object{IDs: []objectid.ID{first.id, last.id}}, objects.Range{Start: 1, End: 1 + partSize})
 	require.NoError(t, err)
 	defer download.Close()

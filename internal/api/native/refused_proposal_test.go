@@ -71,7 +71,7 @@ func TestRefusedProposalIsDiscardedAfterItsHoldersRestart(t *testing.T) {
 			_, _ = restarted.ServeTransfer(t.Context(), protocol.RegisterTransfer{Epoch: 1, Entries: []protocol.RegisterEntry{entry}})
 			store.registers.Store(restarted)
 		}
-		advanceClock(register.RestartSilence)
+		advanceClock(register.RestartVoteDelay)
 	})
 	f.waitUntilSettled()
 	knownbug.ExpectFailure(t, "refused-upload-keeps-object", func(t require.TestingT) { require.True(t, f.isAppendDeleted(0)) })

@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/gateway"
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/latency/memory"
 )
@@ -21,7 +21,7 @@ import (
 // API is the frontend.API for buckets and names.
 type API struct {
 	server *frontend.Server
-	named  *named.Service
+	named  *namedobjects.Service
 	// fallback answers the unsigned requests whose path names no bucket, which may not be meant for S3.
 	fallback frontend.API
 	// The pools are separate, so that anonymous listings cannot block writes.

@@ -10,7 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/api/frontend"
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -42,7 +42,7 @@ func (r *request) checkObjectExists() error {
 func (r *request) getObject() error {
 	startedAt := r.server.Clock.Now()
 	err := r.sendCurrentObject(startedAt)
-	if errors.Is(err, named.ErrContentDeleted) {
+	if errors.Is(err, namedobjects.ErrContentDeleted) {
 		return r.sendCurrentObject(startedAt)
 	}
 	return err

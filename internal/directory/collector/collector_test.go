@@ -49,7 +49,7 @@ type fakeSite struct {
 	volumes         []*fakeVolume
 	deletedAt       map[cluster.NeedleKey]time.Time
 	inUse, discards []cluster.NeedleKey
-	isWriterGone    bool
+	hasWriterExited bool
 	writerErr       error
 	// failPeerScan, if set, returns the error of a scan in the other site.
 	failPeerScan        func(requested *roaring.Bitmap) error
@@ -142,7 +142,7 @@ func (s *fakeSite) ScanParts(_ context.Context, store cluster.Endpoint, request 
 
 func (s *fakeSite) ListPartsInUse(context.Context, cluster.Volume) ([]cluster.NeedleKey, bool, error) {
 	defer s.beginCall()()
-	if s.isWriterGone {
+	if s.hasWriterExited {
 		return nil, true, nil
 	}
 	return slices.Clone(s.inUse), false, s.writerErr
@@ -178,7 +178,7 @@ func TestPassDiscardsOnlyThePartsThatNoRecoveryNeeds(t *testing.T) {
 	for _, key := range []cluster.NeedleKey{trashManifest, discardedManifest, discardedManifest.GetDiscardMark()} {
 		site.deletedAt[key] = time.Now()
 	}
-	site.isWriterGone = true
+	site.hasWriterExited = true
 	synctest.Test(t, func(t *testing.T) { require.NoError(t, site.runPass(t.Context())) })
 	require.True(t, site.isDeleted(ofTrash))
 	require.ElementsMatch(t, []cluster.NeedleKey{abandoned, ofDiscarded}, site.discards)
@@ -239,7 +239,7 @@ func TestAcknowledgedUploadKeepsItsPartsInEverySchedule(t *testing.T) {
 				return func() { time.Sleep(time.Duration(random.Int64N(int64(limit)))) }
 			}
 			site := newFakeSite()
-			site.beforeCall, site.isWriterGone = newDelay(0), seed%2 == 0
+			site.beforeCall, site.hasWriterExited = newDelay(0), seed%2 == 0
 			delayUpload := newDelay(1)
 			runStep := func(step func()) {
 				delayUpload()
@@ -268,7 +268,7 @@ func TestAcknowledgedUploadKeepsItsPartsInEverySchedule(t *testing.T) {
 			pass.Wait()
 			outcomeCounts[isAcknowledged]++
 			require.False(t, isAcknowledged && slices.ContainsFunc(parts, site.isDeleted), "seed %d lost a part", seed)
-			require.True(t, isAcknowledged || site.isWriterGone, "seed %d failed the upload of a live writer", seed)
+			require.True(t, isAcknowledged || site.hasWriterExited, "seed %d failed the upload of a live writer", seed)
 		})
 	}
 	require.Len(t, outcomeCounts, 2, "some uploads must be acknowledged and some fenced")

@@ -54,7 +54,7 @@ func TestRestoredPartMayGetItsManifestFromANewWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		site := newFakeSite()
 		part := site.appendNeedle(0)
-		site.isWriterGone = true
+		site.hasWriterExited = true
 		site.beforeCall = func() {
 			if site.isDeleted(part.GetUploadFence()) && len(site.volumes) == 1 {
 				site.appendNeedle(1, part)

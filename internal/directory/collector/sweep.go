@@ -114,20 +114,20 @@ type partSet map[cluster.NeedleKey]*cluster.Volume
 // fenceUploads removes the parts of uploads in progress from candidates. Once it returns, no manifest that is appended
 // later can be acknowledged with any of the remaining ones.
 func (s *sweep) fenceUploads(ctx context.Context, candidates partSet) error {
-	isWriterGone := map[cluster.ProcessID]bool{}
+	hasWriterExited := map[cluster.ProcessID]bool{}
 	var fences []cluster.NeedleKey
 	for part, volume := range candidates {
-		if _, isKnown := isWriterGone[volume.WriterProcess]; !isKnown {
+		if _, isKnown := hasWriterExited[volume.WriterProcess]; !isKnown {
 			inUse, isGone, err := s.site.ListPartsInUse(ctx, *volume)
 			if err != nil {
 				return fmt.Errorf("ask node %s for its uploads: %w", volume.WriterNode, err)
 			}
-			isWriterGone[volume.WriterProcess] = isGone
+			hasWriterExited[volume.WriterProcess] = isGone
 			for _, used := range inUse {
 				delete(candidates, used)
 			}
 		}
-		if isWriterGone[volume.WriterProcess] {
+		if hasWriterExited[volume.WriterProcess] {
 			fences = append(fences, part.GetUploadFence())
 		}
 	}

@@ -250,8 +250,8 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 	return input
 }
 
-// IsWriterGone reports whether a volume's writer was in this site and is replaced, removed, or down and silent.
-func (f *Fleet) IsWriterGone(volume cluster.Volume) (isGone bool) {
+// HasWriterExited reports whether a volume's writer was in this site and is replaced, removed, or down and silent.
+func (f *Fleet) HasWriterExited(volume cluster.Volume) (isGone bool) {
 	f.readSite(func(topology *replicated.Topology, _ time.Time) {
 		node, exists := topology.Nodes[cmp.Or(f.derivedNames[volume.WriterProcess], volume.WriterNode)]
 		isGone = volume.ID.GetIncarnation().GetSite() == f.options.Site && exists && f.getLiveProcess(node) != volume.WriterProcess

@@ -142,7 +142,7 @@ func (w *world) checkHealed(rules ruleSet) (violation string) {
 		if listObtainable(w.listReachableFiles(id))&w.listLiveNeedles()&^s.listRedundant(true) != 0 {
 			return fmt.Sprintf("%s in site %s", stuckRepair, id)
 		}
-		if w.hasUnneededBytes(id) && !w.reportsObstacle(id, rules) {
+		if w.hasUnneededBytes(id) && !w.reportsBlocker(id, rules) {
 			return fmt.Sprintf("%s in site %s", stuckPurge, id)
 		}
 	}
@@ -161,10 +161,10 @@ func (w *world) hasUnneededBytes(id cluster.Site) bool {
 	})
 }
 
-// reportsObstacle reports whether a shard is kept for a needle that cannot be read, which the audit shows.
-func (w *world) reportsObstacle(id cluster.Site, rules ruleSet) bool {
+// reportsBlocker reports whether a shard is kept for a needle that cannot be read, which the audit shows.
+func (w *world) reportsBlocker(id cluster.Site, rules ruleSet) bool {
 	input, scratch := w.newPlannerInput(id), w.sites[id]
 	decision := planner.Decide(input)
 	isUnread := func(f file) bool { return f.isUnreadable || f.stripe != nil && !decision.Missing.IsZero() }
-	return slices.ContainsFunc(scratch.listAllFiles(), isUnread) && decision.Removal != nil && scratch.proveRemoval(input, decision, rules).Obstacle != ""
+	return slices.ContainsFunc(scratch.listAllFiles(), isUnread) && decision.Removal != nil && scratch.proveRemoval(input, decision, rules).Blocker != ""
 }

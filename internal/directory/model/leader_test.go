@@ -106,8 +106,8 @@ func (w *world) addLeaderSteps(steps *stepList, id cluster.Site, rules ruleSet) 
 		return
 	}
 	input := w.newPlannerInput(id)
-	if sealing.AssessVolume(input.Volume, sealing.Situation{
-		IsWriterGone: id == cluster.SiteA, IsOverdue: input.Volume.GarbageSinceUnix != 0,
+	if sealing.AssessVolume(input.Volume, sealing.SealInput{
+		HasWriterExited: id == cluster.SiteA, IsOverdue: input.Volume.GarbageSinceUnix != 0,
 		IsReachable: func(disk cluster.DiskID) bool { return input.Disks[disk].Availability == planner.Available },
 		IsDraining:  func(cluster.DiskID) bool { return false },
 	}) != sealing.NotNeeded {

@@ -19,7 +19,7 @@ func TestNeedlesOfAnAdoptedVolumeCountAsUnacknowledged(t *testing.T) {
 	report := metadata.ShardReport{Info: cluster.ShardInfo{Volume: f.volume, Shard: 2, Salt: 9}, End: 3}
 	f.peer.MustApply(state.ReportShards{Process: 1, Disk: 1, Shards: []metadata.ShardReport{report}})
 	f.peer.SendOutbox(f.local)
-	require.Contains(t, f.listUnsettled().Obstacle, "still unread")
+	require.Contains(t, f.listUnsettled().Blocker, "still unread")
 
 	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
 	require.Equal(t, []cluster.Sequence{0, 1, 2}, f.listRecordedSequences())

@@ -44,10 +44,10 @@ type State interface {
 
 // Options are a Recorder's dependencies.
 type Options struct {
-	State        State
-	Client       *rpc.Client
-	Peer         *rpc.DirectoryClient
-	IsWriterGone func(cluster.Volume) bool
+	State           State
+	Client          *rpc.Client
+	Peer            *rpc.DirectoryClient
+	HasWriterExited func(cluster.Volume) bool
 	// DiscardNeedles returns nil once both sites have committed the tombstones.
 	DiscardNeedles func(context.Context, []cluster.NeedleKey) error
 	// LocateDeleted serves protocol.LocateDeleted.
@@ -164,16 +164,16 @@ func (r *Recorder) ListUnsettledWriters(ctx context.Context, request protocol.Vo
 	untracked, untrackedErr := r.listUntrackedVolumes()
 	abandoned, err = append(abandoned, untracked...), errors.Join(err, untrackedErr)
 	if response.Writers = writers; len(abandoned) > 0 {
-		response.Obstacle = fmt.Sprintf("gateway %s has stopped, and its last uploads in volume %s are still unread: wait, or see \"admin audit\"", abandoned[0].WriterNode, abandoned[0].ID)
+		response.Blocker = fmt.Sprintf("gateway %s has stopped, and its last uploads in volume %s are still unread: wait, or see \"admin audit\"", abandoned[0].WriterNode, abandoned[0].ID)
 		if abandoned[0].WriterProcess == 0 {
-			response.Obstacle = fmt.Sprintf("the directories had lost volume %s, and its last uploads are still unread: wait, or see \"admin audit\"", abandoned[0].ID)
+			response.Blocker = fmt.Sprintf("the directories had lost volume %s, and its last uploads are still unread: wait, or see \"admin audit\"", abandoned[0].ID)
 		}
 		return response, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
 	defer cancel()
 	if tailErr := r.recordTails(ctx); tailErr != nil {
-		response.Obstacle = "the appends that reached only some stores are still unread: " + tailErr.Error()
+		response.Blocker = "the appends that reached only some stores are still unread: " + tailErr.Error()
 	}
 	blocked, examinationErr := r.examineVolumes(ctx)
 	if err = errors.Join(err, examinationErr); err == nil {
@@ -213,7 +213,7 @@ func (r *Recorder) groupUnsettledVolumes() (writers []cluster.Node, abandoned []
 	for _, volume := range volumes {
 		switch node, isRegistered := nodes[volume.WriterProcess]; {
 		case volume.HasOnlyTail, isListed[volume.WriterProcess]:
-		case volume.WriterProcess == 0, !isRegistered || r.IsWriterGone(cluster.Volume{ID: volume.ID, WriterNode: volume.WriterNode, WriterProcess: volume.WriterProcess}):
+		case volume.WriterProcess == 0, !isRegistered || r.HasWriterExited(cluster.Volume{ID: volume.ID, WriterNode: volume.WriterNode, WriterProcess: volume.WriterProcess}):
 			abandoned = append(abandoned, volume)
 		default:
 			writers, isListed[volume.WriterProcess] = append(writers, node), true

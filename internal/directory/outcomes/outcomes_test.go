@@ -72,7 +72,7 @@ func newFixture(t *testing.T) *fixture {
 	client := network.NewClient(cluster.SiteA, cluster.DirectoryRole)
 	f.recorder = NewRecorder(Options{
 		State: f, Client: client, Peer: rpc.NewDirectoryClient(client, cluster.SiteB, []string{member.Address}),
-		IsWriterGone: func(cluster.Volume) bool { return false },
+		HasWriterExited: func(cluster.Volume) bool { return false },
 		DiscardNeedles: func(_ context.Context, needles []cluster.NeedleKey) error {
 			return f.local.Apply(state.NewDeleteNeedles(needles)).Rejection
 		},
@@ -145,12 +145,12 @@ func TestNeedlesBeyondTheLastReportOfADeadWriterAreRecorded(t *testing.T) {
 	f := newFixture(t)
 	f.sendReport(3, metadata.UploadOrigin{})
 	f.gateway.Process++
-	require.NotEmpty(t, f.listUnsettled().Obstacle)
+	require.NotEmpty(t, f.listUnsettled().Blocker)
 
 	f.sealVolume(5, metadata.NewWriteReplicaSet(cluster.SiteA, 0))
 	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
 	require.Equal(t, []cluster.Sequence{3, 4}, f.listRecordedSequences())
-	require.NotEmpty(t, f.listUnsettled().Obstacle, "the silent write replica may be longer")
+	require.NotEmpty(t, f.listUnsettled().Blocker, "the silent write replica may be longer")
 
 	f.sealVolume(6, 0)
 	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))

@@ -43,5 +43,5 @@ func TestAppendOnlyOnStoppedStoresKeepsItsRepeatPending(t *testing.T) {
 	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
 	repeats := f.listUnsettled().PossibleRepeats
 	require.Equal(t, []cluster.VolumeID{f.volume}, repeats.Volumes)
-	require.Contains(t, repeats.Obstacle, "node a-2 may have an unfinished append")
+	require.Contains(t, repeats.Blocker, "node a-2 may have an unfinished append")
 }

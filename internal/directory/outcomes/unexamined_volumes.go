@@ -122,7 +122,7 @@ func (r *Recorder) listPossibleRepeats(volumes []cluster.VolumeID, blocked []blo
 			return repeats, err
 		}
 		if volume == nil || !volume.Sealed || r.State.GetMeta().CorrectBackdating(volume.SealedUnix)+clockMarginSeconds >= oldest.CreatedUnix {
-			repeats.Volumes, repeats.Obstacle = append(repeats.Volumes, id), oldest.cause.Error()
+			repeats.Volumes, repeats.Blocker = append(repeats.Volumes, id), oldest.cause.Error()
 		}
 	}
 	return repeats, nil

@@ -37,7 +37,7 @@ func TestLastNeedlesOfAVersion3WriterAreRecorded(t *testing.T) {
 	require.Empty(t, f.listRecordedSequences(), "cluster version 3 cannot store the progress")
 
 	f.commitVersion5()
-	require.NotEmpty(t, f.listUnsettled().Obstacle)
+	require.NotEmpty(t, f.listUnsettled().Blocker)
 	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
 	require.Equal(t, []cluster.Sequence{0, 1}, f.listRecordedSequences())
 	require.Zero(t, f.listUnsettled())

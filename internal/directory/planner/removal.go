@@ -36,8 +36,8 @@ type Proof struct {
 	Removable []state.Shard
 	// ToVerify lists the witnesses whose bytes the proof assumes to be intact.
 	ToVerify []state.Shard
-	// Obstacle describes a candidate that may hold a needle without full redundancy, or is empty.
-	Obstacle string
+	// Blocker describes a candidate that may hold a needle without full redundancy, or is empty.
+	Blocker string
 	// HasStrandedTrash is set if a candidate is kept for trash alone.
 	HasStrandedTrash bool
 }
@@ -59,7 +59,7 @@ func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Remo
 			covered = roaring.New()
 		}
 		if uncovered := roaring.AndNot(needed, covered); !uncovered.IsEmpty() {
-			proof.Obstacle = fmt.Sprintf("copy %s is kept, because it may hold needle %d, which lacks full redundancy", candidate.ID, uncovered.Minimum())
+			proof.Blocker = fmt.Sprintf("copy %s is kept, because it may hold needle %d, which lacks full redundancy", candidate.ID, uncovered.Minimum())
 			proof.HasStrandedTrash = proof.HasStrandedTrash || roaring.AndNot(uncovered, tombstones).IsEmpty()
 			continue
 		}

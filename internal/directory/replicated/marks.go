@@ -128,8 +128,8 @@ func (s *State) IsVerified() bool {
 	return latest.isDone && latest.branchTerm == s.Group.GetStatus().BranchTerm && (!latest.isProvisional || !s.GetMeta().IsImported())
 }
 
-// CanVouch reports whether the member's verification is evidence for others.
-func (s *State) CanVouch() bool {
+// CanAttestHistory reports whether the member's verification is evidence for others.
+func (s *State) CanAttestHistory() bool {
 	latest := s.verification.Load()
 	return latest.isDone && !latest.isProvisional && latest.branchTerm == s.Group.GetStatus().BranchTerm
 }

@@ -17,7 +17,7 @@ import (
 func (g *Guard) resumeWitnessing(ctx context.Context) error {
 	pauseCount := g.witness.CountPauses()
 	err := g.awaitReadBarrier(ctx)
-	if err == nil && g.State.CanVouch() {
+	if err == nil && g.State.CanAttestHistory() {
 		g.witness.RecordEvidence(pauseCount)
 	}
 	return err
@@ -53,7 +53,7 @@ func (g *Guard) getBranch() protocol.HistoryBranch {
 
 // GetVerifiedBranch serves protocol.GetVerifiedBranch.
 func (g *Guard) GetVerifiedBranch(context.Context, protocol.Empty) (protocol.HistoryBranch, error) {
-	if branch := g.getBranch(); g.State.CanVouch() {
+	if branch := g.getBranch(); g.State.CanAttestHistory() {
 		return branch, g.State.CheckHistory()
 	}
 	return protocol.HistoryBranch{}, errcode.Errorf(errcode.Unavailable, "this member has not verified its history")

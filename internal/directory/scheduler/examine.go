@@ -140,8 +140,8 @@ func (s *Scheduler) needsCopyLinks(view state.View, volume *state.Volume) (bool,
 	if hasCopies, err := view.HasExpiringCopies(volume.Volume.ID); !hasCopies {
 		return false, err
 	}
-	obstacle, err := s.options.FindPurgeBlocker(view, volume)
-	return obstacle != "", err
+	blocker, err := s.options.FindPurgeBlocker(view, volume)
+	return blocker != "", err
 }
 
 func (s *Scheduler) recordAssessment(e *entry, assessed *assessment) {

@@ -176,13 +176,13 @@ func (s *Scheduler) failOperations(e *entry, problem string) {
 // settleOperations ends the operations for which the volume is as requested, or cannot become so.
 func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	e.detachOperations(func(o *operation) bool {
-		isDone, obstacle := evaluateOperation(o.progress.Kind, slices.Contains(e.compacted, o), assessed)
+		isDone, blocker := evaluateOperation(o.progress.Kind, slices.Contains(e.compacted, o), assessed)
 		if isDone {
 			o.progress.DoneCount++
-		} else if obstacle != "" {
-			o.recordProblem(&o.progress.SkippedCount, "volume "+e.volume.String(), obstacle)
+		} else if blocker != "" {
+			o.recordProblem(&o.progress.SkippedCount, "volume "+e.volume.String(), blocker)
 		}
-		return isDone || obstacle != ""
+		return isDone || blocker != ""
 	})
 	areJobsAdvancing := len(s.jobs.running) > 0 || !e.blockedAt.IsZero() && s.jobs.completedAt.After(e.blockedAt)
 	if e.lastFailure != "" && e.hasOperation(protocol.OperationAcceptLoss) { // its job has had its turn, and a resync runs for days
@@ -201,7 +201,7 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	}
 }
 
-func evaluateOperation(kind protocol.OperationKind, wasCompacted bool, assessed *assessment) (isDone bool, obstacle string) {
+func evaluateOperation(kind protocol.OperationKind, wasCompacted bool, assessed *assessment) (isDone bool, blocker string) {
 	class := assessed.Volume.GetClass()
 	switch {
 	case kind == protocol.OperationSeal:
@@ -241,8 +241,8 @@ func explainBlockage(e *entry, assessed *assessment) string {
 		return "none of its write replicas answers"
 	case assessed.UnderReplicatedVolume != nil:
 		return assessed.UnderReplicatedVolume.Reason
-	case e.removal.obstacle != "":
-		return e.removal.obstacle
+	case e.removal.blocker != "":
+		return e.removal.blocker
 	case assessed.Job != nil:
 		return "too few healthy machines have room for it"
 	}

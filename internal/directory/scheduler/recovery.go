@@ -36,11 +36,11 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 	if assessed.ViolatesRackSpread && assessed.Revise == nil { // a revision may correct the time of creation
 		deadline = planner.GetEarliest(deadline, s.confinements.scheduleSeal(volume, s.options.SealDelay))
 	}
-	need := sealing.AssessVolume(volume, sealing.Situation{
-		IsWriterGone: !volume.Sealed && s.options.Fleet.IsWriterGone(volume.Volume),
-		IsReachable:  func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
-		IsDraining:   func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
-		IsOverdue:    !now.Before(deadline) || e.hasOperation(protocol.OperationSeal) || !volume.Sealed && !assessed.ListMarkedNeedles().IsEmpty(),
+	need := sealing.AssessVolume(volume, sealing.SealInput{
+		HasWriterExited: !volume.Sealed && s.options.Fleet.HasWriterExited(volume.Volume),
+		IsReachable:     func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
+		IsDraining:      func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
+		IsOverdue:       !now.Before(deadline) || e.hasOperation(protocol.OperationSeal) || !volume.Sealed && !assessed.ListMarkedNeedles().IsEmpty(),
 	})
 	switch {
 	case need == sealing.NotNeeded:

@@ -33,8 +33,8 @@ type removalProgress struct {
 	// verified lists the shards that the latest job has just read back. It serves one attempt, unless that has to
 	// wait for a store.
 	verified []state.ShardKey
-	// obstacle is planner.Proof.Obstacle of the latest attempt.
-	obstacle string
+	// blocker is planner.Proof.Blocker of the latest attempt.
+	blocker string
 	// isTrashRewritten is set if the latest job should have copied any stranded trash, so that another would not help.
 	isTrashRewritten bool
 }
@@ -69,14 +69,14 @@ func (s *Scheduler) startRemoval(e *entry, assessed *assessment) {
 	e.cancelRemoval = cancel
 	s.removalCount++
 	s.startAction(e, func() func() {
-		obstacle, err := attempt.removeShards(ctx)
+		blocker, err := attempt.removeShards(ctx)
 		cancel(nil)
 		return func() {
 			s.removalCount--
-			if err != nil && s.term.Err() == nil || obstacle != "" && obstacle != e.removal.obstacle {
-				s.options.Logger.Warn("surplus copies were not removed", "volume", e.volume, "obstacle", obstacle, "error", err)
+			if err != nil && s.term.Err() == nil || blocker != "" && blocker != e.removal.blocker {
+				s.options.Logger.Warn("surplus copies were not removed", "volume", e.volume, "blocker", blocker, "error", err)
 			}
-			e.removal.verified, e.removal.obstacle = nil, obstacle
+			e.removal.verified, e.removal.blocker = nil, blocker
 			e.history.HasStrandedTrash = attempt.hasStrandedTrash && !e.removal.isTrashRewritten
 			e.removal.postponeAttempt(time.Now())
 		}
@@ -92,7 +92,7 @@ type removalAttempt struct {
 	hasStrandedTrash bool
 }
 
-func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err error) {
+func (a *removalAttempt) removeShards(ctx context.Context) (blocker string, err error) {
 	proof, inspections, inspectErr := a.proveRemoval(ctx)
 	if unverified := a.listUnverified(proof); len(unverified) > 0 {
 		if err := a.callHolders(unverified, func(stored state.Shard, disk fleet.Disk) error {
@@ -119,7 +119,7 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 		return "", errors.Join(inspectErr, err)
 	}
 	a.hasStrandedTrash = proof.HasStrandedTrash
-	return proof.Obstacle, err
+	return proof.Blocker, err
 }
 
 func (a *removalAttempt) listUnverified(proof planner.Proof) []state.Shard {

@@ -127,10 +127,10 @@ const (
 	NeededNow
 )
 
-// Situation is what the leader knows about a volume beyond its record.
-type Situation struct {
-	// IsWriterGone is set if the writer was in this site and its process is replaced, down or removed.
-	IsWriterGone bool
+// SealInput is what the leader knows about a volume beyond its record.
+type SealInput struct {
+	// HasWriterExited is set if the writer was in this site and its process is replaced, down or removed.
+	HasWriterExited bool
 	// IsReachable and IsDraining describe the disks of this site.
 	IsReachable, IsDraining func(cluster.DiskID) bool
 	// IsOverdue is set if the volume has been open for too long, or an administrator has asked to seal it.
@@ -138,16 +138,16 @@ type Situation struct {
 }
 
 // AssessVolume decides whether to fence. Fencing is always safe, but ends the volume's appends.
-func AssessVolume(volume *state.Volume, situation Situation) Need {
+func AssessVolume(volume *state.Volume, input SealInput) Need {
 	if volume.Sealed {
-		return assessSealedVolume(volume, situation)
+		return assessSealedVolume(volume, input)
 	}
-	if situation.IsWriterGone || situation.IsOverdue {
+	if input.HasWriterExited || input.IsOverdue {
 		return NeededNow
 	}
 	openCount := 0
 	for _, stored := range volume.Shards {
-		if stored.Open && !stored.Damaged && situation.IsReachable(stored.Disk) && !situation.IsDraining(stored.Disk) {
+		if stored.Open && !stored.Damaged && input.IsReachable(stored.Disk) && !input.IsDraining(stored.Disk) {
 			openCount++
 		}
 	}
@@ -157,12 +157,12 @@ func AssessVolume(volume *state.Volume, situation Situation) Need {
 	return NotNeeded
 }
 
-func assessSealedVolume(volume *state.Volume, situation Situation) Need {
+func assessSealedVolume(volume *state.Volume, input SealInput) Need {
 	// A write replica that was never created is never reported closed.
-	isOpen := func(stored state.Shard) bool { return stored.Open && situation.IsReachable(stored.Disk) }
+	isOpen := func(stored state.Shard) bool { return stored.Open && input.IsReachable(stored.Disk) }
 	// The length may include unacknowledged needles. If a shorter write replica is exact, it needs no repair.
 	isShort := func(stored state.Shard) bool {
-		return stored.WriteReplica && !stored.Retired && stored.End < volume.FinalLength && situation.IsReachable(stored.Disk)
+		return stored.WriteReplica && !stored.Retired && stored.End < volume.FinalLength && input.IsReachable(stored.Disk)
 	}
 	switch {
 	case !volume.IsLengthConfirmed() || slices.ContainsFunc(volume.Shards, isOpen):

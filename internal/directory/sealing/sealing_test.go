@@ -60,7 +60,7 @@ func TestFenceResultsGiveAnExactOrProvisionalLength(t *testing.T) {
 }
 
 func TestFenceIsNeededUntilTheLengthIsConfirmed(t *testing.T) {
-	situation := sealing.Situation{IsReachable: func(cluster.DiskID) bool { return true }, IsDraining: func(cluster.DiskID) bool { return false }}
+	input := sealing.SealInput{IsReachable: func(cluster.DiskID) bool { return true }, IsDraining: func(cluster.DiskID) bool { return false }}
 	open, exact := state.Shard{Open: true}, metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: 5}
 	for index, test := range []struct {
 		volume   state.Volume
@@ -73,7 +73,7 @@ func TestFenceIsNeededUntilTheLengthIsConfirmed(t *testing.T) {
 		{state.Volume{VolumeSyncRecord: exact, Shards: []state.Shard{{WriteReplica: true, End: 4}}}, sealing.NeededOnce},
 		{state.Volume{VolumeSyncRecord: exact, Shards: []state.Shard{{WriteReplica: true, End: 5}}}, sealing.NotNeeded},
 	} {
-		require.Equal(t, test.expected, sealing.AssessVolume(&test.volume, situation), "case %d", index)
+		require.Equal(t, test.expected, sealing.AssessVolume(&test.volume, input), "case %d", index)
 	}
 }
 

@@ -142,7 +142,7 @@ func TestVolumeThatReplacesASummaryKeepsItsRoute(t *testing.T) {
 	first.Volume.Salt++
 	neighbourID := f.createDroppedVolume().Volume.ID
 	f.siteA.MustApply(state.NewBeginEpoch())
-	f.siteA.MustApply(state.Reincarnate{Previous: f.siteA.MustGetMeta().Incarnation, Key: statetest.NewMachine(t, cluster.SiteA, 10).MustGetMeta().Keys[0]})
+	f.siteA.MustApply(state.RotateIncarnation{Previous: f.siteA.MustGetMeta().Incarnation, Key: statetest.NewMachine(t, cluster.SiteA, 10).MustGetMeta().Keys[0]})
 	f.siteA.MustApply(state.ImportSyncRecords{Sender: f.siteB.MustGetMeta().GetIdentity(), SyncRecords: metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{first}}})
 	require.Equal(t, first, f.siteA.MustGetVolume(first.Volume.ID).VolumeSyncRecord)
 

@@ -61,14 +61,14 @@ func (m Meta) CompareIncarnations(peer metadata.PeerIdentity) *protocol.Rollback
 	return found
 }
 
-// Reincarnate gives a rolled-back directory a new key, which voids its cursors and volume counter. The directory keeps
+// RotateIncarnation gives a rolled-back directory a new key, which voids its cursors and volume counter. The directory keeps
 // its state, and imports that of the other site and the inventories of the stores again.
-type Reincarnate struct {
+type RotateIncarnation struct {
 	Previous cluster.Incarnation `cbor:"Previous"`
 	Key      cluster.Key         `cbor:"Key"`
 }
 
-func (c Reincarnate) applyTo(t *transaction) error {
+func (c RotateIncarnation) applyTo(t *transaction) error {
 	if c.Previous == 0 || c.Previous != t.meta.Incarnation {
 		return nil
 	}

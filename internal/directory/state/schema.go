@@ -43,7 +43,7 @@ var CommandTypes = map[string]reflect.Type{
 	"RecountUsage":           reflect.TypeFor[RecountUsage](),
 	"RedateTombstones":       reflect.TypeFor[RedateTombstones](),
 	"RegisterNode":           reflect.TypeFor[RegisterNode](),
-	"Reincarnate":            reflect.TypeFor[Reincarnate](),
+	"Reincarnate":            reflect.TypeFor[RotateIncarnation](),
 	"RemoveNode":             reflect.TypeFor[RemoveNode](),
 	"ReportCopies":           reflect.TypeFor[ReportShards](),
 	"ReviseVolume":           reflect.TypeFor[ReviseVolume](),

@@ -1,4 +1,4 @@
-// Package timekeeping connects a member's sitetime.Keeper to the leaders of both sites, and to Raft.
+// Package timekeeping connects a member's sitetime.ElapsedTimeTracker to the leaders of both sites, and to Raft.
 package timekeeping
 
 import (
@@ -36,7 +36,7 @@ type Options struct {
 
 // Service keeps one member's time. It is safe for concurrent use.
 type Service struct {
-	sitetime.Keeper
+	sitetime.ElapsedTimeTracker
 	options  Options
 	openedAt time.Time
 	// isNewCluster is set once this member has led a cluster that had no volume yet.

@@ -23,8 +23,8 @@ type process struct {
 
 // support is the newest version that a set of processes allows, and why it is no newer.
 type support struct {
-	version  cluster.Version
-	obstacle string
+	version cluster.Version
+	blocker string
 }
 
 // restrictTo lowers s to what processes support. A large site always has dead machines, so processes that have been
@@ -37,15 +37,15 @@ func (s support) restrictTo(kind string, processes []process, absenceTimeout tim
 		case p.silence >= max(absenceTimeout, maxObservationAge):
 			absentCount++
 		case p.silence >= maxObservationAge:
-			return support{obstacle: fmt.Sprintf("%s %s does not answer", kind, p.name)}
+			return support{blocker: fmt.Sprintf("%s %s does not answer", kind, p.name)}
 		case p.build == cluster.Build{}:
-			return support{obstacle: fmt.Sprintf("%s %s runs an older build or has not reported yet", kind, p.name)}
+			return support{blocker: fmt.Sprintf("%s %s runs an older build or has not reported yet", kind, p.name)}
 		case p.build.NewestVersion < s.version:
 			s = support{p.build.NewestVersion, fmt.Sprintf("%s %s runs build %s", kind, p.name, p.build)}
 		}
 	}
 	if absentCount > 0 && 2*absentCount >= len(processes) {
-		return support{obstacle: fmt.Sprintf("%d of %d %ss do not answer", absentCount, len(processes), kind)}
+		return support{blocker: fmt.Sprintf("%d of %d %ss do not answer", absentCount, len(processes), kind)}
 	}
 	return s
 }

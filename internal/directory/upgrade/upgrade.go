@@ -43,8 +43,8 @@ type Coordinator struct {
 
 	mutex          sync.Mutex
 	nodes, members map[string]observation
-	// peerObstacle says why the other site was not ready when it was last asked.
-	peerObstacle string
+	// peerBlocker says why the other site was not ready when it was last asked.
+	peerBlocker string
 }
 
 // observation is the last answer of a process. Its build is zero if the process refused the handshake.
@@ -91,16 +91,16 @@ func (c *Coordinator) GetVersions() protocol.SiteVersions {
 	nodes := c.listNodes()
 	result := c.getMemberSupport().restrictTo("node", nodes, c.options.AbsenceTimeout)
 	if c.awaitsRegistrations(len(nodes)) {
-		result = support{obstacle: "the directory is new, and waits for its nodes to register"}
+		result = support{blocker: "the directory is new, and waits for its nodes to register"}
 	}
 	versions := protocol.SiteVersions{Committed: c.options.State.GetMeta().ClusterVersion}
 	versions.Supported = max(versions.Committed, result.version)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if versions.Supported > versions.Committed {
-		versions.Obstacle = c.peerObstacle
+		versions.Blocker = c.peerBlocker
 	} else if versions.Committed < cluster.NewestVersion {
-		versions.Obstacle = result.obstacle
+		versions.Blocker = result.blocker
 	}
 	return versions
 }
@@ -188,12 +188,12 @@ func (c *Coordinator) Run(ctx context.Context) {
 			continue
 		}
 		if versions := c.GetVersions(); versions.Supported > versions.Committed {
-			obstacle := ""
+			blocker := ""
 			if err := c.negotiateVersion(ctx, versions.Supported); err != nil {
-				obstacle = err.Error()
+				blocker = err.Error()
 			}
 			c.mutex.Lock()
-			c.peerObstacle = obstacle
+			c.peerBlocker = blocker
 			c.mutex.Unlock()
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
-	"github.com/mipic/haystore/internal/gateway/resumption"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -87,7 +87,7 @@ type Batcher struct {
 	// WriterHistory is set before Run, unless the process has no writer.
 	WriterHistory WriterHistory
 	// Resumption is set with WriterHistory.
-	Resumption *resumption.Guard
+	Resumption *snapshotguard.Guard
 	// LogCopyLinks, unless nil, records links for a restore. It is set before Run.
 	LogCopyLinks func([]metadata.CopyLink)
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/gateway/resumption/resumptiontest"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard/snapshotguardtest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -77,7 +77,7 @@ func TestDiscardIsRepeatedAfterAReportHasOvertakenIt(t *testing.T) {
 }
 
 func TestResumedProcessDiscardsNoNeedleOfAnUploadInProgress(t *testing.T) {
-	f, machine := newRollbackFixture(t), resumptiontest.NewMachine()
+	f, machine := newRollbackFixture(t), snapshotguardtest.NewMachine()
 	f.Resumption = machine.Guard
 	f.rememberedCount.Store(9) // no count reveals the rollback
 	f.startLoop(f.sendBatches)

@@ -177,9 +177,9 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *i
 }
 
 // isPromptlyOverruled must follow the choice of another object. It reports whether that came too soon after the proposal
-// of object for a holder to have forgotten its vote. Holders keep register.RestartSilence from cluster version 5.
+// of object for a holder to have forgotten its vote. Holders keep register.RestartVoteDelay from cluster version 5.
 func (p *Proposal) isPromptlyOverruled(object *proposedObject) bool {
-	const maxDuration = register.RestartSilence * 9 / 10 // the clocks' rates may differ
+	const maxDuration = register.RestartVoteDelay * 9 / 10 // the clocks' rates may differ
 	return object.holders != nil && object.holders.Epoch == p.register.Holders.Epoch &&
 		p.service.Clock.Now().Sub(object.proposedAt) < maxDuration && p.service.GetClusterVersion() >= cluster.Version5
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// RestartSilence is how long a node gives no vote after it has loaded its log. No operation that is shorter, and
+	// RestartVoteDelay is how long a node gives no vote after it has loaded its log. No operation that is shorter, and
 	// stays in one epoch, can thus see the effect of a log that was rolled back since its start.
-	RestartSilence = time.Second
+	RestartVoteDelay = time.Second
 	// rollbackCheckTimeout is how long a loaded log delays its votes while a directory does not answer.
 	rollbackCheckTimeout = 2 * time.Second
 	// An unchanged position is repeated after positionRefreshInterval, for a new leader. positionIntervalPerMember
@@ -38,7 +38,7 @@ type RollbackDetector struct {
 // directories has at most two elements, in the same order in every process.
 func NewRollbackDetector(table *Table, logger *slog.Logger, directories ...ExchangePosition) *RollbackDetector {
 	d := &RollbackDetector{table: table, logger: logger, directories: directories}
-	table.silence = max(table.silence, RestartSilence)
+	table.silence = max(table.silence, RestartVoteDelay)
 	if table.rollbackCheck, d.endCheck = context.WithCancel(context.Background()); table.GetLayout() == nil {
 		d.endCheck()
 	}

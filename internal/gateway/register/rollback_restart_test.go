@@ -53,7 +53,7 @@ func TestOldLogIsDetectedAfterRestartsDuringACut(t *testing.T) {
 	}
 }
 
-func TestRestartedHolderGivesNoVoteWithinRestartSilence(t *testing.T) {
+func TestRestartedHolderGivesNoVoteWithinRestartVoteDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 0, newTestDirectory(0))
 		s.settleLayout()
@@ -61,6 +61,6 @@ func TestRestartedHolderGivesNoVoteWithinRestartSilence(t *testing.T) {
 		r := s.openRegister(0)
 		state, err := s.nodes["0"].table.Load().ServeRequest(t.Context(), protocol.RegisterRequest{Key: r.Key, Epoch: r.Holders.Epoch})
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, state.Uptime, RestartSilence)
+		require.GreaterOrEqual(t, state.Uptime, RestartVoteDelay)
 	})
 }

@@ -57,7 +57,7 @@ type Table struct {
 	// startWallUnix is the wall time at startUnix.
 	startWallUnix int64
 	// silence lets every operation end that relies on a promise which the table may have forgotten. Builds of cluster
-	// version 2 log none, and in epoch 0 no proposer notices a lost log. With a RollbackDetector it is at least RestartSilence.
+	// version 2 log none, and in epoch 0 no proposer notices a lost log. With a RollbackDetector it is at least RestartVoteDelay.
 	silence time.Duration
 	// logID changes whenever the node may have lost a vote.
 	logID atomic.Uint64

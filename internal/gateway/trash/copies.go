@@ -121,8 +121,8 @@ func (s *Service) selectAcknowledgedIDs(ctx context.Context, ids []objectid.ID, 
 	if slices.ContainsFunc(ids, func(id objectid.ID) bool { return id.Needle.Sequence >= settledCount }) {
 		directory = s.getWriterDirectory(ids[0].Needle.Volume)
 		unsettled, err := callDirectory(ctx, directory, protocol.ListUnsettledWriters, protocol.VolumeIDList{})
-		if err == nil && unsettled.Obstacle != "" {
-			err = errors.New(unsettled.Obstacle)
+		if err == nil && unsettled.Blocker != "" {
+			err = errors.New(unsettled.Blocker)
 		}
 		if err == nil {
 			links, err = s.listUnreportedLinks(ctx, unsettled.Writers)

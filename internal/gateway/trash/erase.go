@@ -68,7 +68,7 @@ func (s *Service) commitMarks(ctx context.Context) error {
 }
 
 // addMarks adds those of marks that the volume lacks.
-func (c *markCollector) addMarks(found remains, isIncomplete bool, marks ...cluster.NeedleKey) {
+func (c *markCollector) addMarks(found storedCopies, isIncomplete bool, marks ...cluster.NeedleKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isIncomplete = c.isIncomplete || isIncomplete
@@ -80,19 +80,19 @@ func (c *markCollector) addMarks(found remains, isIncomplete bool, marks ...clus
 }
 
 // isUnrecoverable reports whether a purge of the needle takes nothing from "admin recover".
-func (r remains) isUnrecoverable(key cluster.NeedleKey) bool {
+func (r storedCopies) isUnrecoverable(key cluster.NeedleKey) bool {
 	return r.purgeable.Contains(uint32(key.Sequence)) || r.hasMark(key.GetDiscardMark()) || r.hasMark(key.GetTakedownMark()) || r.hasMark(key.GetEraseMark())
 }
 
-// hideRemains makes the check go on to every copy.
-func hideRemains(found remains) remains {
-	found.stored, found.contents, found.hasDeletedParts, found.obstacle = roaring.New(), nil, false, ""
+// hideStoredCopies makes the check go on to every copy.
+func hideStoredCopies(found storedCopies) storedCopies {
+	found.stored, found.contents, found.hasDeletedParts, found.blocker = roaring.New(), nil, false, ""
 	return found
 }
 
 // collectMarks returns found unless ctx has a markCollector. It then links the deleted ones of ids to their attempts and
 // parts, and marks them.
-func (s *Service) collectMarks(ctx context.Context, ids []verifiedID, found remains) remains {
+func (s *Service) collectMarks(ctx context.Context, ids []verifiedID, found storedCopies) storedCopies {
 	collector, isErasing := ctx.Value(markCollectorKey{}).(*markCollector)
 	if !isErasing {
 		return found
@@ -121,11 +121,11 @@ func (s *Service) collectMarks(ctx context.Context, ids []verifiedID, found rema
 		}
 	}
 	found.copyLinks = append(found.copyLinks, linked.links...)
-	return hideRemains(found)
+	return hideStoredCopies(found)
 }
 
 // collectMatchMarks is collectMarks for the result of a contentSearch.
-func collectMatchMarks(ctx context.Context, found remains) remains {
+func collectMatchMarks(ctx context.Context, found storedCopies) storedCopies {
 	collector, isErasing := ctx.Value(markCollectorKey{}).(*markCollector)
 	if !isErasing {
 		return found
@@ -137,5 +137,5 @@ func collectMatchMarks(ctx context.Context, found remains) remains {
 		}
 	}
 	collector.addMarks(found, found.hasSilentHolder, marks...)
-	return hideRemains(found)
+	return hideStoredCopies(found)
 }

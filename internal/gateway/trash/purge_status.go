@@ -160,7 +160,7 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 	for _, id := range ids {
 		sequences.Add(uint32(id.Needle.Sequence))
 	}
-	found, err := s.findRemains(ctx, volume, sequences, contentSearch{})
+	found, err := s.findStoredCopies(ctx, volume, sequences, contentSearch{})
 	if err != nil {
 		return nil, err
 	}
@@ -181,8 +181,8 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 			id.outcome.State = protocol.ObjectLive
 		case found.stored.Contains(sequence):
 			id.markPending("deleted, but its bytes are still on a disk")
-		case found.obstacle != "":
-			id.markPending("%s", found.obstacle)
+		case found.blocker != "":
+			id.markPending("%s", found.blocker)
 		case found.hasMark(id.Needle.GetLinkMark()): // links replace the searches
 			id.outcome.State = protocol.ObjectErased
 		case id.IsManifest:
@@ -218,12 +218,12 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 			id.markPending("gateway %s may have yet to delete a duplicate of it: wait, start it, or remove it", concurrent.PendingNode)
 		}
 	}
-	return s.searchVolumes(ctx, concurrent.Volumes, contentSearch{contents: contents}, func(other cluster.VolumeID, found remains) bool {
+	return s.searchVolumes(ctx, concurrent.Volumes, contentSearch{contents: contents}, func(other cluster.VolumeID, found storedCopies) bool {
 		for index, id := range erased {
 			if slices.Contains(found.contents, contents[index]) {
 				id.markPending("volume %s has a deleted duplicate of it, or another object's trash with the same content%s", other, trashAdvice)
-			} else if found.obstacle != "" {
-				id.markPending("volume %s may have a duplicate of it: %s", other, found.obstacle)
+			} else if found.blocker != "" {
+				id.markPending("volume %s may have a duplicate of it: %s", other, found.blocker)
 			}
 		}
 		return true
@@ -251,12 +251,12 @@ func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manif
 	for _, id := range manifests {
 		search.partGroups = append(search.partGroups, metadata.HashPartGroup(id.Size))
 	}
-	if err := s.searchVolumes(ctx, written.Volumes, search, func(other cluster.VolumeID, found remains) bool {
+	if err := s.searchVolumes(ctx, written.Volumes, search, func(other cluster.VolumeID, found storedCopies) bool {
 		switch {
 		case found.hasDeletedParts:
 			causes = append(causes, fmt.Sprintf("volume %s has a deleted part of it or of another object%s", other, trashAdvice))
-		case found.obstacle != "":
-			causes = append(causes, fmt.Sprintf("volume %s may have one of its parts: %s", other, found.obstacle))
+		case found.blocker != "":
+			causes = append(causes, fmt.Sprintf("volume %s may have one of its parts: %s", other, found.blocker))
 		}
 		return len(causes) < maxNamedCauses
 	}); err != nil {

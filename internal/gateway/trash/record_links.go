@@ -29,13 +29,13 @@ type recordLinks struct {
 
 // linkRecords commits links from deleted needles to the earlier attempts and the parts that their records name. A purged
 // or corrupt record gets no link mark, so that a contentSearch covers it.
-func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found remains) (result recordLinks) {
+func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found storedCopies) (result recordLinks) {
 	var storedKeys []cluster.NeedleKey
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id objectid.ID) bool { return found.hasMark(id.Needle.GetLinkMark()) })
 	for _, id := range ids {
 		if found.stored.Contains(uint32(id.Needle.Sequence)) {
 			storedKeys = append(storedKeys, id.Needle)
-		} else if len(found.shards) == 0 && found.obstacle != "" {
+		} else if len(found.shards) == 0 && found.blocker != "" {
 			result.unread = append(result.unread, id.Needle)
 		}
 	}

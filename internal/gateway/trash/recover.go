@@ -170,9 +170,9 @@ func (s *Service) readDeleted(ctx context.Context, query reader.Query) (content 
 
 // explainAbsence returns errErased only on the evidence that CheckPurge needs.
 func (s *Service) explainAbsence(ctx context.Context, key cluster.NeedleKey) error {
-	found, err := s.findRemains(ctx, key.Volume, roaring.BitmapOf(uint32(key.Sequence)), contentSearch{})
-	if err == nil && (found.obstacle != "" || !found.stored.IsEmpty()) {
-		return fmt.Errorf("its bytes are unavailable, so try again later: %s", cmp.Or(found.obstacle, "the store that has them did not serve them"))
+	found, err := s.findStoredCopies(ctx, key.Volume, roaring.BitmapOf(uint32(key.Sequence)), contentSearch{})
+	if err == nil && (found.blocker != "" || !found.stored.IsEmpty()) {
+		return fmt.Errorf("its bytes are unavailable, so try again later: %s", cmp.Or(found.blocker, "the store that has them did not serve them"))
 	}
 	return cmp.Or(err, errErased)
 }

@@ -24,7 +24,7 @@ var repeatID, previousID, unnamedID = newLinkedID(1, objectid.NamedMediaCode), n
 
 // repeatRecord is what the cluster knows of the upload of repeatID.
 type repeatRecord struct {
-	isBound, isSettled, isDiscarded, isWriterGone bool
+	isBound, isSettled, isDiscarded, hasWriterExited bool
 	// The directory has recorded unacknowledged, and the writer has yet to report unreported.
 	unacknowledged, unreported []objectid.ID
 }
@@ -60,8 +60,8 @@ func listMarkedCopies(t *testing.T, record repeatRecord) ([]objectid.ID, error) 
 			return links, nil
 		})
 		rpc.Handle(server, protocol.ListUnsettledWriters, func(context.Context, protocol.VolumeIDList) (protocol.UnsettledWriters, error) {
-			if record.isWriterGone {
-				return protocol.UnsettledWriters{Obstacle: "the volume's writer is gone"}, nil
+			if record.hasWriterExited {
+				return protocol.UnsettledWriters{Blocker: "the volume's writer is gone"}, nil
 			}
 			return protocol.UnsettledWriters{Writers: []cluster.Node{{Endpoint: writer}}}, nil
 		})
@@ -79,7 +79,7 @@ func TestTakedownOfAPossiblyUnboundObjectDoesNotMarkTheObjectOfItsKey(t *testing
 		"unreported":                {repeatRecord{unreported: []objectid.ID{repeatID}}, false},
 		"discarded":                 {repeatRecord{isSettled: true, isDiscarded: true}, false},
 		"a name proves the write":   {repeatRecord{isBound: true, isSettled: true, unacknowledged: []objectid.ID{repeatID}}, true},
-		"acknowledged":              {repeatRecord{isSettled: true, isWriterGone: true, unacknowledged: []objectid.ID{previousID}}, true},
+		"acknowledged":              {repeatRecord{isSettled: true, hasWriterExited: true, unacknowledged: []objectid.ID{previousID}}, true},
 		"acknowledged a moment ago": {repeatRecord{unreported: []objectid.ID{previousID}}, true},
 	} {
 		expected := []objectid.ID{unnamedID}
@@ -93,7 +93,7 @@ func TestTakedownOfAPossiblyUnboundObjectDoesNotMarkTheObjectOfItsKey(t *testing
 }
 
 func TestTakedownBeforeAnUploadsOutcomeIsRecordedDoesNotMarkTheObjectOfItsKey(t *testing.T) {
-	copies, err := listMarkedCopies(t, repeatRecord{isWriterGone: true})
+	copies, err := listMarkedCopies(t, repeatRecord{hasWriterExited: true})
 	require.ErrorContains(t, err, "not recorded yet")
 	require.Equal(t, []objectid.ID{unnamedID}, copies)
 }

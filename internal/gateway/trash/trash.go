@@ -135,7 +135,7 @@ func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, se
 		merged.Purgeable, merged.NamesAttempts = response.Purgeable, merged.NamesAttempts || response.NamesAttempts
 		merged.UnreplayedLog = cmp.Or(merged.UnreplayedLog, response.UnreplayedLog)
 		if response.HasOtherFiles && !merged.HasOtherFiles {
-			merged.HasOtherFiles, merged.Obstacle = true, cmp.Or(response.Obstacle, "a job, or a disk that is missing or starting, may have a copy")
+			merged.HasOtherFiles, merged.Blocker = true, cmp.Or(response.Blocker, "a job, or a disk that is missing or starting, may have a copy")
 		}
 	}
 	return merged, nil

@@ -161,15 +161,15 @@ func (s *Service) listGroupMembers(ctx context.Context, owners []verifiedID, gro
 		}
 		links, writerErr := s.listUnreportedLinks(ctx, unsettled.Writers)
 		if writerErr != nil {
-			unsettled.Obstacle = writerErr.Error()
+			unsettled.Blocker = writerErr.Error()
 		}
 		for _, owner := range owners {
-			obstacle := unsettled.Obstacle
+			blocker := unsettled.Blocker
 			if slices.Contains(unsettled.PossibleRepeats.Volumes, owner.Needle.Volume) {
-				obstacle = cmp.Or(obstacle, unsettled.PossibleRepeats.Obstacle)
+				blocker = cmp.Or(blocker, unsettled.PossibleRepeats.Blocker)
 			}
-			if obstacle != "" {
-				owner.markPending("an unacknowledged upload may have its content: %s", obstacle)
+			if blocker != "" {
+				owner.markPending("an unacknowledged upload may have its content: %s", blocker)
 			}
 		}
 		committed, err := listGroupLinks(ctx, directory, groups)

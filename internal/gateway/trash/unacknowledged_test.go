@@ -53,7 +53,7 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 		return protocol.UnsettledWriters{Writers: []cluster.Node{{Name: "b-1", Process: 1, Endpoint: endpoint}}}
 	}
 	newPossibleRepeat := func(volume cluster.VolumeID) fakeOutcomes {
-		repeats := protocol.PossibleRepeats{Volumes: []cluster.VolumeID{volume}, Obstacle: "unfinished append"}
+		repeats := protocol.PossibleRepeats{Volumes: []cluster.VolumeID{volume}, Blocker: "unfinished append"}
 		return fakeOutcomes{unsettled: protocol.UnsettledWriters{PossibleRepeats: repeats}}
 	}
 	for name, test := range map[string]struct {
@@ -63,13 +63,13 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 		"live match":       {fakeOutcomes{links: newLinks(contentGroup, live)}, "does not justify a delete"},
 		"confirmed match":  {fakeOutcomes{links: append(newLinks(contentGroup, live), newInUseLink(live))}, ""},
 		"erased match":     {fakeOutcomes{links: newLinks(contentGroup, newID(erasedVolume, 10))}, ""},
-		"deleted match":    {fakeOutcomes{links: newLinks(contentGroup, newID(blockedVolume, 10))}, "injected obstacle"},
+		"deleted match":    {fakeOutcomes{links: newLinks(contentGroup, newID(blockedVolume, 10))}, "injected blocker"},
 		"other size":       {fakeOutcomes{links: newLinks(contentGroup, newID(liveVolume, 11))}, ""},
 		"whole content":    {fakeOutcomes{links: newLinks(getContentGroup(whole), whole)}, "does not justify a delete"},
 		"other tenant":     {fakeOutcomes{links: newLinks(contentGroup, foreign)}, ""},
 		"live chunk":       {fakeOutcomes{links: newLinks(chunkGroup.Needle, newID(liveVolume, 5))}, "left a chunk"},
 		"erased chunk":     {fakeOutcomes{links: newLinks(chunkGroup.Needle, newID(erasedVolume, 5))}, ""},
-		"unread volume":    {fakeOutcomes{unsettled: protocol.UnsettledWriters{Obstacle: "still unread"}}, "still unread"},
+		"unread volume":    {fakeOutcomes{unsettled: protocol.UnsettledWriters{Blocker: "still unread"}}, "still unread"},
 		"possible repeat":  {newPossibleRepeat(erasedVolume), "unfinished append"},
 		"repeat elsewhere": {newPossibleRepeat(liveVolume), ""},
 		"idle writer":      {fakeOutcomes{unsettled: startWriter(protocol.OutcomeReport{Writer: 1})}, ""},
@@ -85,7 +85,7 @@ func TestErasureWaitsForUnacknowledgedNeedlesWithItsContent(t *testing.T) {
 				rpc.Handle(server, protocol.LocateDeleted, func(_ context.Context, request protocol.VolumeNeedles) (protocol.LocateDeletedResponse, error) {
 					return map[cluster.VolumeID]protocol.LocateDeletedResponse{
 						erasedVolume:  {Deleted: request.Needles},
-						blockedVolume: {Deleted: request.Needles, HasOtherFiles: true, Obstacle: "injected obstacle"},
+						blockedVolume: {Deleted: request.Needles, HasOtherFiles: true, Blocker: "injected blocker"},
 					}[request.Volume], nil
 				})
 				rpc.Handle(server, protocol.ListConcurrentVolumes, func(context.Context, cluster.VolumeID) (protocol.ConcurrentVolumes, error) {

@@ -32,15 +32,15 @@ func (s *Service) listConcurrentVolumes(ctx context.Context, volume cluster.Volu
 }
 
 // searchVolumes passes the remains of each volume to visit, in order, until that returns false.
-func (s *Service) searchVolumes(ctx context.Context, volumes []cluster.VolumeID, search contentSearch, visit func(cluster.VolumeID, remains) bool) error {
+func (s *Service) searchVolumes(ctx context.Context, volumes []cluster.VolumeID, search contentSearch, visit func(cluster.VolumeID, storedCopies) bool) error {
 	s.searchCount.Add(1)
 	defer s.searchCount.Add(-1)
 	for len(volumes) > 0 {
-		batch := make([]remains, min(len(volumes), max(1, maxSearchConcurrency/int(s.searchCount.Load()))))
+		batch := make([]storedCopies, min(len(volumes), max(1, maxSearchConcurrency/int(s.searchCount.Load()))))
 		calls, callCtx := errgroup.WithContext(ctx)
 		for index := range batch {
 			calls.Go(func() (err error) {
-				batch[index], err = s.findRemains(callCtx, volumes[index], roaring.New(), search)
+				batch[index], err = s.findStoredCopies(callCtx, volumes[index], roaring.New(), search)
 				return err
 			})
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/gateway/resumption"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/replication"
@@ -26,7 +26,7 @@ const discardRetention = protocol.LeaseDuration
 // needle below that length without a tombstone has therefore not lost, whatever a rolled-back writer claims later.
 type discardingDirectory struct {
 	Directory
-	resumption *resumption.Guard
+	resumption *snapshotguard.Guard
 	mutex      sync.Mutex
 	entries    map[cluster.NeedleKey]*replication.Entry
 	// discardedAt has the time of the first discard of some entries.

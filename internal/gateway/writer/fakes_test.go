@@ -20,7 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
-	"github.com/mipic/haystore/internal/gateway/resumption/resumptiontest"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard/snapshotguardtest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/peerstats"
@@ -51,7 +51,7 @@ type fixture struct {
 	*Writer
 	t          *testing.T
 	stopWriter func()
-	machine    *resumptiontest.Machine
+	machine    *snapshotguardtest.Machine
 
 	mutex           sync.Mutex
 	storesPerSite   int
@@ -91,7 +91,7 @@ func runWithWriter(t *testing.T, test func(t *testing.T, f *fixture)) {
 			seals: map[cluster.VolumeID]cluster.Sequence{}, isDeleted: map[cluster.NeedleKey]bool{}, holderMasks: map[cluster.NeedleKey]int{},
 			storedAttempts: map[cluster.NeedleKey]needle.Attempt{}, earlierAttempts: map[cluster.NeedleKey][]needle.Attempt{},
 		}
-		f.machine = resumptiontest.NewMachine()
+		f.machine = snapshotguardtest.NewMachine()
 		f.Writer = New(Options{
 			Config: DefaultConfig(), Node: cluster.Node{Name: "a0", Process: 1}, Directory: f, Link: f, Transport: f, OpenReplicas: f.openReplicas,
 			Deletion: f, Resumption: f.machine.Guard, Peers: &peerstats.Recorder{DisableHistory: true}, Logger: slog.New(slog.DiscardHandler),

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/resumption/resumptiontest"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard/snapshotguardtest"
 )
 
 // The snapshot has an append in progress. The stores hold its needle, and their confirmations never arrive.
@@ -42,8 +42,8 @@ func TestResumedWriterKeepsTheNeedleOfAnAppendInProgress(t *testing.T) {
 func TestHedgeWaitsForTheElapsedTimeOfAStore(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
-		f.machine.UpdateSite(func(site *resumptiontest.Site) { site.FetchErr = io.EOF })
-		time.AfterFunc(2*time.Second, func() { f.machine.UpdateSite(func(site *resumptiontest.Site) { site.FetchErr = nil }) })
+		f.machine.UpdateSite(func(site *snapshotguardtest.Site) { site.FetchErr = io.EOF })
+		time.AfterFunc(2*time.Second, func() { f.machine.UpdateSite(func(site *snapshotguardtest.Site) { site.FetchErr = nil }) })
 		f.setFault(storeFault{isPaused: true}, "b1")
 		startedAt := time.Now()
 		require.NotEqual(t, cluster.VolumeID(1), f.appendDurably(1000).Volume)

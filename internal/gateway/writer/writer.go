@@ -19,7 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/gateway/resumption"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
@@ -64,7 +64,7 @@ type Options struct {
 	// SaveKey, unless nil, precedes the use of each allocated volume.
 	SaveKey    func(cluster.Key)
 	Deletion   Deleter
-	Resumption *resumption.Guard
+	Resumption *snapshotguard.Guard
 	Peers      *peerstats.Recorder
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -1,5 +1,5 @@
-// Package resumptiontest has a real guard with fake clocks.
-package resumptiontest
+// Package snapshotguardtest has a real guard with fake clocks.
+package snapshotguardtest
 
 import (
 	"context"
@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/resumption"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/sitetime"
 )
 
@@ -22,7 +22,7 @@ type Site struct {
 
 // Machine is safe for concurrent use.
 type Machine struct {
-	*resumption.Guard
+	*snapshotguard.Guard
 	mutex sync.Mutex
 	site  Site
 }
@@ -32,7 +32,7 @@ func NewMachine() *Machine {
 	count := sitetime.Count{UnixMilli: 1, Certainty: sitetime.Exact}
 	m := &Machine{site: Site{Own: count, Other: count, Version: cluster.Version5}}
 	fetchCount := func(context.Context) (sitetime.Count, error) { site := m.getSite(); return site.Other, site.FetchErr }
-	m.Guard = resumption.NewGuard(resumption.Options{
+	m.Guard = snapshotguard.NewGuard(snapshotguard.Options{
 		GetOwnCount:          func() sitetime.Count { return m.getSite().Own },
 		GetClusterVersion:    func() cluster.Version { return m.getSite().Version },
 		ListUnsettledNeedles: func() []cluster.NeedleKey { return m.getSite().Unsettled },

@@ -1,4 +1,4 @@
-package named_test
+package namedobjects_test
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -44,8 +44,8 @@ func stageFailedWrites(t *testing.T, crash crashPoint) (requireExactDiscards fun
 		require.NoError(t, client.DeleteObject(t.Context(), bucket, fmt.Sprint(index), names.Condition{}))
 	}
 	var discardedSequences sync.Map
-	startResolver := func(ctx context.Context, disk vfs.FS) *named.Resolver {
-		resolver := named.NewResolver(client, func(_ context.Context, id objectid.ID) { discardedSequences.Store(id.Needle.Sequence, true) }, slog.New(slog.DiscardHandler))
+	startResolver := func(ctx context.Context, disk vfs.FS) *namedobjects.Resolver {
+		resolver := namedobjects.NewResolver(client, func(_ context.Context, id objectid.ID) { discardedSequences.Store(id.Needle.Sequence, true) }, slog.New(slog.DiscardHandler))
 		resolver.LoadQueue(disk, "/", "cluster")
 		go resolver.Run(ctx)
 		return resolver

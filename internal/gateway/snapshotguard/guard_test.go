@@ -1,4 +1,4 @@
-package resumption_test
+package snapshotguard_test
 
 import (
 	"io"
@@ -7,17 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/resumption/resumptiontest"
+	"github.com/mipic/haystore/internal/gateway/snapshotguard/snapshotguardtest"
 	"github.com/mipic/haystore/internal/sitetime"
 )
 
 var firstKey, secondKey = cluster.NeedleKey{Volume: 1, Sequence: 1}, cluster.NeedleKey{Volume: 1, Sequence: 2}
 
 func TestHeartbeatDetectsTheLagThatItCorrects(t *testing.T) {
-	machine := resumptiontest.NewMachine()
+	machine := snapshotguardtest.NewMachine()
 	machine.ResumeFromSnapshot(firstKey)
 	machine.RecordHeartbeat(sitetime.Count{UnixMilli: 10_001, Certainty: sitetime.Exact}, func() {
-		machine.UpdateSite(func(site *resumptiontest.Site) { site.Own = site.Other })
+		machine.UpdateSite(func(site *snapshotguardtest.Site) { site.Own = site.Other })
 	})
 	require.True(t, machine.IsKept(firstKey))
 
@@ -27,24 +27,24 @@ func TestHeartbeatDetectsTheLagThatItCorrects(t *testing.T) {
 }
 
 func TestUncorrectedLagKeepsNoLaterNeedle(t *testing.T) {
-	machine, stores := resumptiontest.NewMachine(), make([]cluster.Endpoint, 1)
+	machine, stores := snapshotguardtest.NewMachine(), make([]cluster.Endpoint, 1)
 	machine.ResumeFromSnapshot(firstKey)
 	require.NoError(t, machine.CheckWithStores(t.Context(), stores))
-	machine.UpdateSite(func(site *resumptiontest.Site) { site.Unsettled = []cluster.NeedleKey{secondKey} })
+	machine.UpdateSite(func(site *snapshotguardtest.Site) { site.Unsettled = []cluster.NeedleKey{secondKey} })
 	require.NoError(t, machine.CheckWithStores(t.Context(), stores))
 	require.True(t, machine.IsKept(firstKey))
 	require.False(t, machine.IsKept(secondKey))
 }
 
 func TestOtherDifferencesOfTheCountsKeepNoNeedle(t *testing.T) {
-	for name, update := range map[string]func(*resumptiontest.Site){
-		"delayed reading":  func(site *resumptiontest.Site) { site.Other.UnixMilli = site.Own.UnixMilli + 2000 },
-		"own count leads":  func(site *resumptiontest.Site) { site.Own, site.Other = site.Other, site.Own },
-		"interrupted":      func(site *resumptiontest.Site) { site.Other.Certainty = sitetime.Interrupted },
-		"other generation": func(site *resumptiontest.Site) { site.Own.Generation++ },
-		"older builds":     func(site *resumptiontest.Site) { site.Version, site.FetchErr = cluster.Version4, io.EOF },
+	for name, update := range map[string]func(*snapshotguardtest.Site){
+		"delayed reading":  func(site *snapshotguardtest.Site) { site.Other.UnixMilli = site.Own.UnixMilli + 2000 },
+		"own count leads":  func(site *snapshotguardtest.Site) { site.Own, site.Other = site.Other, site.Own },
+		"interrupted":      func(site *snapshotguardtest.Site) { site.Other.Certainty = sitetime.Interrupted },
+		"other generation": func(site *snapshotguardtest.Site) { site.Own.Generation++ },
+		"older builds":     func(site *snapshotguardtest.Site) { site.Version, site.FetchErr = cluster.Version4, io.EOF },
 	} {
-		machine := resumptiontest.NewMachine()
+		machine := snapshotguardtest.NewMachine()
 		machine.ResumeFromSnapshot(firstKey)
 		machine.UpdateSite(update)
 		require.NoError(t, machine.CheckWithLeader(t.Context()), name)

@@ -1,4 +1,4 @@
-package named_test
+package namedobjects_test
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
@@ -46,6 +46,6 @@ func TestBucketWithManyTakenDownNamesIsDeletedBeforeAClientsTimeout(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		require.NoError(t, (&named.Service{Table: &takenDownTable{nameCount: 200}}).DeleteBucket(ctx, names.Bucket{}))
+		require.NoError(t, (&namedobjects.Service{Table: &takenDownTable{nameCount: 200}}).DeleteBucket(ctx, names.Bucket{}))
 	})
 }

@@ -1,6 +1,6 @@
-// Package named stores and reads the objects that have names. It joins the rows of package names to the bytes of
+// Package namedobjects stores and reads the objects that have names. It joins the rows of package names to the bytes of
 // package objects, whatever protocol the client speaks.
-package named
+package namedobjects
 
 import (
 	"bufio"

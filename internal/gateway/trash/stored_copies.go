@@ -24,8 +24,8 @@ type contentSearch struct {
 	partGroups []uint32
 }
 
-// remains is what both sites still have of one volume.
-type remains struct {
+// storedCopies is what both sites still have of one volume.
+type storedCopies struct {
 	volume          cluster.VolumeID
 	deleted, stored *roaring.Bitmap
 	// garbage also has the marks, and the needles beyond the volume's exact length. purgeable is the part of it that is not trash.
@@ -39,20 +39,20 @@ type remains struct {
 	// shards has those that their holders have confirmed.
 	shards          []protocol.JobSource
 	hasSilentHolder bool
-	// obstacle describes a file that could not be examined, and so may have any needle.
-	obstacle string
+	// blocker describes a file that could not be examined, and so may have any needle.
+	blocker string
 }
 
-func (r remains) hasMark(mark cluster.NeedleKey) bool {
+func (r storedCopies) hasMark(mark cluster.NeedleKey) bool {
 	return r.garbage.Contains(uint32(mark.Sequence))
 }
 
-// findRemains asks every holder. Parity comes last, because only the other shards can tell which needles do not match search.
-func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, search contentSearch) (remains, error) {
+// findStoredCopies asks every holder. Parity comes last, because only the other shards can tell which needles do not match search.
+func (s *Service) findStoredCopies(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, search contentSearch) (storedCopies, error) {
 	located, err := s.locateDeleted(ctx, volume, roaring.Or(sequences, roaring.AddOffset(sequences, uint32(cluster.FirstRecoveryKey))))
-	found := remains{
+	found := storedCopies{
 		volume: volume, deleted: located.Deleted.ToBitmap(), stored: roaring.New(), garbage: located.Garbage.ToBitmap(), purgeable: located.Purgeable.ToBitmap(),
-		copyLinks: located.CopyLinks, namesAttempts: located.NamesAttempts, matches: roaring.New(), obstacle: located.Obstacle,
+		copyLinks: located.CopyLinks, namesAttempts: located.NamesAttempts, matches: roaring.New(), blocker: located.Blocker,
 	}
 	request := protocol.FindStoredNeedlesRequest{
 		Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: search.contents, PartGroups: search.partGroups, Garbage: located.Garbage,
@@ -66,7 +66,7 @@ func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequ
 			shard := shards[index]
 			if !slices.Contains(stored.Shards, shard.Report.Info.Shard) {
 				found.hasSilentHolder = true
-				found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s: wait for it, or remove its node or disk", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Shard)
+				found.blocker = fmt.Sprintf("store %s in site %s did not confirm copy %s: wait for it, or remove its node or disk", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Shard)
 				continue
 			}
 			found.shards, found.contents = append(found.shards, shard), append(found.contents, stored.Contents...)

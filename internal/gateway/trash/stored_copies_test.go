@@ -46,7 +46,7 @@ func TestParityMatchesNoOtherContentWithAnIdentifiedDuplicate(t *testing.T) {
 	})
 	directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{member.Address})
 	s := &Service{Directory: directory, PeerDirectory: directory}
-	found, err := s.findRemains(t.Context(), linkedVolume, roaring.New(), contentSearch{contents: contents})
+	found, err := s.findStoredCopies(t.Context(), linkedVolume, roaring.New(), contentSearch{contents: contents})
 	require.NoError(t, err)
 	require.Contains(t, found.contents, contents[0])
 	require.NotContains(t, found.contents, contents[1])

@@ -1,4 +1,4 @@
-package named
+package namedobjects
 
 import (
 	"context"

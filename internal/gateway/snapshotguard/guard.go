@@ -1,7 +1,7 @@
-// Package resumption protects the needles of a gateway that may have resumed from a snapshot of its memory. Such a gateway
+// Package snapshotguard protects the needles of a gateway that may have resumed from a snapshot of its memory. Such a gateway
 // sees uploads fail that it has acknowledged since the snapshot. Its monotonic clock omits the time from the snapshot to the
 // resumption, so its elapsed time lags behind that of other processes.
-package resumption
+package snapshotguard
 
 import (
 	"context"

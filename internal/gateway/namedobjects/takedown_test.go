@@ -1,4 +1,4 @@
-package named_test
+package namedobjects_test
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/gateway/named"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/trash"
@@ -89,7 +89,7 @@ func TestTakedownAbortsManyOpenUploads(t *testing.T) {
 				rpc.Handle(server, protocol.ListGroupLinks, func(context.Context, []cluster.NeedleKey) ([]metadata.CopyLink, error) { return nil, nil })
 			})
 			directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{endpoint.Address})
-			service := named.Trash{Service: &trash.Service{Directory: directory, PeerDirectory: directory, Link: link}, Names: &named.Service{Table: table, Link: link}}
+			service := namedobjects.Trash{Service: &trash.Service{Directory: directory, PeerDirectory: directory, Link: link}, Names: &namedobjects.Service{Table: table, Link: link}}
 			for _, expectedState := range expectedStates {
 				outcomes, err := service.TakeDownObjects(t.Context(), []string{"s3://bucket/key", "s3://bucket/unrelated"})
 				require.NoError(t, err)
