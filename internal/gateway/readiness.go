@@ -41,14 +41,15 @@ func (s *Service) newReadinessMonitor() *readiness.Monitor {
 }
 
 // HandleHeartbeat takes the directory's answer to a heartbeat.
-func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+func (s *Service) HandleHeartbeat(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	s.logReplayer.HandleHeartbeat(request, response)
 	s.writer.RecordClusterVersion(response.ClusterVersion)
 	s.Tenants.RecordClusterVersion(response.ClusterVersion)
 	s.readiness.RecordHeartbeat(response.Site)
 	s.collector.HandleHeartbeat(response)
 	s.awaitsDiskConfirmation.Store(response.AwaitsDiskConfirmation)
 	s.Objects.RecordClusterVersion(response.ClusterVersion)
-	s.resumption.RecordHeartbeat(response.Time.Count, func() { s.Objects.ExpiryClock.FollowLeader(response.Time) })
+	s.snapshotGuard.RecordHeartbeat(response.Time.Count, func() { s.Objects.ExpiryClock.FollowLeader(response.Time) })
 	s.clusterVersion.Set(float64(response.ClusterVersion))
 }
 

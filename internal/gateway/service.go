@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/readiness"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/gateway/spool"
@@ -82,15 +83,16 @@ type Service struct {
 	// Trash is behind deletes, and behind the admin API's requests about deleted objects.
 	Trash *trash.Service
 
-	reader       *reader.Reader
-	writer       NeedleWriter
-	sender       *sitelink.Sender
-	deletion     *deletion.Batcher
-	resumption   *snapshotguard.Guard
-	deleteLog    *trash.Log
-	collector    *names.Collector
-	nameResolver *namedobjects.Resolver
-	logPeers     logPeers
+	reader        *reader.Reader
+	writer        NeedleWriter
+	sender        *sitelink.Sender
+	deletion      *deletion.Batcher
+	snapshotGuard *snapshotguard.Guard
+	deleteLog     *restorelog.Log
+	logReplayer   *restorelog.Replayer
+	collector     *names.Collector
+	nameResolver  *namedobjects.Resolver
+	logPeers      logPeers
 
 	readiness     *readiness.Monitor
 	shutdownDrain shutdownDrain
@@ -108,7 +110,7 @@ func New(options Options) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{Options: options}
-	s.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)
+	s.deleteLog = restorelog.New(options.FS, options.DataDirectory, options.Logger)
 	s.deleteLog.DetectNewDirectory() // before any other use of DataDirectory
 	s.Routes = routes.Open(routes.Options{
 		FS: options.FS, DataDirectory: options.DataDirectory,
@@ -122,8 +124,8 @@ func New(options Options) (*Service, error) {
 	s.Direct = &direct.Router{NodeName: options.Node.Name, Routes: s.Routes, GetTime: options.Clock.Now}
 	s.Link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)
 	s.deletion = deletion.NewBatcher(options.Directory, s.Link, options.Logger)
-	s.resumption = s.newResumptionGuard()
-	s.deletion.Resumption = s.resumption
+	s.snapshotGuard = s.newResumptionGuard()
+	s.deletion.Resumption = s.snapshotGuard
 	s.deletion.LoadOrphans(options.FS, options.DataDirectory)
 	s.deletion.Node, s.deletion.LogCopyLinks = options.Node, s.deleteLog.RecordCopyLinks
 	s.reader = reader.New(reader.Options{
@@ -139,9 +141,10 @@ func New(options Options) (*Service, error) {
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
 	s.Objects.Spool.CheckUploads = s.Link.GetOutage
+	s.logReplayer = &restorelog.Replayer{Log: s.deleteLog, Committer: s.deletion}
 	s.Trash = &trash.Service{
 		Directory: options.Directory, PeerDirectory: options.PeerDirectory, Objects: s.Objects,
-		VerifyID: s.Routes.VerifyID, FindKey: s.Routes.FindKey, Link: s.Link, Log: s.deleteLog, Tenants: s.Tenants,
+		VerifyID: s.Routes.VerifyID, FindKey: s.Routes.FindKey, Link: s.Link, Log: s.deleteLog, Tenants: s.Tenants, Logger: options.Logger,
 		FindOpenUploads: s.newNameClient().FindOpenUploads,
 	}
 	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
@@ -189,7 +192,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.collector.Run(ctx) })
 	loops.Go(func() { s.nameResolver.Run(ctx) })
 	loops.Go(func() { s.fetchPeerTime(ctx) })
-	loops.Go(func() { s.Trash.RunLogReplay(ctx) })
+	loops.Go(func() { s.logReplayer.Run(ctx) })
 	loops.Go(func() { s.deleteLog.RunNameLogPruning(ctx) })
 	loops.Wait()
 	s.deleteLog.Flush()
@@ -200,7 +203,7 @@ func (s *Service) CheckLink() error { return uploadLink{s.Link, s.sender}.CheckL
 
 // FillHeartbeat adds the deletes and the load since the previous call.
 func (s *Service) FillHeartbeat(request *protocol.HeartbeatRequest) {
-	s.Trash.FillHeartbeat(request)
+	s.logReplayer.FillHeartbeat(request)
 	s.reportLoad(request)
 	if err := s.Objects.Ledger.CheckCapacity(); err != nil {
 		request.Warnings = append(request.Warnings, protocol.Warning{Text: "uploads are refused: " + err.Error()})

@@ -29,7 +29,7 @@ func (s *Service) openWriter() *writer.LogHistory {
 		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},
 		Link: uploadLink{s.Link, s.sender}, Transport: s.sender, OpenReplicas: connector.OpenReplicas, Deletion: s.deletion, Peers: options.Peers,
 		LoserMemory: options.Memory.AddPool(memory.Options{Name: "hedge_memory", Limit: int64(options.Config.UploadMemory / 2)}),
-		Logger:      options.Logger, Registerer: options.Registerer, Resumption: s.resumption, SaveKey: s.Routes.SaveKey,
+		Logger:      options.Logger, Registerer: options.Registerer, Resumption: s.snapshotGuard, SaveKey: s.Routes.SaveKey,
 	})
 	s.writer = created
 	return &created.History
@@ -56,7 +56,7 @@ func (s *Service) ReplaceWriter(replacement NeedleWriter) {
 func (s *Service) newLedger() *ledger.Ledger {
 	return ledger.New(s.Node.Process, func(ctx context.Context, report protocol.OutcomeReport) error {
 		if len(report.Needles) > 0 { // the ledger forgets them after the report
-			if err := s.resumption.CheckWithLeader(ctx); err != nil {
+			if err := s.snapshotGuard.CheckWithLeader(ctx); err != nil {
 				return err
 			}
 		}

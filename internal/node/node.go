@@ -18,7 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
-	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/latency/admission"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
@@ -126,7 +126,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		adminOptions.CheckLink = n.gateway.CheckLinkReadiness
 		adminOptions.Trash = n.gateway.NewNamedTrash()
 	} else {
-		deleteLog := trash.NewLog(n.FS, filepath.Join(config.DataDirectory, gatewayDirectoryName), n.logger)
+		deleteLog := restorelog.New(n.FS, filepath.Join(config.DataDirectory, gatewayDirectoryName), n.logger)
 		go deleteLog.RunNameLogPruning(ctx)
 		logEndUnix := deleteLog.FindEndUnix()
 		n.heartbeater.reporters = append(n.heartbeater.reporters, func(request *protocol.HeartbeatRequest) { request.DisabledLogEndUnix = logEndUnix })
@@ -219,7 +219,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 	}
 	n.gateway.SelectAPI = n.newAPISelector(fallback)
 	n.gateway.RegisterHandlers(n.server)
-	n.heartbeater.handlers = append(n.heartbeater.handlers, n.gateway.HandleHeartbeat, n.gateway.Trash.HandleHeartbeat)
+	n.heartbeater.handlers = append(n.heartbeater.handlers, n.gateway.HandleHeartbeat)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, n.gateway.ReportClock, func(request *protocol.HeartbeatRequest) {
 		request.Peers = peers.DrainReports()
 	})

@@ -15,7 +15,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/api/clusterfile"
-	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -23,7 +23,7 @@ func TestRestoreNamesAGatewayWhoseDeleteLogIsIncomplete(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2})
 	c.SaveBackup()
 	gateway, now := c.Sites[0].Nodes[0], time.Now().UTC()
-	gapLine, err := json.Marshal(trash.LogEntry{Time: now, DroppedSince: now})
+	gapLine, err := json.Marshal(restorelog.Entry{Time: now, DroppedSince: now})
 	logPath := filepath.Join(gateway.DataDirectory, "gateway", "deletes", now.Format(time.DateOnly)+".v1.jsonl")
 	require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(logPath), 0o700), os.WriteFile(logPath, append(gapLine, '\n'), 0o600)))
 	c.DestroyDirectories()

@@ -14,7 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
@@ -94,8 +94,8 @@ func TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes(t *testing.T) {
 	id, err := objectid.Parse(text)
 	require.NoError(t, err)
 	// The entry stands for a delete whose tombstone has reached no store.
-	deleteLog := trash.NewLog(vfs.OS{}, filepath.Join(gateway.DataDirectory, "gateway"), slog.New(slog.DiscardHandler))
-	require.NoError(t, deleteLog.RecordDeletes(trash.LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id}))
+	deleteLog := restorelog.New(vfs.OS{}, filepath.Join(gateway.DataDirectory, "gateway"), slog.New(slog.DiscardHandler))
+	require.NoError(t, deleteLog.RecordDeletes(restorelog.Entry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id}))
 	c.DestroyDirectories()
 	c.RestoreBackup()
 	isLive := func() bool { // no running process knows of the gateway

@@ -77,7 +77,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"crash-erases-registers":   {replaceText("internal/gateway/register/log.go", "firstBatch := ", "if BUG { clear(t.entries) }; firstBatch := ")},
 	"revoked-id-stays-in-slot": {replaceText("internal/gateway/objects/upload_reconciler.go", "chosen, err := updateIdempotencyState(", "if BUG { return true, nil }; chosen, err := updateIdempotencyState(")},
 	"start-deletes-chosen-id":  {replaceText("internal/gateway/objects/winners.go", "case !chosen.replacesNeedle(id, origin):", "case BUG: return duplicate, s.Deletion.CommitDiscards(ctx, id.Needle); case !chosen.replacesNeedle(id, origin):")},
-	"delete-log-reveals-ids":   {replaceText("internal/gateway/trash/log.go", "entry.Object = id.FormatUnsigned()", "if entry.Object = id.FormatUnsigned(); BUG { entry.Object = id.String() }")},
+	"delete-log-reveals-ids":   {replaceText("internal/gateway/restorelog/log.go", "entry.Object = id.FormatUnsigned()", "if entry.Object = id.FormatUnsigned(); BUG { entry.Object = id.String() }")},
 	"takedown-is-recoverable":  {replaceText("internal/gateway/trash/trash.go", "append(marks, id.Needle.GetTakedownMark())", "append(marks, id.Needle.GetTakedownMark()); if BUG { marks = nil }")},
 	"takedown-does-nothing":    {replaceText("internal/gateway/trash/trash.go", "s.Objects.ListNeedles(ctx, ids), marks", "s.Objects.ListNeedles(ctx, map[bool][]objectid.ID{false: ids}[BUG]), marks")},
 	"expired-volume-stays":     {replaceText("internal/directory/scheduler/examine.go", "command = state.VoteForExpiry{Volume: e.volume}", "if !BUG { command = state.VoteForExpiry{Volume: e.volume} }")},

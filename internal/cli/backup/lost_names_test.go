@@ -15,7 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/names"
-	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/table/tabletest"
@@ -25,7 +25,7 @@ import (
 
 // loggingGateway is a registered gateway that serves only its logs.
 type loggingGateway struct {
-	log *trash.Log
+	log *restorelog.Log
 	// response is that of the last heartbeat.
 	response protocol.HeartbeatResponse
 	isDown   atomic.Bool
@@ -36,7 +36,7 @@ type loggingGateway struct {
 }
 
 func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *loggingGateway {
-	log := trash.NewLog(vfs.OS{}, p.t.TempDir(), slog.New(slog.DiscardHandler))
+	log := restorelog.New(vfs.OS{}, p.t.TempDir(), slog.New(slog.DiscardHandler))
 	g := &loggingGateway{log: log}
 	errDown := errors.New("the gateway is down")
 	endpoint, _ := p.network.StartServer(site, cluster.NodeRole, func(server *rpc.Server) {

@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/names"
-	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -163,7 +163,7 @@ func TestGapOfARebuildEndsBeforeTheNextBackupUnlessTheGatewayWasReplaced(t *test
 				p.heartbeatSenders[metadata.SkippedStore{Site: cluster.SiteA, Name: name}]()
 			}
 			gateway.log.DetectNewDirectory()
-			(&trash.Service{Log: gateway.log}).HandleHeartbeat(protocol.HeartbeatRequest{}, gateway.response)
+			(&restorelog.Replayer{Log: gateway.log}).HandleHeartbeat(protocol.HeartbeatRequest{}, gateway.response)
 			time.Sleep(time.Second)
 			return gateway
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -84,14 +85,31 @@ func (s *Service) commitDeletes(ctx context.Context, tokenName string, ids []obj
 
 // logDeletes logs a failed delete too, because it may have been committed.
 func (s *Service) logDeletes(request DeleteRequest, ids []objectid.ID, commitErr error) error {
-	entry := LogEntry{Time: s.Log.GetTime(), TokenName: request.Grant.Name, Client: request.Client, RequestID: request.RequestID, Status: http.StatusNoContent}
+	entry := restorelog.Entry{Time: s.Log.GetTime(), TokenName: request.Grant.Name, Client: request.Client, RequestID: request.RequestID, Status: http.StatusNoContent}
 	if errcode.GetCode(commitErr) == errcode.Overloaded {
 		entry.Status = http.StatusTooManyRequests
 	} else if commitErr != nil {
 		entry.Status = http.StatusServiceUnavailable
 	}
 	err := s.Log.RecordDeletes(entry, ids)
-	s.Log.logger.Info("delete", "token", entry.TokenName, "client", entry.Client, "request_id", entry.RequestID,
+	s.Logger.Info("delete", "token", entry.TokenName, "client", entry.Client, "request_id", entry.RequestID,
 		"status", entry.Status, "count", len(ids), "first_needle", ids[0].Needle.String())
 	return err
+}
+
+// ListLoggedDeletes serves protocol.ListDeletes.
+func (s *Service) ListLoggedDeletes(_ context.Context, request protocol.ListDeletesRequest) (response protocol.ListDeletesResponse, _ error) {
+	ids, next, err := s.Log.ListDeletes(request)
+	if errors.Is(err, restorelog.ErrIncomplete) {
+		response.Problem, err = err.Error(), nil
+	}
+	for _, id := range ids {
+		key, err := s.FindKey(id.Needle.Volume)
+		if err != nil {
+			return response, err
+		}
+		response.IDs = append(response.IDs, key.Signer.Sign(id).String())
+	}
+	response.Next = next
+	return response, err
 }

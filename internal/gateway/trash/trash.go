@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/tenants"
 	"github.com/mipic/haystore/internal/protocol"
@@ -37,13 +39,13 @@ type Service struct {
 	VerifyID func(text []byte, abort <-chan struct{}) (objectid.ID, *routes.Key, error)
 	FindKey  func(cluster.VolumeID) (*routes.Key, error)
 	Link     *remotesite.Monitor
-	Log      *Log
+	Log      *restorelog.Log
 	Tenants  *tenants.Registry
+	Logger   *slog.Logger
 	// FindOpenUploads is that of names.Client.
 	FindOpenUploads func(ctx context.Context, groups []objectid.ID) (map[objectid.ID]names.Upload, error)
 
-	searchCount    atomic.Int32
-	skippedRestore skippedRestore
+	searchCount atomic.Int32
 }
 
 // verifiedID is an issued ID and its index in the response.

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"context"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
-	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -28,10 +27,10 @@ func TestReplayedDeleteCountsAsALostRecord(t *testing.T) {
 		})
 	})
 	directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{member.Address})
-	s := &Service{Objects: &objects.Service{}}
-	s.Objects.Deletion = deletion.NewBatcher(directory, remotesite.NewMonitor(directory, logger), logger)
+
+	replayer := &Replayer{Committer: deletion.NewBatcher(directory, remotesite.NewMonitor(directory, logger), logger)}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, s.commitLogPage(ctx, protocol.GatewayRecords{Deleted: []cluster.NeedleKey{{Volume: 1}}}))
+	require.NoError(t, replayer.commitLogPage(ctx, protocol.GatewayRecords{Deleted: []cluster.NeedleKey{{Volume: 1}}}))
 	require.True(t, isLossReported.Load())
 }

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"testing"
@@ -40,16 +40,16 @@ func TestNewLogIsIncompleteUnlessItHasNoPredecessor(t *testing.T) {
 
 func TestGapOfANewLogWaitsForAHeartbeatWithAMark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := &Service{Log: newLogFixture(vfs.NewMemory()).Log}
-		service.Log.DetectNewDirectory()
+		replayer := &Replayer{Log: newLogFixture(vfs.NewMemory()).Log}
+		replayer.Log.DetectNewDirectory()
 		mark := metadata.Cursor{Incarnation: 1, Version: 2}
 		listAfterHeartbeat := func(sentMark metadata.Cursor) error {
-			service.HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: cluster.Version5, PredecessorUnix: new(time.Now().Unix()), Mark: sentMark})
+			replayer.HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: cluster.Version5, PredecessorUnix: new(time.Now().Unix()), Mark: sentMark})
 			time.Sleep(time.Minute) // of simulated time
-			_, _, err := service.Log.ListDeletes(protocol.ListDeletesRequest{BeforeUnixMilli: time.Now().UnixMilli(), BackupCursors: metadata.Cursors{mark}})
+			_, _, err := replayer.Log.ListDeletes(protocol.ListDeletesRequest{BeforeUnixMilli: time.Now().UnixMilli(), BackupCursors: metadata.Cursors{mark}})
 			return err
 		}
-		require.ErrorIs(t, listAfterHeartbeat(metadata.Cursor{}), ErrLogIncomplete)
+		require.ErrorIs(t, listAfterHeartbeat(metadata.Cursor{}), ErrIncomplete)
 		require.NoError(t, listAfterHeartbeat(mark))
 	})
 }

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"time"
@@ -19,7 +19,7 @@ func (l *Log) RecordCopyLinks(links []metadata.CopyLink) {
 		if id, err := objectid.Parse(link.CopyID); err == nil && id.ExpiresUnix != 0 && int64(id.ExpiresUnix) < now.Add(chunkLogRetention/2).Unix() {
 			log = l.chunkLinks
 		}
-		linesByLog[log] = appendEntry(linesByLog[log], LogEntry{Time: now, Object: link.CopyID, CopyOf: link.Object})
+		linesByLog[log] = appendEntry(linesByLog[log], Entry{Time: now, Object: link.CopyID, CopyOf: link.Object})
 	}
 	for log, lines := range linesByLog {
 		log.recordLines(now, lines)
@@ -28,7 +28,7 @@ func (l *Log) RecordCopyLinks(links []metadata.CopyLink) {
 
 // ListCopyLinks is ListDeletes for one of protocol.CopyLinkLogNames.
 func (l *Log) ListCopyLinks(request protocol.ListDeletesRequest) (links []metadata.CopyLink, next string, err error) {
-	next, err = l.visitEntries(request, func(entry LogEntry, _ objectid.ID) {
+	next, err = l.visitEntries(request, func(entry Entry, _ objectid.ID) {
 		links = append(links, metadata.CopyLink{Object: entry.CopyOf, CopyID: entry.Object})
 	})
 	return links, next, err

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"context"
@@ -35,13 +35,13 @@ func (l *Log) AppendNameRows(_ context.Context, rows []protocol.TableRow) (none 
 	if err != nil {
 		return none, err
 	}
-	return none, l.names.writeUnlessFailing(appendEntry(nil, LogEntry{Time: l.GetTime(), NameRows: base64.StdEncoding.EncodeToString(encoded)}))
+	return none, l.names.writeUnlessFailing(appendEntry(nil, Entry{Time: l.GetTime(), NameRows: base64.StdEncoding.EncodeToString(encoded)}))
 }
 
 // listNameRows is ListDeletes for the rows of AppendNameRows.
 func (l *Log) listNameRows(request protocol.ListDeletesRequest) (rows []protocol.TableRow, next string, err error) {
 	var decodeErr error
-	next, err = l.names.visitEntries(request, func(entry LogEntry, _ objectid.ID) {
+	next, err = l.names.visitEntries(request, func(entry Entry, _ objectid.ID) {
 		var entryRows []protocol.TableRow
 		encoded, base64Err := base64.StdEncoding.DecodeString(entry.NameRows)
 		decodeErr = errors.Join(decodeErr, base64Err, codec.DecodeRecord(encoded, &entryRows))

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"context"
@@ -18,9 +18,9 @@ import (
 func newReplicatedLog(version cluster.Version, replicate ReplicateFunc) (own *logFixture, recordDelete func() error) {
 	own = newLogFixture(vfs.NewMemory())
 	own.SetReplication(replicate)
-	(&Service{Log: own.Log}).HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: version})
+	(&Replayer{Log: own.Log}).HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: version})
 	return own, func() error {
-		return own.RecordDeletes(LogEntry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{{Needle: cluster.NeedleKey{Volume: 1}, MediaCode: 1}})
+		return own.RecordDeletes(Entry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{{Needle: cluster.NeedleKey{Volume: 1}, MediaCode: 1}})
 	}
 }
 

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"net/http"
@@ -13,13 +13,13 @@ import (
 func (l *Log) RecordTakedowns(ids, copies []objectid.ID) {
 	now := l.GetTime()
 	// A takedown must succeed in a failing site. The runbook of a restore repeats it.
-	_ = l.writeReplicatedLines(now, append(encodeEntries(LogEntry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(LogEntry{Time: now}, copies)...))
+	_ = l.writeReplicatedLines(now, append(encodeEntries(Entry{Time: now, Status: http.StatusNoContent}, ids), encodeEntries(Entry{Time: now}, copies)...))
 }
 
 // ListTakedowns is ListDeletes for the tombstones and marks of RecordTakedowns.
 func (l *Log) ListTakedowns(request protocol.ListDeletesRequest) (tombstones []cluster.NeedleKey, next string, err error) {
 	request.OmitsFailed = false
-	next, err = l.visitEntries(request, func(entry LogEntry, id objectid.ID) {
+	next, err = l.visitEntries(request, func(entry Entry, id objectid.ID) {
 		if entry.Status == http.StatusNoContent {
 			tombstones = append(tombstones, id.Needle)
 		}

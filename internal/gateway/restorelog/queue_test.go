@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"log/slog"
@@ -25,7 +25,7 @@ type logFixture struct {
 
 func newLogFixture(memory *vfs.Memory) *logFixture {
 	f := &logFixture{memory: memory}
-	f.Log = NewLog(vfs.WithHook(memory, func(operation vfs.Operation) error {
+	f.Log = New(vfs.WithHook(memory, func(operation vfs.Operation) error {
 		if time.Sleep(time.Microsecond); operation.Kind == vfs.OpWrite && f.isDiskFull.Load() {
 			return syscall.ENOSPC
 		}
@@ -39,7 +39,7 @@ func (f *logFixture) recordObjects(count int) {
 	for index := range ids {
 		ids[index] = objectid.ID{Needle: cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(index)}, MediaCode: 1}
 	}
-	_ = f.RecordDeletes(LogEntry{Time: time.Now()}, ids) // an entry without status 204 gives no error
+	_ = f.RecordDeletes(Entry{Time: time.Now()}, ids) // an entry without status 204 gives no error
 }
 
 func (f *logFixture) countDeletes() (count int, lastErr error) {

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"log/slog"
@@ -14,7 +14,7 @@ import (
 )
 
 func TestTakedownLogMarksACopyWithoutDeletingIt(t *testing.T) {
-	log := NewLog(vfs.OS{}, t.TempDir(), slog.New(slog.DiscardHandler)).Takedowns
+	log := New(vfs.OS{}, t.TempDir(), slog.New(slog.DiscardHandler)).Takedowns
 	object, duplicate := cluster.NeedleKey{Volume: 1}, cluster.NeedleKey{Volume: 2}
 	log.RecordTakedowns([]objectid.ID{{Needle: object, MediaCode: 1}}, []objectid.ID{{Needle: duplicate, MediaCode: 1}})
 	tombstones, _, err := log.ListTakedowns(protocol.ListDeletesRequest{BeforeUnixMilli: math.MaxInt64})

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"errors"
@@ -56,7 +56,7 @@ func (l *Log) RecordPredecessor(endUnix int64, mark metadata.Cursor) {
 	go func() {
 		if endUnix != 0 {
 			end := time.Unix(min(endUnix, l.creation.time.Unix()), 0).UTC()
-			if err := l.writeLines(end, appendEntry(nil, LogEntry{DroppedSince: end.Add(-logRetention), Time: end, ReplacedBefore: mark})); err != nil {
+			if err := l.writeLines(end, appendEntry(nil, Entry{DroppedSince: end.Add(-logRetention), Time: end, ReplacedBefore: mark})); err != nil {
 				return // the log counts as incomplete, and the next process tries again
 			}
 		}

@@ -1,4 +1,6 @@
-package trash
+// Package restorelog has a gateway's logs of deletes, takedowns, copy links, S3 writes and gateway removals. A restore
+// replays them on top of its backup.
+package restorelog
 
 import (
 	"bufio"
@@ -29,12 +31,12 @@ const (
 	logRetention = 90 * 24 * time.Hour
 	// pageLineCount bounds the lines that one call reads.
 	pageLineCount = 20_000
-	// pageNameRowBytes bounds the LogEntry.NameRows before the last line of a page.
+	// pageNameRowBytes bounds the Entry.NameRows before the last line of a page.
 	pageNameRowBytes = 512 << 10
 )
 
-// LogEntry is one line of the delete log.
-type LogEntry struct {
+// Entry is one line of the delete log.
+type Entry struct {
 	Time time.Time `json:"time"`
 	// Object is the ID with a MAC of zeros, which grants no access.
 	Object    string `json:"object"`
@@ -82,8 +84,8 @@ type Log struct {
 	hasCorruptLine atomic.Bool
 }
 
-// NewLog returns the log below dataDirectory, without reading it.
-func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
+// New returns the log below dataDirectory, without reading it.
+func New(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 	newLog := func(name string, retention time.Duration) *Log {
 		return &Log{fileSystem: fileSystem, name: name, directory: filepath.Join(dataDirectory, name), retention: retention, logger: logger, getTime: time.Now}
 	}
@@ -124,7 +126,7 @@ func (l *Log) HasSkippedCorruptLine() bool {
 	return slices.ContainsFunc(l.listLogs(), func(log *Log) bool { return log.hasCorruptLine.Load() })
 }
 
-func encodeEntries(entry LogEntry, ids []objectid.ID) (lines []byte) {
+func encodeEntries(entry Entry, ids []objectid.ID) (lines []byte) {
 	for _, id := range ids {
 		entry.Object = id.FormatUnsigned()
 		lines = appendEntry(lines, entry)
@@ -172,13 +174,13 @@ func (l *Log) beginDay(path string) (vfs.File, error) {
 	return l.fileSystem.Open(path, vfs.ReadWrite)
 }
 
-// ErrLogIncomplete accompanies a valid page of a log that lacks entries of the requested time range.
-var ErrLogIncomplete = errors.New("the delete log is incomplete")
+// ErrIncomplete accompanies a valid page of a log that lacks entries of the requested time range.
+var ErrIncomplete = errors.New("the delete log is incomplete")
 
 // ListDeletes returns the unsigned IDs of a page of matching entries, and the cursor of the next page or "". It omits
 // the entries that the other site has replicated, which only a restore reads.
 func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, err error) {
-	next, err = l.visitEntries(request, func(entry LogEntry, id objectid.ID) {
+	next, err = l.visitEntries(request, func(entry Entry, id objectid.ID) {
 		if entry.Site == "" || entry.Site == l.Site {
 			ids = append(ids, id)
 		}
@@ -186,7 +188,7 @@ func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.I
 	return ids, next, err
 }
 
-func (l *Log) visitEntries(request protocol.ListDeletesRequest, visit func(LogEntry, objectid.ID)) (next string, _ error) {
+func (l *Log) visitEntries(request protocol.ListDeletesRequest, visit func(Entry, objectid.ID)) (next string, _ error) {
 	l.Flush()
 	gapErr := l.queue.getFailure()
 	if l.creation.isPending.Load() && request.SinceUnixMilli <= l.creation.time.UnixMilli() {
@@ -194,12 +196,12 @@ func (l *Log) visitEntries(request protocol.ListDeletesRequest, visit func(LogEn
 	}
 	next, err := l.listWrittenDeletes(request, visit)
 	if err == nil && gapErr != nil {
-		err = fmt.Errorf("%w: %w", ErrLogIncomplete, gapErr)
+		err = fmt.Errorf("%w: %w", ErrIncomplete, gapErr)
 	}
 	return next, err
 }
 
-func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest, visit func(LogEntry, objectid.ID)) (next string, _ error) {
+func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest, visit func(Entry, objectid.ID)) (next string, _ error) {
 	names, err := l.fileSystem.ListDirectory(l.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
@@ -221,7 +223,7 @@ func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest, visit func
 }
 
 // readPage returns the offset of the next page, or zero at the end of the file. It skips and reports corrupt lines.
-func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest, visit func(LogEntry, objectid.ID)) (nextOffset int64, gapErr error) {
+func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest, visit func(Entry, objectid.ID)) (nextOffset int64, gapErr error) {
 	file, err := l.fileSystem.Open(filepath.Join(l.directory, name), vfs.ReadOnly)
 	if err != nil {
 		return 0, err
@@ -233,7 +235,7 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 		entry, isCorrupt := decodeEntry(line)
 		if isCorrupt { // its time is unknown, so it may match any request
 			l.hasCorruptLine.Store(true)
-			gapErr = fmt.Errorf("%w: the line at offset %d of %s is corrupt", ErrLogIncomplete, offset, filepath.Join(l.name, name))
+			gapErr = fmt.Errorf("%w: the line at offset %d of %s is corrupt", ErrIncomplete, offset, filepath.Join(l.name, name))
 		}
 		if errors.Is(err, io.EOF) {
 			return 0, gapErr
@@ -243,7 +245,7 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 		offset, nameRowBytes = offset+int64(len(line)), nameRowBytes+len(entry.NameRows)
 		if since := entry.DroppedSince; !since.IsZero() && since.UnixMilli() < request.BeforeUnixMilli && entry.Time.UnixMilli() >= request.SinceUnixMilli &&
 			!request.BackupCursors.IncludesCursor(entry.ReplacedBefore) {
-			gapErr = fmt.Errorf("%w: it dropped entries, or lost them with its data_dir, from %s to %s", ErrLogIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
+			gapErr = fmt.Errorf("%w: it dropped entries, or lost them with its data_dir, from %s to %s", ErrIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
 		}
 		if request.OmitsFailed && entry.Status != http.StatusNoContent {
 			continue

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"bytes"
@@ -18,14 +18,14 @@ func formatChecksumSuffix(fields []byte) []byte {
 	return fmt.Appendf(nil, `,"crc":"%08x"}`, needle.UpdateChecksum(0, fields))
 }
 
-func appendEntry(lines []byte, entry LogEntry) []byte {
+func appendEntry(lines []byte, entry Entry) []byte {
 	encoded, _ := json.Marshal(entry) // cannot fail for this type
 	fields := bytes.TrimSuffix(encoded, []byte("}"))
 	return fmt.Appendf(lines, "%s%s\n", fields, formatChecksumSuffix(fields))
 }
 
 // decodeEntry returns the zero entry for a line that is corrupt, or that a torn write has truncated.
-func decodeEntry(line []byte) (entry LogEntry, isCorrupt bool) {
+func decodeEntry(line []byte) (entry Entry, isCorrupt bool) {
 	line = bytes.TrimRight(line, "\x00\n") // after a power loss, unwritten bytes can read as zeros
 	fields := line[:max(len(line)-checksumSuffixLength, 0)]
 	decoder := json.NewDecoder(bytes.NewReader(line))
@@ -37,5 +37,5 @@ func decodeEntry(line []byte) (entry LogEntry, isCorrupt bool) {
 		return entry, false
 	}
 	isTruncated := len(line) == 0 || errors.Is(err, io.ErrUnexpectedEOF) && bytes.Count(line, []byte("{")) > bytes.Count(line, []byte("}"))
-	return LogEntry{}, !isTruncated
+	return Entry{}, !isTruncated
 }

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"log/slog"
@@ -17,13 +17,13 @@ import (
 func TestLogIsPagedFilteredAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const day = 24 * time.Hour
-		log, start := NewLog(vfs.OS{}, t.TempDir(), slog.New(slog.DiscardHandler)), time.Now()
+		log, start := New(vfs.OS{}, t.TempDir(), slog.New(slog.DiscardHandler)), time.Now()
 		ids := make([]objectid.ID, pageLineCount+1)
 		for index := range ids {
 			ids[index] = objectid.ID{Needle: cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(index)}, MediaCode: 1}
 		}
 		recordDeletes := func(token string, ids []objectid.ID) {
-			require.NoError(t, log.RecordDeletes(LogEntry{Time: time.Now(), TokenName: token}, ids))
+			require.NoError(t, log.RecordDeletes(Entry{Time: time.Now(), TokenName: token}, ids))
 			time.Sleep(day)
 		}
 		listDeletes := func(token string, end time.Time) (listed []objectid.ID) {

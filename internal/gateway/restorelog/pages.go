@@ -1,7 +1,6 @@
-package trash
+package restorelog
 
 import (
-	"context"
 	"errors"
 	"slices"
 
@@ -9,23 +8,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
-
-// ListLoggedDeletes serves protocol.ListDeletes.
-func (s *Service) ListLoggedDeletes(_ context.Context, request protocol.ListDeletesRequest) (response protocol.ListDeletesResponse, _ error) {
-	ids, next, err := s.Log.ListDeletes(request)
-	if errors.Is(err, ErrLogIncomplete) {
-		response.Problem, err = err.Error(), nil
-	}
-	for _, id := range ids {
-		key, err := s.FindKey(id.Needle.Volume)
-		if err != nil {
-			return response, err
-		}
-		response.IDs = append(response.IDs, key.Signer.Sign(id).String())
-	}
-	response.Next = next
-	return response, err
-}
 
 // ReadRestorePage returns a page of the log that request selects. It omits the deletes whose outcome is unknown.
 func (l *Log) ReadRestorePage(request protocol.ListGatewayRecordsRequest) (page protocol.GatewayRecords, err error) {
@@ -43,9 +25,9 @@ func (l *Log) ReadRestorePage(request protocol.ListGatewayRecordsRequest) (page 
 		page.Deleted, page.Next, err = l.Takedowns.ListTakedowns(request.ListDeletesRequest)
 	default:
 		request.OmitsFailed = true
-		page.Next, err = l.visitEntries(request.ListDeletesRequest, func(_ LogEntry, id objectid.ID) { page.Deleted = append(page.Deleted, id.Needle) })
+		page.Next, err = l.visitEntries(request.ListDeletesRequest, func(_ Entry, id objectid.ID) { page.Deleted = append(page.Deleted, id.Needle) })
 	}
-	if errors.Is(err, ErrLogIncomplete) { // the restore also reads the stores' tombstones
+	if errors.Is(err, ErrIncomplete) { // the restore also reads the stores' tombstones
 		l.logger.Warn("a restore reads an incomplete delete log", "error", err)
 		page.LogProblem, err = err.Error(), nil
 	}

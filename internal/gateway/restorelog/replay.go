@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"cmp"
@@ -23,14 +23,24 @@ const (
 	// logReplayClockSkew is how far the times in the log may be ahead of the restore's clock.
 	logReplayClockSkew = time.Hour
 	replayBatchSize    = 1000
-	// replayedFileName has skippedRestore.replayedUnix.
+	// replayedFileName has Replayer.replayedUnix.
 	replayedFileName = "replayed"
 
 	incompleteReplayWarning = "the replay of its logs after a restore skipped a corrupt line: repeat the deletes and takedowns since the backup, and then restart the node"
 )
 
-// skippedRestore describes the latest restore that did not read this gateway's logs.
-type skippedRestore struct {
+// Committer commits logged tombstones and links in the directories.
+type Committer interface {
+	CommitLoggedTombstones(context.Context, []cluster.NeedleKey) error
+	CommitLoggedLinks(context.Context, []metadata.CopyLink) error
+}
+
+// Replayer commits the entries of Log after a restore that did not read it.
+type Replayer struct {
+	Log       *Log
+	Committer Committer
+
+	// interval is that of the latest such restore.
 	interval atomic.Pointer[metadata.ReplayInterval]
 	// replayedUnix is the end of the last interval that was replayed.
 	replayedUnix atomic.Int64
@@ -41,57 +51,56 @@ type skippedRestore struct {
 }
 
 // FillHeartbeat reports the progress of the replay.
-func (s *Service) FillHeartbeat(request *protocol.HeartbeatRequest) {
-	r := &s.skippedRestore
+func (r *Replayer) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	if request.ReplayedRestoreUnix = r.replayedUnix.Load(); r.isIncomplete.Load() {
 		request.Warnings = append(request.Warnings, protocol.Warning{Text: incompleteReplayWarning})
 	}
 }
 
 // HandleHeartbeat learns whether a new log has replaced another, and whether a restore has skipped the logs.
-func (s *Service) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+func (r *Replayer) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	// An unverified leader sends no Mark. A gap without one would refuse the next hour's backups, so the log stays pending.
 	endUnix, mark := response.PredecessorUnix, cmp.Or(response.PredecessorMark, response.Mark)
 	if endUnix != nil && (*endUnix == 0 || mark.Incarnation != 0 || response.ClusterVersion < cluster.Version5) {
-		s.Log.RecordPredecessor(*endUnix, mark)
+		r.Log.RecordPredecessor(*endUnix, mark)
 	}
 	if response.ClusterVersion >= cluster.Version5 {
-		s.Log.requiresEntry.Store(true)
+		r.Log.requiresEntry.Store(true)
 	}
-	s.skippedRestore.isVersion3.Store(response.ClusterVersion >= cluster.Version3)
+	r.isVersion3.Store(response.ClusterVersion >= cluster.Version3)
 	if response.SkippedRestoreUnix != 0 {
-		s.skippedRestore.interval.Store(&metadata.ReplayInterval{StartUnix: response.ReplayStartUnix, EndUnix: response.SkippedRestoreUnix})
+		r.interval.Store(&metadata.ReplayInterval{StartUnix: response.ReplayStartUnix, EndUnix: response.SkippedRestoreUnix})
 	}
 }
 
-// RunLogReplay calls replayLogs once for each skippedRestore, until ctx ends.
-func (s *Service) RunLogReplay(ctx context.Context) {
-	path := filepath.Join(filepath.Dir(s.Log.directory), replayedFileName)
+// Run calls replayLogs once for each restore that has skipped the logs, until ctx ends.
+func (r *Replayer) Run(ctx context.Context) {
+	path := filepath.Join(filepath.Dir(r.Log.directory), replayedFileName)
 	for backoff := logReplayInterval; ctx.Err() == nil; wakeup.Sleep(ctx, logReplayInterval) {
-		interval := s.skippedRestore.interval.Load()
-		if interval == nil || interval.EndUnix == s.skippedRestore.replayedUnix.Load() || !s.skippedRestore.isVersion3.Load() {
+		interval := r.interval.Load()
+		if interval == nil || interval.EndUnix == r.replayedUnix.Load() || !r.isVersion3.Load() {
 			continue
 		}
 		encoded := strconv.AppendInt(nil, interval.EndUnix, 10)
-		if saved, _ := vfs.ReadFile(s.Log.fileSystem, path); !slices.Equal(saved, encoded) { // without the file, the replay is repeated
-			if err := s.replayLogs(ctx, *interval); err != nil {
-				s.Log.logger.Warn("cannot replay the logs that a restore skipped", "error", err)
+		if saved, _ := vfs.ReadFile(r.Log.fileSystem, path); !slices.Equal(saved, encoded) { // without the file, the replay is repeated
+			if err := r.replayLogs(ctx, *interval); err != nil {
+				r.Log.logger.Warn("cannot replay the logs that a restore skipped", "error", err)
 				wakeup.Sleep(ctx, backoff)
 				backoff = min(2*backoff, logReplayBackoff)
 				continue
 			}
-			s.skippedRestore.isIncomplete.Store(s.Log.HasSkippedCorruptLine())
-			s.Log.logger.Info("replayed copy links and tombstones that a restore skipped")
-			if err := vfs.WriteFileAtomically(s.Log.fileSystem, path, encoded); err != nil {
-				s.Log.logger.Warn("cannot record the replay", "path", path, "error", err)
+			r.isIncomplete.Store(r.Log.HasSkippedCorruptLine())
+			r.Log.logger.Info("replayed copy links and tombstones that a restore skipped")
+			if err := vfs.WriteFileAtomically(r.Log.fileSystem, path, encoded); err != nil {
+				r.Log.logger.Warn("cannot record the replay", "path", path, "error", err)
 			}
 		}
-		s.skippedRestore.replayedUnix.Store(interval.EndUnix)
+		r.replayedUnix.Store(interval.EndUnix)
 	}
 }
 
 // replayLogs commits the tombstones and links that were logged within interval. A repeated commit changes nothing.
-func (s *Service) replayLogs(ctx context.Context, interval metadata.ReplayInterval) error {
+func (r *Replayer) replayLogs(ctx context.Context, interval metadata.ReplayInterval) error {
 	var requests []protocol.ListGatewayRecordsRequest
 	if interval.StartUnix != 0 { // otherwise every delete of the log would be repeated
 		requests = []protocol.ListGatewayRecordsRequest{{IsTakedownLog: true}, {}}
@@ -102,11 +111,11 @@ func (s *Service) replayLogs(ctx context.Context, interval metadata.ReplayInterv
 	for _, request := range requests {
 		request.SinceUnixMilli, request.BeforeUnixMilli = interval.StartUnix*1000, time.Unix(interval.EndUnix, 0).Add(logReplayClockSkew).UnixMilli()
 		for hasMore := true; hasMore; hasMore = request.Cursor != "" {
-			page, err := s.Log.ReadRestorePage(request)
+			page, err := r.Log.ReadRestorePage(request)
 			if err != nil {
 				return err
 			}
-			if err := s.commitLogPage(ctx, page); err != nil {
+			if err := r.commitLogPage(ctx, page); err != nil {
 				return err
 			}
 			request.Cursor = page.Next
@@ -116,15 +125,15 @@ func (s *Service) replayLogs(ctx context.Context, interval metadata.ReplayInterv
 }
 
 // commitLogPage waits while deletes are throttled, because a long log might otherwise never be replayed in full.
-func (s *Service) commitLogPage(ctx context.Context, page protocol.GatewayRecords) error {
+func (r *Replayer) commitLogPage(ctx context.Context, page protocol.GatewayRecords) error {
 	for needles := range slices.Chunk(page.Deleted, replayBatchSize) {
-		err := s.Objects.Deletion.CommitLoggedTombstones(ctx, needles)
-		for ; errcode.GetCode(err) == errcode.Overloaded && ctx.Err() == nil; err = s.Objects.Deletion.CommitLoggedTombstones(ctx, needles) {
+		err := r.Committer.CommitLoggedTombstones(ctx, needles)
+		for ; errcode.GetCode(err) == errcode.Overloaded && ctx.Err() == nil; err = r.Committer.CommitLoggedTombstones(ctx, needles) {
 			wakeup.Sleep(ctx, logReplayBackoff)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return s.Objects.Deletion.CommitLoggedLinks(ctx, page.CopyLinks)
+	return r.Committer.CommitLoggedLinks(ctx, page.CopyLinks)
 }

@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"log/slog"
@@ -13,7 +13,7 @@ import (
 )
 
 func TestNameLogIsPagedAndPrunedByAgeAndSize(t *testing.T) {
-	log, firstDay := NewLog(vfs.OS{}, t.TempDir(), slog.New(slog.DiscardHandler)), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	log, firstDay := New(vfs.OS{}, t.TempDir(), slog.New(slog.DiscardHandler)), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	setDay := func(index int) { log.SetClock(func() time.Time { return firstDay.AddDate(0, 0, index) }) }
 	for index, dayKeys := range []string{"ab", "c", "d"} {
 		setDay(index)

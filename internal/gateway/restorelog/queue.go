@@ -1,4 +1,4 @@
-package trash
+package restorelog
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ type entryQueue struct {
 	mutex sync.Mutex
 	lines []byte
 	// gap covers the entries that were dropped from the full queue.
-	gap LogEntry
+	gap Entry
 	// nextWrite, unless nil, is closed after the next attempt to write the queue.
 	nextWrite chan struct{}
 	isWriting bool
@@ -39,7 +39,7 @@ func (q *entryQueue) getFailure() error {
 
 // RecordDeletes adds one entry for each of ids, with the other fields from entry. Those of a successful delete are
 // replicated, and it fails if no gateway has them.
-func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) error {
+func (l *Log) RecordDeletes(entry Entry, ids []objectid.ID) error {
 	if entry.Site = l.Site; entry.Status == http.StatusNoContent {
 		return l.writeReplicatedLines(entry.Time, encodeEntries(entry, ids))
 	}
@@ -58,7 +58,7 @@ func (l *Log) writeLines(entryTime time.Time, lines []byte) error {
 	if len(q.lines) < maxQueuedBytes || q.failure == nil { // waiting callers bound the queue of a working disk
 		q.lines = append(q.lines, lines...)
 	} else {
-		q.gap = LogEntry{DroppedSince: cmp.Or(q.gap.DroppedSince, entryTime), Time: entryTime}
+		q.gap = Entry{DroppedSince: cmp.Or(q.gap.DroppedSince, entryTime), Time: entryTime}
 	}
 	written, err := l.requestWriteLocked(), q.failure
 	q.mutex.Unlock()
@@ -116,7 +116,7 @@ func (l *Log) writeQueue() {
 		lines, byteCount, gap, written := slices.Clip(q.lines), len(q.lines), q.gap, q.nextWrite
 		q.nextWrite = nil
 		q.mutex.Unlock()
-		if gap != (LogEntry{}) {
+		if gap != (Entry{}) {
 			lines = appendEntry(lines, gap)
 		}
 		var err error
@@ -126,7 +126,7 @@ func (l *Log) writeQueue() {
 		q.mutex.Lock()
 		if err == nil {
 			if q.lines = slices.Clone(q.lines[byteCount:]); q.gap == gap {
-				q.gap = LogEntry{}
+				q.gap = Entry{}
 			}
 		} else if q.failure == nil {
 			l.logger.Error("cannot write the delete log", "name", l.name, "error", err)
