@@ -168,11 +168,13 @@ func (m model) buildShard(site cluster.Site, ref shardRef) state.Shard {
 	return stored
 }
 
-// buildVolume returns a sealed volume without shards.
+// buildVolume returns a sealed and settled volume without shards. The leader would keep trying to read the last needles of
+// an unsettled one.
 func (m model) buildVolume(volumeIndex int) *state.Volume {
 	volume := &state.Volume{Revision: 1, SealedUnix: createdUnix, Generation: 1, FeedVersion: uint64(volumeIndex + 1)}
 	volume.Sealed = true
 	volume.FinalLength, _ = m.getShape(volumeIndex)
+	volume.TracksOutcomes, volume.SettledCount, volume.ReportedCount = true, volume.FinalLength, volume.FinalLength
 	volume.Volume = cluster.Volume{ID: getVolumeID(volumeIndex), Salt: uint32(hashValues(streamVolume, volumeIndex)), CreatedUnix: createdUnix}
 	return volume
 }
