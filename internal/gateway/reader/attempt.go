@@ -17,6 +17,12 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
+// inlineRead is an *rpc.InlineRead, except in tests.
+type inlineRead interface {
+	IsAnswered() bool
+	FinishRead(context.Context) (data buffer.Ref, isHot bool, err error)
+}
+
 // attempt is one call to a source.
 type attempt struct {
 	source
@@ -29,7 +35,7 @@ type attempt struct {
 	isFinished bool
 
 	// inline is set if the call began on the read's goroutine.
-	inline   *rpc.InlineRead
+	inline   inlineRead
 	location routes.Location
 	record   buffer.Ref
 	isHot    bool
@@ -80,6 +86,10 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 			if a.kind == kindRemote {
 				return h.callRemotePeer(ctx, h.query, a)
 			}
+			if a.inline != nil {
+				a.record, a.isHot, a.err = a.inline.FinishRead(ctx)
+				return a.err
+			}
 			return h.callSource(ctx, h.query, a)
 		})
 		cancel()
@@ -99,13 +109,21 @@ func (h *hedgedRead) callInline(a *attempt) bool {
 	if len(h.attempts) > 1 || a.kind != kindHolder || h.query.LocateRecord().Length > tokenBytes {
 		return false
 	}
-	a.inline = h.beginRead(a.node.Endpoint, a.newReadRequest(h.query), a.startedAt.Add(h.getWaitTime()))
+	a.inline = h.beginRead(h.query, a, a.startedAt.Add(h.getWaitTime()))
 	if a.inline == nil || !a.inline.IsAnswered() {
 		return false
 	}
 	a.record, a.isHot, a.err = a.inline.FinishRead(context.Background())
 	h.recordFailure(a)
 	return true
+}
+
+// beginHolderRead returns nil if the client has no idle connection to the holder.
+func (r *Reader) beginHolderRead(query Query, a *attempt, deadline time.Time) inlineRead {
+	if read := r.options.Client.BeginRead(a.node.Endpoint, a.newReadRequest(query), deadline); read != nil {
+		return read
+	}
+	return nil
 }
 
 func (a *attempt) newReadRequest(query Query) protocol.ReadRequest {
@@ -137,10 +155,6 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 	case kindLocal:
 		a.record, err = options.Store.ReadNeedle(ctx, request)
 	case kindHolder:
-		if a.inline != nil {
-			a.record, a.isHot, err = a.inline.FinishRead(ctx)
-			break
-		}
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadNeedle, request)
 	case kindDecoder:
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.DecodeNeedle, r.newDecodeRequest(request, query.Layout, a.location))

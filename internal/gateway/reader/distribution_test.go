@@ -86,7 +86,7 @@ func runOnViralSite(t *testing.T, gatewayCount int, test func(*testing.T, *viral
 				Config: DefaultConfig(), Node: gateway.record.Node, Routes: site, Link: site, Peers: &peerstats.Recorder{}, Logger: slog.New(slog.DiscardHandler),
 				Clock: clock.Clock{ReadInstant: func() clock.Instant { return clock.Instant(time.Since(start)) }},
 			})
-			gateway.callSource, gateway.isConnected, gateway.beginRead = site.serveCall, isAlwaysConnected, skipInlineRead
+			gateway.callSource, gateway.isConnected, gateway.beginRead = site.serveCall, isAlwaysConnected, gateway.beginFakeRead
 			site.gateways[name], site.records = gateway, append(site.records, &gateway.record)
 		}
 		defer time.Sleep(time.Minute) // losing calls have to end within the test

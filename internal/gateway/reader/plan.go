@@ -54,6 +54,8 @@ type source struct {
 	isFaulty bool
 	// hasRefused means that cost is the source's own prediction.
 	hasRefused bool
+	// isCharged means that the hedge budget has paid for a call. If the source refuses that one, its next call is free.
+	isCharged bool
 }
 
 func (s source) isSameAs(other source) bool {

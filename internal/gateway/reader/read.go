@@ -41,6 +41,10 @@ type hedgedRead struct {
 	// plan has the sources that can be called next, cheapest first.
 	plan     []source
 	attempts []*attempt
+	// checkedDelay is the elapsed time of the latest running call when the plan was last checked for a hedge.
+	checkedDelay time.Duration
+	// decodeLatency is what the last decoder that refused has predicted. All decoders read mostly the same disks.
+	decodeLatency time.Duration
 	// answered is an attempt that has ended on the read's goroutine, until its outcome is handled.
 	answered *attempt
 	// These exist from the first attempt that has its own goroutine.
@@ -89,23 +93,36 @@ func (r *Reader) readFromSources(ctx context.Context, query Query, allowed scope
 
 func (h *hedgedRead) getTimeout() time.Duration { return readTimeout + 50*h.transferTime }
 
-// getElapsedTime returns how long the latest running call has taken beyond its transfer, and whether there is one.
-func (h *hedgedRead) getElapsedTime() (elapsed time.Duration, isWaiting bool) {
+// findLatestRunning returns nil if no call is running.
+func (h *hedgedRead) findLatestRunning() *attempt {
 	for _, running := range slices.Backward(h.attempts) {
 		if running.isRunning() {
-			return time.Since(running.startedAt) - h.transferTime, true
+			return running
 		}
+	}
+	return nil
+}
+
+// getElapsedTime returns how long the latest running call has taken beyond its transfer, and whether there is one.
+func (h *hedgedRead) getElapsedTime() (elapsed time.Duration, isWaiting bool) {
+	if latest := h.findLatestRunning(); latest != nil {
+		return time.Since(latest.startedAt) - h.transferTime, true
 	}
 	return 0, false
 }
 
-// getHedgeDelay grows with the cost of the next source: another replica is asked early, and a decoder only on a stall.
+// getHedgeDelay grows with the cost of the next source: another replica is asked early, and the other site only on a stall.
 func (h *hedgedRead) getHedgeDelay(next source) time.Duration {
-	if h.scope.distributor != nil && h.attempts[len(h.attempts)-1].kind == kindDistributor {
-		next.cost += failedCost // a distributor sends the needle to its whole group at once
-	}
 	// One pause of this process makes all its calls slow, and the quantile takes a thousand reads to recover.
-	return max(min(h.hedges.GetDelay(), degradedCost), h.hedges.MinDelay) + 2*next.cost
+	delay := max(min(h.hedges.GetDelay(), degradedCost), h.hedges.MinDelay)
+	switch latest := h.findLatestRunning(); {
+	case h.scope.distributor != nil && h.attempts[len(h.attempts)-1].kind == kindDistributor:
+		next.cost += failedCost // a distributor sends the needle to its whole group at once
+	case next.kind == kindDecoder && latest.kind.isDirect() && !next.isFaulty && h.options.Config.DegradedRead == DegradedDecode:
+		// A decode takes the place of a second replica. It starts later, because it costs more of the budget.
+		return delay + delay/2 + 2*h.decodeLatency
+	}
+	return delay + 2*next.cost
 }
 
 // getWaitTime returns the time until a hedge is due, or until the budget is asked again.
@@ -113,8 +130,8 @@ func (h *hedgedRead) getWaitTime() time.Duration {
 	elapsed, _ := h.getElapsedTime()
 	waitTime := degradedCost
 	for _, next := range h.plan {
-		if remaining := h.getHedgeDelay(next) - elapsed; remaining > 0 {
-			waitTime = min(waitTime, remaining)
+		if delay := h.getHedgeDelay(next); delay > h.checkedDelay { // otherwise the budget has denied it
+			waitTime = min(waitTime, max(delay-elapsed, 0))
 		}
 	}
 	return waitTime
@@ -124,8 +141,9 @@ func (h *hedgedRead) getWaitTime() time.Duration {
 func (h *hedgedRead) callNextSource() {
 	h.replaceSilentPeers()
 	elapsed, isWaiting := h.getElapsedTime()
+	h.checkedDelay = elapsed
 	for index, next := range h.plan {
-		if isWaiting && elapsed < h.getHedgeDelay(next) || !h.chargeBudget(next) {
+		if isWaiting && elapsed < h.getHedgeDelay(next) || !h.chargeBudget(&next) {
 			continue
 		}
 		h.plan = slices.Delete(h.plan, index, index+1)
@@ -141,6 +159,7 @@ func (h *hedgedRead) callNextSource() {
 		case alternative >= 0 && !next.hasRefused:
 			maxLatency = min(maxLatency, max(h.plan[index+alternative].cost-next.cost, next.cost, protocol.IdleDiskLatency))
 		}
+		h.checkedDelay = 0
 		h.startAttempt(next, maxLatency)
 		return
 	}
@@ -163,11 +182,11 @@ func (h *hedgedRead) isOptional(next source) bool {
 
 // chargeBudget reports whether next may be called. A call that is redundant if a holder works is charged to the
 // hedge budget, so that load never causes more load. Failover is not charged.
-func (h *hedgedRead) chargeBudget(next source) bool {
+func (h *hedgedRead) chargeBudget(next *source) bool {
 	isDuplicate := slices.ContainsFunc(h.attempts, func(a *attempt) bool {
 		return a.isRunning() && !a.kind.isDirectory() && !a.isFaulty && time.Now().Before(a.stallsAt)
 	})
-	if next.kind.isDirectory() || !isDuplicate && !h.isOptional(next) {
+	if next.kind.isDirectory() || next.isCharged || !isDuplicate && !h.isOptional(*next) {
 		return true
 	}
 	if h.scope.isBatch {
@@ -179,6 +198,7 @@ func (h *hedgedRead) chargeBudget(next source) bool {
 		return false
 	}
 	h.metrics.hedges.Inc()
+	next.isCharged = true
 	return true
 }
 
@@ -216,6 +236,9 @@ func (h *hedgedRead) handleOutcome(a *attempt, result *Result) bool {
 
 // reconsiderSource returns a source to the plan at the latency that it predicted, unless the read would never accept that.
 func (h *hedgedRead) reconsiderSource(refused source, latency time.Duration) {
+	if refused.kind == kindDecoder {
+		h.decodeLatency = latency
+	}
 	if latency > h.getMaxLatency(refused) {
 		return
 	}

@@ -17,10 +17,8 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/peerstats"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const seekTime = 13 * time.Millisecond
@@ -43,7 +41,41 @@ type fakeSite struct {
 	peers []cluster.Node
 }
 
-func skipInlineRead(cluster.Endpoint, protocol.ReadRequest, time.Time) *rpc.InlineRead { return nil }
+// fakeInlineRead is a call of Reader.callSource for which beginRead waits until its deadline.
+type fakeInlineRead struct {
+	call   attempt
+	done   chan struct{}
+	cancel context.CancelFunc
+}
+
+func (r *Reader) beginFakeRead(query Query, a *attempt, deadline time.Time) inlineRead {
+	ctx, cancel := context.WithCancel(context.Background())
+	read := &fakeInlineRead{call: attempt{source: a.source, maxLatency: a.maxLatency, refusesHot: a.refusesHot}, done: make(chan struct{}), cancel: cancel}
+	go func() {
+		defer close(read.done)
+		read.call.err = r.callSource(ctx, query, &read.call)
+	}()
+	select {
+	case <-read.done:
+	case <-time.After(time.Until(deadline)):
+	}
+	return read
+}
+
+func (f *fakeInlineRead) IsAnswered() bool {
+	select {
+	case <-f.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (f *fakeInlineRead) FinishRead(ctx context.Context) (data buffer.Ref, isHot bool, err error) {
+	defer context.AfterFunc(ctx, f.cancel)()
+	<-f.done
+	return f.call.record, f.call.isHot, f.call.err
+}
 
 func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 	getViralRecord()
@@ -56,7 +88,7 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 		}
 		site.peers = []cluster.Node{site.remote.record.Node}
 		site.Reader = New(Options{Config: DefaultConfig(), Routes: site, Link: site, Peers: &peerstats.Recorder{}, Logger: slog.New(slog.DiscardHandler)})
-		site.isConnected, site.beginRead = isAlwaysConnected, skipInlineRead
+		site.isConnected, site.beginRead = isAlwaysConnected, site.beginFakeRead
 		site.pingPeer = func(context.Context, cluster.Endpoint) error { return nil }
 		site.callSource = func(ctx context.Context, query Query, a *attempt) error {
 			if a.kind.isDirectory() {
@@ -139,10 +171,20 @@ func TestColdReadAmongCachedOnesCostsOneDiskRead(t *testing.T) {
 }
 
 func TestPausedHolderDelaysNoReadMuchWithoutHistory(t *testing.T) {
-	for limit, isStriped := range map[time.Duration]bool{60 * time.Millisecond: false, 150 * time.Millisecond: true} {
+	for _, isStriped := range []bool{false, true} {
 		runOnSite(t, isStriped, func(t *testing.T, site *fakeSite) {
 			site.first.latency, site.options.Peers.DisableHistory = time.Hour, true
-			require.Less(t, site.runReads(t, 50, 20*time.Millisecond), limit)
+			require.Less(t, site.runReads(t, 50, 20*time.Millisecond), 60*time.Millisecond)
+		})
+	}
+}
+
+func TestHedgeOfAPausedHolderIsSentWhenItIsDue(t *testing.T) {
+	for expected, isStriped := range map[time.Duration]bool{10 * time.Millisecond: false, 15 * time.Millisecond: true} {
+		runOnSite(t, isStriped, func(t *testing.T, site *fakeSite) {
+			site.first.latency, site.options.Peers.DisableHistory = time.Hour, true
+			site.second.predicted, site.second.latency, site.decoder.predicted, site.decoder.latency = 0, 0, 0, 0
+			require.Equal(t, expected, site.runReads(t, 30, time.Second).Round(time.Millisecond))
 		})
 	}
 }

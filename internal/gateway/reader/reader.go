@@ -84,7 +84,7 @@ type Reader struct {
 	// handshakeHedges is used only as a budget.
 	hedges, handshakeHedges hedge.Policy
 	// Except in tests, callSource is sendCall, and beginRead, isConnected and pingPeer use the client.
-	beginRead     func(cluster.Endpoint, protocol.ReadRequest, time.Time) *rpc.InlineRead
+	beginRead     func(Query, *attempt, time.Time) inlineRead
 	pingPeer      func(context.Context, cluster.Endpoint) error
 	isConnected   func(cluster.Endpoint) bool
 	callSource    func(context.Context, Query, *attempt) error
@@ -103,7 +103,7 @@ func New(options Options) *Reader {
 		reportLimiter:   rate.NewLimiter(reportsPerSecond, reportBurst),
 	}
 	r.callSource, r.isConnected, r.pingPeer = r.sendCall, options.Client.IsConnected, sitelink.RPCNetwork{Client: options.Client}.PingNode
-	r.beginRead = options.Client.BeginRead
+	r.beginRead = r.beginHolderRead
 	r.cache = &cache{
 		capacity: int64(options.Config.CacheSize), getTime: options.Clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
 		fetch: r.fetchForCache,
