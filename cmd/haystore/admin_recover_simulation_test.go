@@ -91,7 +91,7 @@ func (s *recoverySimulation) trimHistory(site cluster.Site) {
 func (s *recoverySimulation) bootstrapDirectory(site cluster.Site) {
 	s.lastKeySeed++
 	s.rebuiltUnix[site] = s.now.Unix()
-	s.directories[site] = statetest.NewMachineAt(s.t, site, s.lastKeySeed, cluster.Version3)
+	s.directories[site] = statetest.NewMachineAt(s.t, site, s.lastKeySeed, cluster.OldestWritableVersion)
 	s.directories[site].Now = s.now.Add(-s.commandLag)
 }
 

@@ -26,7 +26,7 @@ const (
 	// OldestVersion is the first whose stored data opens.
 	OldestVersion = Version1
 	// OldestWritableVersion is the first whose builds may run beside this one. A new directory starts at it.
-	OldestWritableVersion = Version3
+	OldestWritableVersion = Version5
 	NewestVersion         = Version6
 )
 

@@ -30,7 +30,7 @@ func (l *leader) drainDisk(ctx context.Context, request protocol.DrainDiskReques
 
 func (l *leader) removeDisk(ctx context.Context, request protocol.DiskRequest) (protocol.Empty, error) {
 	path := filepath.Clean(request.Disk)
-	if node, isRefused := l.FindRefusingNode(request.Node, path); isRefused && l.state.GetMeta().ClusterVersion >= cluster.Version3 {
+	if node, isRefused := l.FindRefusingNode(request.Node, path); isRefused {
 		if _, err := rpc.Call(ctx, l.options.Client, node.Endpoint, protocol.ReleaseDisk, protocol.ReleaseDiskRequest{Process: node.Process, RefusedPath: path}); err != nil {
 			return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "node %q did not forget the disk: %v", node.Name, err)
 		}

@@ -186,8 +186,7 @@ func (l *leader) hasGatewayWithout(ctx context.Context, nodes []string) bool {
 	for _, gateway := range sampleElements(others, probedGatewayCount) {
 		calls.Go(func() {
 			condition, err := rpc.Call(ctx, l.options.Client, gateway, protocol.GetCondition, protocol.Empty{})
-			// A gateway of cluster version 2 denies the call, and thereby shows that it runs.
-			if condition.IsHealthy || errcode.GetCode(err) == errcode.Denied {
+			if err == nil && condition.IsHealthy {
 				isFound.Store(true)
 				cancel()
 			}

@@ -28,10 +28,7 @@ func (s collectedSite) AddIncompleteManifests(ctx context.Context, id cluster.Vo
 	return s.commitResult(ctx, state.AddIncompleteManifests{Volume: id, Manifests: manifests})
 }
 
-// commitResult does nothing under a cluster version that cannot store it.
-func (s collectedSite) commitResult(ctx context.Context, command state.Command) (err error) {
-	if s.leader.state.GetMeta().ClusterVersion >= cluster.Version3 {
-		_, err = s.leader.state.Propose(ctx, command)
-	}
+func (s collectedSite) commitResult(ctx context.Context, command state.Command) error {
+	_, err := s.leader.state.Propose(ctx, command)
 	return err
 }

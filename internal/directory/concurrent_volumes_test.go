@@ -14,7 +14,7 @@ import (
 
 func TestStepOfTheLeadersClockHidesNoConcurrentVolume(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		site := startSiteWithoutVolumeLinks(t)
+		site, _ := startCluster(t, newTestConfig(), 1, 2)
 		var offset atomic.Int64
 		site.stopDirectory()
 		site.members[0].options.Clock.ReadWallTime = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
@@ -29,14 +29,13 @@ func TestStepOfTheLeadersClockHidesNoConcurrentVolume(t *testing.T) {
 		for range 17 {
 			later = append(later, site.nodes[0].writeVolume().ID)
 		}
+		site.invalidateVolumeLinks()
 		require.Subset(t, listConcurrent(first), later)
 		require.Contains(t, listConcurrent(later[0]), first)
 	})
 }
 
-func startSiteWithoutVolumeLinks(t *testing.T) *testSite {
-	config := newTestConfig()
-	config.MaxClusterVersion = int(cluster.Version3)
-	site, _ := startCluster(t, config, 1, 2)
-	return site
+// invalidateVolumeLinks allocates a volume without a StoredWriter, as cluster version 3 did. The earlier volumes then count as unlinked.
+func (s *testSite) invalidateVolumeLinks() {
+	s.nodes[0].allocateOneVolume(protocol.AllocateVolumeRequest{WriterNode: s.nodes[0].node.Name})
 }

@@ -53,7 +53,6 @@ func TestStatusNamesAnAbsentGatewayWithTheNameOfADestroyedOne(t *testing.T) {
 			site.bootstrapDirectory()
 		}
 		for index, replaceDirectory := range []func(){rebuildDirectory, rebuildDirectory, func() { site.saveBackup(name)() }} {
-			site.awaitStatus("cluster version 3 is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed >= cluster.Version3 })
 			site.registerWithoutDisks(name)
 			site.deleteRange(volume, 0, 1)
 			replaceDirectory()

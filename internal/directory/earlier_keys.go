@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -46,7 +45,7 @@ func (l *leader) recordEarlierKeys() {
 	for ; l.hasBootstrapFile && l.term.Err() == nil; wakeup.Sleep(l.term, earlierKeysInterval) {
 		if meta := l.state.GetMeta(); meta.EarlierKeys != state.EarlierKeysUnrecorded {
 			return
-		} else if meta.IsImported() && meta.ClusterVersion >= cluster.Version5 {
+		} else if meta.IsImported() {
 			_ = l.commitEarlierKeys() // the next iteration repeats it
 		}
 	}

@@ -206,18 +206,6 @@ func TestForcedDrainMovesTheFragmentOfADegradedStripe(t *testing.T) {
 	})
 }
 
-func TestDrainIsForcedBeforeClusterVersion4(t *testing.T) {
-	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		config := newTestConfig()
-		config.VolumeSize, config.RebalanceTolerance, config.MaxClusterVersion = volumeBytes, 0, int(cluster.Version3)
-		site, _ := startCluster(t, config, 1, 3)
-		site.awaitVolume(site.nodes[0].writeVolume().ID, "replicated")
-		site.setFreeBytes(2*volumeBytes, site.nodes[1:]...)
-		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true, Force: true})
-		site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].ShardCount == 0 })
-	})
-}
-
 func TestUsedShareIncludesOpenVolumes(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		site := startSiteWithSmallVolumes(t, 2)

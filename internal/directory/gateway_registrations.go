@@ -34,7 +34,7 @@ func (l *leader) logGatewayRegistrations() {
 				}
 			}
 		})
-		if len(added) == 0 || l.GetClusterVersion() < cluster.Version5 {
+		if len(added) == 0 {
 			continue
 		}
 		if err := callAnyPeerGateway(l.term, l, protocol.LogGatewayRegistrations, added); err != nil {

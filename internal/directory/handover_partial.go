@@ -59,7 +59,7 @@ func (d *Directory) probeCallbacks(ctx context.Context, request protocol.ProbeCa
 
 // watchConnectivity transfers leadership to a member that has been better connected for minAdvantageDuration.
 func (l *leader) watchConnectivity() {
-	if !l.upgrades.AwaitVersion(l.term, cluster.Version3) {
+	if !l.upgrades.AwaitVersion(l.term, cluster.OldestWritableVersion) {
 		return
 	}
 	betterSince := map[string]time.Time{}

@@ -196,7 +196,12 @@ func (s *testSite) startMember(member *testMember) {
 	if member.listener == nil {
 		member.listener = s.openListener(options.Endpoint.Address)
 	}
-	stopServer := process.ServeListener(member.listener, s.site, cluster.DirectoryRole, running.RegisterHandlers)
+	stopServer := process.ServeListener(member.listener, s.site, cluster.DirectoryRole, func(server *rpc.Server) {
+		running.RegisterHandlers(server)
+		rpc.Handle(server, protocol.OpenTableSession, func(context.Context, protocol.TableSessionRequest) (unused protocol.TableSessionResponse, _ error) {
+			return unused, nil // a restore checks that the name table is unused
+		})
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	exited := make(chan error, 1)
 	go func() { exited <- running.Run(ctx) }()

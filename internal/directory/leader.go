@@ -98,7 +98,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(func() { d.checker.Run(term) }))
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(func() { l.auditor.Run(term) })
-	loops.Go(l.runWhenUpgraded(l.adoptUnknownVolumes))
+	loops.Go(l.runWhenUpgraded(func() { l.auditor.AdoptUnknownVolumes(term, maxAdoptionDelay) }))
 	loops.Go(l.runWhenUpgraded(l.recordOperations))
 	loops.Go(l.runWhenUpgraded(l.recordEarlierKeys))
 	loops.Go(l.runWhenUpgraded(l.logGatewayRegistrations))

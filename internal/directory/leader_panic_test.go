@@ -21,7 +21,7 @@ func TestPanicInALeadersHandlerDiscardsItsSoftState(t *testing.T) {
 	network := rpctest.NewCluster(t)
 	endpoint, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
 		handleAsLeader(d, server, protocol.Heartbeat, func(_ *leader, _ context.Context, request protocol.HeartbeatRequest) (protocol.HeartbeatResponse, error) {
-			return protocol.HeartbeatResponse{SiteUnixMilli: 1 / request.UnixMilli}, nil
+			return protocol.HeartbeatResponse{ReplayStartUnix: 1 / request.UnixMilli}, nil
 		})
 	})
 	client := network.NewClient(cluster.SiteA, cluster.NodeRole)

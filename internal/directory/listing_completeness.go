@@ -10,7 +10,7 @@ import (
 
 // checkVolumesListable fails while a store may hold objects of a volume without a record.
 func (l *leader) checkVolumesListable(ctx context.Context) error {
-	if err := l.checkNoSkippedStore(); err != nil || l.state.GetMeta().ClusterVersion < cluster.Version3 {
+	if err := l.checkNoSkippedStore(); err != nil || l.state.GetMeta().ClusterVersion < cluster.OldestWritableVersion {
 		return err
 	}
 	if _, err := l.auditor.ContinueAudit(ctx); err != nil { // finds the shards that were reported to an earlier leader

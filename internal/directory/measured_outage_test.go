@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -28,7 +27,7 @@ func requireOutageMeasured(t *testing.T, bootID string, isMeasured bool) {
 		}
 		getCount := func() (count sitetime.Count) {
 			waittest.WaitUntil(t, "the leader has a count", func() bool {
-				reading, _ := siteA.client.ExchangeTime(t.Context(), cluster.NewestVersion, sitetime.Count{})
+				reading, _ := siteA.client.ExchangeTime(t.Context(), sitetime.Count{})
 				count = reading.Count
 				return count.UnixMilli != 0
 			})

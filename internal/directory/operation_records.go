@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -46,9 +45,6 @@ func (l *leader) recordOperations() {
 }
 
 func (l *leader) commitOperationRecords(ctx context.Context) error {
-	if l.state.GetMeta().ClusterVersion < cluster.Version3 {
-		return nil
-	}
 	select {
 	case l.operationSemaphore <- struct{}{}:
 		defer func() { <-l.operationSemaphore }()

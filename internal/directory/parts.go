@@ -147,9 +147,6 @@ func (s collectedSite) GetVolume(_ context.Context, id cluster.VolumeID) (found 
 }
 
 func (s collectedSite) ListPeerHolders(ctx context.Context, volume cluster.Volume) (holders []cluster.Endpoint, _ error) {
-	if s.leader.state.GetMeta().ClusterVersion < cluster.Version5 { // an older store denies protocol.ScanParts to this site
-		return nil, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
 	defer cancel()
 	description, err := rpc.CallDirectory(ctx, s.leader.options.PeerDirectory, protocol.DescribeVolume, protocol.DescribeVolumeRequest{Volume: volume})

@@ -18,9 +18,10 @@ func (n *fakeNode) listOrphanVolumes(context.Context, protocol.Empty) (response 
 
 func TestErasureIsPendingWhileTheWriterMayHaveAQueuedDuplicate(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		site := startSiteWithoutVolumeLinks(t)
+		site, _ := startCluster(t, newTestConfig(), 1, 2)
 		writer := site.nodes[0]
 		winner, loser := writer.openVolume(1, 1, 1, 1), writer.openVolume(1, 1, 1, 1)
+		site.invalidateVolumeLinks()
 		getPendingNode := func() string { return mustCall(site, protocol.ListConcurrentVolumes, winner.ID).PendingNode }
 		writer.editLocked(func() { writer.node.URL, writer.orphanVolumes = "http://127.0.0.1", []cluster.VolumeID{loser.ID} })
 		waittest.WaitUntil(t, "the writer is pending", func() bool { return getPendingNode() == winner.WriterNode })
@@ -33,9 +34,10 @@ func TestErasureIsPendingWhileTheWriterMayHaveAQueuedDuplicate(t *testing.T) {
 
 func TestErasureInADroppedVolumeIsPendingWhileTheWriterHasAQueuedDuplicate(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		site := startSiteWithoutVolumeLinks(t)
+		site, _ := startCluster(t, newTestConfig(), 1, 2)
 		writer := site.nodes[0]
 		winner, loser := writer.writeVolume(), writer.openVolume(1, 1, 1, 1)
+		site.invalidateVolumeLinks()
 		getPendingNode := func() string { return mustCall(site, protocol.ListConcurrentVolumes, winner.ID).PendingNode }
 		writer.editLocked(func() { writer.node.URL, writer.orphanVolumes = "http://127.0.0.1", []cluster.VolumeID{loser.ID} })
 		waittest.WaitUntil(t, "the writer is pending", func() bool { return getPendingNode() == winner.WriterNode })

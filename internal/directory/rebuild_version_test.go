@@ -16,12 +16,12 @@ import (
 func TestRebuiltDirectoryCommitsNoVersionBeforeItsNodesRegister(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		config := newTestConfig()
-		config.MaxClusterVersion, config.Detector.RepairGrace = 3, units.Duration(20*time.Second)
+		config.MaxClusterVersion, config.Detector.RepairGrace = int(cluster.Version5), units.Duration(20*time.Second)
 		siteA, siteB := startCluster(t, config, 1, 2)
 		siteA.nodes[0].writeVolume()
 		oldNode := siteA.nodes[1]
 		oldNode.editLocked(func() {
-			oldNode.isPaused, oldNode.build = true, cluster.Build{Name: "previous", OldestVersion: cluster.Version1, NewestVersion: cluster.Version3}
+			oldNode.isPaused, oldNode.build = true, cluster.Build{Name: "previous", OldestVersion: cluster.Version1, NewestVersion: cluster.Version5}
 		})
 		siteA.stopDirectory()
 		siteB.stopDirectory()
@@ -33,9 +33,9 @@ func TestRebuiltDirectoryCommitsNoVersionBeforeItsNodesRegister(t *testing.T) {
 
 		oldNode.editLocked(func() { oldNode.isPaused = false })
 		siteA.awaitStatus("the old build is the blocker", func(status protocol.SiteStatus) bool {
-			return status.Versions.Committed > cluster.Version3 || strings.Contains(status.Versions.Blocker, "previous")
+			return status.Versions.Committed > cluster.Version5 || strings.Contains(status.Versions.Blocker, "previous")
 		})
-		require.Equal(t, cluster.Version3, siteA.getStatus().Versions.Committed)
+		require.Equal(t, cluster.Version5, siteA.getStatus().Versions.Committed)
 		oldNode.editLocked(func() { oldNode.build = cluster.Build{} })
 		siteA.awaitNewestVersion()
 	})

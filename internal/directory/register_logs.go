@@ -3,7 +3,6 @@ package directory
 import (
 	"context"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -16,7 +15,7 @@ func (l *leader) exchangeRegisterLogPosition(ctx context.Context, position proto
 		committedUnix, err = view.GetRegisterLogSyncedUnix(position.LogID)
 		return err
 	})
-	if err == nil && position.SyncedUnix > committedUnix && l.state.GetMeta().ClusterVersion >= cluster.Version5 {
+	if err == nil && position.SyncedUnix > committedUnix {
 		_, err = l.state.Propose(ctx, state.RecordRegisterLog(position))
 	}
 	return max(latestUnix, committedUnix), err

@@ -34,7 +34,9 @@ func (d *Directory) registerTimeHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.ConfirmTime, func(_ *leader, ctx context.Context, expectedGap time.Duration) (protocol.Empty, error) {
 		return protocol.Empty{}, d.time.ConfirmTime(ctx, expectedGap)
 	})
-	d.registerVersion3TimeHandlers(server)
+	handleAsLeader(d, server, protocol.GetSiteTime, func(*leader, context.Context, protocol.Empty) (int64, error) {
+		return d.time.GetReading().SiteUnixMilli, nil
+	})
 }
 
 // getClockGauges attributes the gap to a step of the wall clocks, or to an outage.

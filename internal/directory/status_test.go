@@ -60,7 +60,6 @@ func TestNewLeaderListsAnInterruptedOperationUntilItIsRepeated(t *testing.T) {
 		config := newTestConfig()
 		config.Detector.RepairGrace = units.Duration(time.Hour)
 		site, _ := startCluster(t, config, 1, 3)
-		site.awaitStatus("version 3 is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed >= cluster.Version3 })
 		site.runOperation(protocol.OperationConvert)
 		site.nodes[0].openVolume(3, 3, 3, 3)
 		for _, node := range slices.Concat(site.sites[0].nodes, site.sites[1].nodes) {

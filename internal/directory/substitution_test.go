@@ -105,9 +105,9 @@ func TestSubstitutionNeedsForceWhileTheSurvivorLacksAVolume(t *testing.T) {
 func TestStandbyWithALowerVersionLimitIsRefused(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		a, _ := startCluster(t, newTestConfig(), 1, 2)
-		a.config.MaxClusterVersion = 3
+		a.config.MaxClusterVersion = 5
 		_, err := a.trySubstitution(a.startStandby(cluster.SiteB), true)
-		require.ErrorContains(t, err, "directory.max_cluster_version is 3")
+		require.ErrorContains(t, err, "directory.max_cluster_version is 5")
 	})
 }
 

@@ -46,7 +46,7 @@ func bindOperatorChange[Request any](records *tenancy.Records, edit func(tenancy
 ) func(*leader, context.Context, Request) (protocol.TenancyChange, error) {
 	return func(l *leader, ctx context.Context, request Request) (protocol.TenancyChange, error) {
 		change, err := bindEditor(records, edit)(l, ctx, request)
-		if err == nil && l.state.GetMeta().ClusterVersion >= cluster.Version5 {
+		if err == nil {
 			err = l.saveTenancyOnGateway(ctx, change.Records)
 		}
 		return change, err
@@ -96,11 +96,9 @@ func callAnyPeerGateway[Request any](ctx context.Context, l *leader, method prot
 }
 
 func runUsageMeter(l *leader) {
-	if l.upgrades.AwaitVersion(l.term, cluster.Version4) {
-		tenancy.Meter{
-			State: l.state, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
-			GetExpiryUnixMilli: l.time.GetExpiryUnixMilli, ScanGarbage: l.table.ScanGarbage, ListObjects: l.outcomes.ListObjects,
-			ListUnsettledUsage: l.outcomes.ListUnsettledUsage,
-		}.Run(l.term)
-	}
+	tenancy.Meter{
+		State: l.state, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
+		GetExpiryUnixMilli: l.time.GetExpiryUnixMilli, ScanGarbage: l.table.ScanGarbage, ListObjects: l.outcomes.ListObjects,
+		ListUnsettledUsage: l.outcomes.ListUnsettledUsage,
+	}.Run(l.term)
 }

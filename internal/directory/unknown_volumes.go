@@ -12,17 +12,11 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-func (l *leader) adoptUnknownVolumes() {
-	if l.upgrades.AwaitVersion(l.term, cluster.Version3) {
-		l.auditor.AdoptUnknownVolumes(l.term, maxAdoptionDelay)
-	}
-}
-
 // auditForUnknownVolume waits for the term's first audit if volume id has no record, because its shards may have been
 // reported only to an earlier leader.
 func (l *leader) auditForUnknownVolume(ctx context.Context, id cluster.VolumeID) error {
 	volume, err := l.state.GetVolume(id)
-	if err == nil && volume == nil && l.state.GetMeta().ClusterVersion >= cluster.Version3 {
+	if err == nil && volume == nil {
 		_, err = l.auditor.ContinueAudit(ctx)
 	}
 	return err
@@ -65,7 +59,7 @@ func (s *guardedSite) checkListingComplete(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, collectorCallTimeout)
 	defer cancel()
 	_, err := l.checkVolumesKnown(ctx, protocol.Empty{})
-	if err == nil && l.state.GetMeta().ClusterVersion >= cluster.Version3 {
+	if err == nil {
 		_, err = rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.CheckVolumesKnown, protocol.Empty{})
 	}
 	if err == nil && l.state.GetMeta().AdoptedCount != s.adoptedCount.Load() {

@@ -22,7 +22,7 @@ const maxUpgradeAbsence = time.Minute
 // ungatedMethods lists the methods that a leader serves under every cluster version.
 var ungatedMethods = []string{
 	protocol.Heartbeat.Name, protocol.ForwardPeerReports.Name, protocol.DeleteNeedles.Name, protocol.PushSyncRecords.Name,
-	protocol.GetSiteStatus.Name, protocol.GetSiteVersions.Name, protocol.ListVolumes.Name, protocol.CheckRestart.Name, protocol.AuditVolumes.Name, protocol.ConfirmVolumes.Name,
+	protocol.ExchangeTime.Name, protocol.GetSiteStatus.Name, protocol.GetSiteVersions.Name, protocol.ListVolumes.Name, protocol.CheckRestart.Name, protocol.AuditVolumes.Name, protocol.ConfirmVolumes.Name,
 	protocol.DrainNode.Name, protocol.RemoveNode.Name, protocol.AddDirectoryMember.Name, protocol.RemoveDirectoryMember.Name,
 }
 

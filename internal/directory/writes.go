@@ -37,10 +37,8 @@ func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVo
 	for site, pair := range pairs {
 		volume.WriteReplicas[site], response.Endpoints[site] = pair.WriteReplicas, pair.Endpoints
 	}
-	volume.CommitsManifests = request.CommitsManifests && l.state.GetMeta().ClusterVersion >= cluster.Version3
-	if l.state.GetMeta().ClusterVersion >= cluster.Version4 {
-		volume.StoredWriter = request.WriterProcess
-	}
+	volume.CommitsManifests = request.CommitsManifests
+	volume.StoredWriter = request.WriterProcess
 	// The commit outlives the request, so that a volume which its writer never learns of can be sealed.
 	result, err := l.state.Propose(l.term, state.CreateVolume{Volume: volume, Spare: request.Spare})
 	if err != nil {
@@ -135,7 +133,7 @@ func (l *leader) sealVolume(_ context.Context, request protocol.SealVolumeReques
 	}
 	command := l.VerifyWriterSeal(volume, request)
 	_, err = l.state.Propose(l.term, command) // the writer may exit before a silent store's fence ends
-	if err == nil && !command.IsExact && *request.NeedleCount > volume.MinLength && l.state.GetMeta().ClusterVersion >= cluster.Version3 {
+	if err == nil && !command.IsExact && *request.NeedleCount > volume.MinLength {
 		// A writer that stops sends no further report, and a provisional length alone lets its last needles pass for unacknowledged.
 		count := metadata.DurableCount{Volume: request.Volume, Salt: volume.Volume.Salt, NeedleCount: *request.NeedleCount}
 		_, err = l.state.Propose(l.term, state.RaiseMinLengths{Counts: []metadata.DurableCount{count}})

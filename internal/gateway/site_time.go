@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sitetime"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -16,7 +15,7 @@ const peerTimeInterval = 3 * protocol.HeartbeatInterval
 // fetchPeerTime asks the other site for the time until the gateway has one, so that reads need only either directory.
 func (s *Service) fetchPeerTime(ctx context.Context) {
 	for wakeup.Sleep(ctx, peerTimeInterval); ctx.Err() == nil && !s.Objects.ExpiryClock.HasSiteTime(); wakeup.Sleep(ctx, peerTimeInterval) {
-		reading, _ := s.PeerDirectory.ExchangeTime(ctx, cluster.Version3, sitetime.Count{}) // only heartbeats give the version
+		reading, _ := s.PeerDirectory.ExchangeTime(ctx, sitetime.Count{})
 		s.Objects.ExpiryClock.FollowLeader(reading)
 	}
 }

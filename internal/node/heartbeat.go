@@ -105,8 +105,6 @@ func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
 func (h *heartbeater) deliverResponse(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse, sentAt time.Time) {
 	if time.Since(sentAt) > heartbeatTimeout { // this process was paused, so the times are of unknown age
 		response.Time = sitetime.Reading{}
-	} else if response.Time == (sitetime.Reading{}) {
-		response.Time = sitetime.NewVersion3Reading(response.SiteUnixMilli, response.PeerUnixMilli)
 	}
 	for _, handleResponse := range h.handlers {
 		handleResponse(request, response)

@@ -170,9 +170,6 @@ type HeartbeatResponse struct {
 	// ClonedDisks lists the disks whose ID another disk has too. They are read, but not changed.
 	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
 	Time        sitetime.Reading `cbor:"Time,omitzero"`
-	// SiteUnixMilli and PeerUnixMilli repeat those of Time for builds of cluster version 3.
-	SiteUnixMilli int64 `cbor:"SiteUnixMilli"`
-	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 	// PredecessorUnix is until when an earlier gateway of the node's name may have run, or zero. It is nil before the import.
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
 	// PredecessorMark, unless zero, replaces Mark as the position of the directory at which that gateway was gone.

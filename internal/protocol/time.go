@@ -10,7 +10,10 @@ import (
 // own site. A follower sends its count.
 var ExchangeTime = NewDirectoryMethod[sitetime.Count, sitetime.Reading]("ExchangeTime", AllowAll|LeaderOnly)
 
-// These let a gateway detect that its monotonic clock has omitted time. They need cluster version 5.
+// GetSiteTime returns Reading.SiteUnixMilli. Builds of cluster version 5 call it to find the leader before ExchangeTime.
+var GetSiteTime = NewDirectoryMethod[Empty, int64]("GetSiteTime", AllowAll|LeaderOnly)
+
+// These let a gateway detect that its monotonic clock has omitted time.
 var (
 	// GetLeaderElapsedTime answers after a read barrier, because a deposed leader may share the gateway's machine.
 	GetLeaderElapsedTime = NewDirectoryMethod[Empty, sitetime.Count]("GetLeaderElapsedTime", AllowLocalNode|LeaderOnly)

@@ -18,7 +18,7 @@ import (
 // keeps the outbox if the peer is not current, because the entries may then be the only copies of acknowledged writes.
 func (l *leader) revertAbandonedWrites() error {
 	meta := l.machine.GetMeta()
-	for start := meta.OutboxStart; meta.HasCoverage() && start < meta.OutboxEnd; {
+	for start := meta.OutboxStart; start < meta.OutboxEnd; {
 		var rows []protocol.TableRow
 		err := l.viewState(func(view state.View) (err error) {
 			rows, start, err = view.ReadOutbox(start, sitestream.MaxPushBytes)

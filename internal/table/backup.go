@@ -45,10 +45,6 @@ func readBackupPage(view state.View, start []byte, confirmedEnd uint64) (page pr
 		return page, err
 	}
 	page.IsIncomplete = !meta.IsMerged() || checkRowVersion(meta, 0) != nil
-	if !meta.HasCoverage() {
-		page.Rows, page.End, err = view.ReadRowPage(start, sitestream.MaxPageBytes)
-		return page, err
-	}
 	// A restore replays logged rows from before the backup, and may lack the log that has their deletion.
 	page.Rows, page.End, err = view.ReadFullScanPage(start, sitestream.MaxPageBytes)
 	page.Rows = slices.DeleteFunc(page.Rows, func(row protocol.TableRow) bool { return row.CoveredMark.Epoch != 0 })

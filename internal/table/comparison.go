@@ -40,9 +40,6 @@ func (l *leader) runComparison() {
 
 // comparePage returns the start of the next page, or nil after the last.
 func (l *leader) comparePage(start []byte) (next []byte, err error) {
-	if !l.machine.GetMeta().HasCoverage() {
-		return nil, nil
-	}
 	var rows []protocol.TableRow
 	err = l.viewState(func(view state.View) (err error) {
 		rows, next, err = view.ReadRowPage(start, sitestream.MaxPushBytes)

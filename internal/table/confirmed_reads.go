@@ -32,7 +32,7 @@ func (m *member) trackConfirmedVersion(ctx context.Context) {
 // listRecentPrefixes returns the keys and the scan's prefix for which the outbox may have an unconfirmed write.
 func (m *member) listRecentPrefixes(view state.View, request protocol.TableRead, rows []protocol.TableRow) (recent protocol.RecentRead, _ error) {
 	meta, err := view.GetMeta()
-	if err != nil || !meta.HasCoverage() || meta.OutboxStart == meta.OutboxEnd {
+	if err != nil || meta.OutboxStart == meta.OutboxEnd {
 		return recent, err
 	}
 	recent.OutboxEnd = meta.OutboxEnd

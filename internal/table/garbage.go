@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -53,12 +52,7 @@ func (l *leader) getGarbagePrefix() []byte {
 
 // newGarbageRow orders the queue by the versions, in which its rows become due.
 func (l *leader) newGarbageRow(request protocol.TableWrite, ids []string) protocol.TableRow {
-	meta := l.machine.GetMeta()
-	position := meta.Version
-	if meta.ClusterVersion < cluster.Version5 { // the order of version 4, which may still be rolled back to
-		position = uint64(l.options.Clock.GetWallTime().UnixMilli())
-	}
-	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), position)
+	key := binary.BigEndian.AppendUint64(l.getGarbagePrefix(), l.machine.GetMeta().Version)
 	return protocol.TableRow{Key: append(key, request.ID.Nonce[:]...), Tag: request.GarbageTag, ObjectIDs: ids, Value: request.GuardKey}
 }
 
@@ -188,7 +182,8 @@ func (l *leader) finishGarbage(ctx context.Context, keys [][]byte) (none protoco
 // they leave no tombstones. They are the oldest, so it ends at the first page without one.
 func (l *leader) removeFinishedGarbage() error {
 	scan := protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix, byte(l.options.Endpoint.Site.GetPeer())}, Limit: maxGarbageBatchRows, OmitObjectIDs: true}
-	for meta := l.machine.GetMeta(); meta.HasCoverage(); {
+	meta := l.machine.GetMeta()
+	for {
 		var rows []protocol.TableRow
 		err := l.viewState(func(view state.View) (err error) {
 			rows, _, err = view.ScanRows(scan, maxGarbageBatchBytes)
@@ -212,7 +207,6 @@ func (l *leader) removeFinishedGarbage() error {
 			return err
 		}
 	}
-	return nil
 }
 
 // TakeGarbageAnnouncement returns true about once a second while garbage is due. It does not block.

@@ -19,7 +19,6 @@ import (
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table"
 	"github.com/mipic/haystore/internal/table/state"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -84,20 +83,6 @@ func TestCurrentDisksEndALossInBothSites(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRollbackToBeforeTheOtherSitesRebuildUnderVersion4IsNoLoss(t *testing.T) {
-	runWithPairAtVersion(t, 1, cluster.Version4, func(t *testing.T, f *fixture) {
-		f.writeNames(7)
-		oldDisk := f.cloneDisk(cluster.SiteA)
-		f.BootstrapSite(cluster.SiteB)
-		f.AwaitService()
-		f.writeNames(3)
-		f.restartOnDisk(cluster.SiteA, oldDisk)
-		time.Sleep(time.Minute)
-		_, err := f.clients[cluster.SiteB].GetBucket(t.Context(), f.bucket.Name)
-		knownbug.ExpectFailure(t, "rollback-across-version-4-rebuild-stops-names", func(t require.TestingT) { require.NoError(t, err) })
-	})
 }
 
 func TestSequentialRollbacksOfBothSitesLoseNothing(t *testing.T) {

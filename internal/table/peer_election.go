@@ -36,7 +36,7 @@ func (l *leader) runPeerPings() {
 	var pings sync.WaitGroup
 	defer pings.Wait()
 	for ; l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, peerPingInterval) {
-		if silence := time.Since(l.stream.GetStatus().ProgressAt); silence < peerPingDelay || silence >= peerElectionTimeout || !l.machine.GetMeta().HasCoverage() {
+		if silence := time.Since(l.stream.GetStatus().ProgressAt); silence < peerPingDelay || silence >= peerElectionTimeout {
 			continue
 		}
 		members := l.options.PeerMembers.ListMembers()

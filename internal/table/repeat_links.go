@@ -83,9 +83,7 @@ func combineChecksums(ids []objectid.ID) (checksum uint32) {
 
 // commitLinkedWrite commits the links of write in this site's directory, and then write.
 func (l *leader) commitLinkedWrite(ctx context.Context, write state.Write) (state.Meta, error) {
-	if !l.machine.GetMeta().HasCoverage() { // under cluster version 4 only the response has the links
-		write.Outcome.RepeatLinks = nil
-	} else if len(write.Outcome.RepeatLinks) > 0 {
+	if len(write.Outcome.RepeatLinks) > 0 {
 		if _, err := rpc.CallDirectory(ctx, l.options.Members, protocol.CommitRepeatLinks, write.Outcome.RepeatLinks); err != nil {
 			return state.Meta{}, fmt.Errorf("link the write to the objects that it replaces: %w", err)
 		}

@@ -120,7 +120,7 @@ func (l *leader) fillPush(push *protocol.TablePush, readRows func(state.View) er
 			return state.ErrEpochEnded
 		}
 		push.RowVersion, push.RequiredVersion = meta.RowVersion, max(meta.RequiredVersion, l.requiredVersion.Load())
-		if push.NeedsLog = push.Page == nil && meta.HasCoverage(); push.Page != nil {
+		if push.NeedsLog = push.Page == nil; push.Page != nil {
 			push.Page.IsIncomplete = !meta.IsMerged() && !meta.HasKnownLoss
 		}
 		return readRows(view)

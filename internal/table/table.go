@@ -60,7 +60,7 @@ type Directory interface {
 	// LogNameRows calls protocol.LogNameRows on one gateway of this site.
 	LogNameRows(context.Context, []protocol.TableRow) protocol.NameLogResult
 	GetTableGroup() protocol.TableGroup
-	// RecordTableGroup commits the fields that are still unset. It fails unless the member leads, under cluster version 4.
+	// RecordTableGroup commits the fields that are still unset. It fails unless the member leads.
 	RecordTableGroup(protocol.TableGroup) error
 }
 
@@ -148,11 +148,11 @@ func handleAsLeader[Request, Response any](t *Table, server *rpc.Server, method 
 	})
 }
 
-// checkClusterVersion returns an error that keeps the caller from trying other members, before cluster version 4.
+// checkClusterVersion returns an error that keeps the caller from trying other members, while the table waits for an upgrade.
 func (t *Table) checkClusterVersion() error {
 	directory := t.options.Directory
-	if version := directory.GetClusterVersion(); version < cluster.Version4 && directory.GetGroup().GetStatus().IsLeader {
-		return errcode.Errorf(errcode.UpgradePending, "names need cluster version %d, and the committed one is %d", cluster.Version4, version)
+	if version := directory.GetClusterVersion(); version < cluster.OldestWritableVersion && directory.GetGroup().GetStatus().IsLeader {
+		return errcode.Errorf(errcode.UpgradePending, "names need cluster version %d, and the committed one is %d", cluster.OldestWritableVersion, version)
 	}
 	return nil
 }
@@ -193,9 +193,13 @@ func (t *Table) Run(ctx context.Context) {
 	}
 }
 
-// awaitGroupRecord returns once the directory has recorded a group, and lists this process as a member.
+// awaitGroupRecord returns once the directory has recorded a group, and lists this process as a member. The state of an
+// older build stays closed until cluster.OldestWritableVersion is committed, which each command then carries.
 func (t *Table) awaitGroupRecord(ctx context.Context) {
 	for directory := t.options.Directory; ctx.Err() == nil; wakeup.Sleep(ctx, foundingInterval) {
+		if directory.GetClusterVersion() < cluster.OldestWritableVersion {
+			continue
+		}
 		status, record := directory.GetGroup().GetStatus(), directory.GetTableGroup()
 		if record.ID != 0 || len(record.Founders) > 0 {
 			if hasMember(status, status.Name) {

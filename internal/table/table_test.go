@@ -42,12 +42,8 @@ type fixture struct {
 
 // runWithPair uses virtual time, so no timeout depends on the machine's load.
 func runWithPair(t *testing.T, memberCount int, run func(*testing.T, *fixture)) {
-	runWithPairAtVersion(t, memberCount, cluster.NewestVersion, run)
-}
-
-func runWithPairAtVersion(t *testing.T, memberCount int, maxVersion cluster.Version, run func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		pair := tabletest.StartPairAtVersion(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, memberCount, maxVersion)
+		pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, memberCount)
 		f := &fixture{Pair: pair, t: t, clients: tabletest.NewClients(pair), directories: pair.NewDirectoryClients(cluster.SiteA), expectedETags: map[string]string{}}
 		var err error
 		f.bucket, err = f.clients[0].CreateBucket(t.Context(), names.Bucket{Name: "bucket"})

@@ -51,7 +51,7 @@ func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (re
 	if err := cmp.Or(l.stream.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.options.Directory.CheckFence()); err != nil {
 		return response, err
 	}
-	if len(write.Rows) > 0 && meta.HasCoverage() {
+	if len(write.Rows) > 0 {
 		response.LatestWrite = protocol.TableWriteMark{Mark: meta.Mark, Version: meta.Version}
 		l.writeMarks.recordAcknowledgement(response.LatestWrite)
 	}

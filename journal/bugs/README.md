@@ -5,15 +5,18 @@ Models found, fixed and checked all of these.
 ## Open
 
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
-- [The Go client of cluster version 3 stores eight objects for one failed upload with a tenant's key](clients/old-client-repeats-tenant-upload.md)
 - [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [A stripe that stays after `accept-loss` keeps deleted bytes](deletes/kept-stripe-holds-deleted-bytes.md)
-- [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
 - [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
 - [Beyond its retry budget, nginx leaves a dark site after 0.8 to 0.9 s instead of 0.5 s](balancers/nginx-leaves-dark-site-late.md)
+
+## Closed with the support of older builds
+
+- [The Go client of cluster version 3 stores eight objects for one failed upload with a tenant's key](clients/old-client-repeats-tenant-upload.md)
+- [A rollback to before the other site's rebuild under cluster version 4 stops S3](names/rollback-across-version-4-rebuild-stops-names.md)
 
 ## Narrowed
 

@@ -11,25 +11,15 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// The releases of the cluster versions.
-const version1Commit, version2Commit, version3Commit, version4Commit = "973e8bc", "4475eda", "0bd3ce0", "45d35b1d"
+// releaseCommits has the release of each earlier cluster version.
+var releaseCommits = [cluster.NewestVersion]string{
+	cluster.Version1: "973e8bc", cluster.Version2: "4475eda", cluster.Version3: "0bd3ce0", cluster.Version4: "45d35b1d", cluster.Version5: "6e95e61a",
+}
 
-var version1Build, version2Build, version3Build, version4Build Build
+var releaseBuilds [cluster.NewestVersion]Build
 
 // NewMutatedBuild returns the released binary with changed sources.
 func NewMutatedBuild(mutations ...Mutation) *Build { return &Build{mutations: mutations} }
-
-// GetVersion1Build returns the release of cluster version 1.
-func GetVersion1Build(t testing.TB) *Build { return compileRelease(t, &version1Build, version1Commit) }
-
-// GetVersion2Build returns the release of cluster version 2.
-func GetVersion2Build(t testing.TB) *Build { return compileRelease(t, &version2Build, version2Commit) }
-
-// GetVersion3Build returns the release of cluster version 3.
-func GetVersion3Build(t testing.TB) *Build { return compileRelease(t, &version3Build, version3Commit) }
-
-// GetVersion4Build returns the release of cluster version 4.
-func GetVersion4Build(t testing.TB) *Build { return compileRelease(t, &version4Build, version4Commit) }
 
 // WaitForNewestVersion waits until the gateways know of its commit, which follows the start of a cluster by about a second.
 func (c *Cluster) WaitForNewestVersion(gateways ...clusterfile.Process) {
@@ -52,8 +42,9 @@ func (c *Cluster) SwitchBuild(build *Build, processes ...clusterfile.Process) {
 	c.StartProcesses(processes...)
 }
 
-// compileRelease compiles commit from the repository's history, or skips the test without it.
-func compileRelease(t testing.TB, build *Build, commit string) *Build {
+// GetBuildOfVersion compiles the release of an earlier cluster version from the repository's history, or skips the test without it.
+func GetBuildOfVersion(t testing.TB, version cluster.Version) *Build {
+	build, commit := &releaseBuilds[version], releaseCommits[version]
 	if testing.Short() || exec.Command("git", "-C", moduleDirectory, "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("builds commit %s from the Git history", commit)
 	}

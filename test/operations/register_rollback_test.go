@@ -36,22 +36,9 @@ func TestOldDataDirectoriesOfAllHoldersGiveNoSecondObject(t *testing.T) {
 	require.NotZero(t, registers.RequireUnchangedOrRefused(url))
 }
 
-// Both directories restart too, so before cluster version 5 neither knows the position of the old log.
-func TestUndetectedOldLogGivesNoSecondObjectWhileTheLastHolderIsDown(t *testing.T) {
-	options := harness.Options{NodesPerSite: 3, Settings: []string{"directory.max_cluster_version=4"}}
-	requireOldLogGivesNoSecondObject(t, options, func(registers *harness.RegisterSet, oldHolderURL string) {
-		registers.AddTusUpload(oldHolderURL) // a new register needs no refill
-	})
-}
-
 // The holder of a detected old log does not vote before its refill, so no register has a majority.
 func TestOldLogGivesNoSecondObjectWhileTheLastHolderIsDown(t *testing.T) {
-	requireOldLogGivesNoSecondObject(t, harness.Options{NodesPerSite: 3}, func(*harness.RegisterSet, string) {})
-}
-
-// requireOldLogGivesNoSecondObject calls afterRestart while the last holder is down.
-func requireOldLogGivesNoSecondObject(t *testing.T, options harness.Options, afterRestart func(registers *harness.RegisterSet, oldHolderURL string)) {
-	c, _, _ := startClusterWithRegisters(t, options, 0)
+	c, _, _ := startClusterWithRegisters(t, harness.Options{NodesPerSite: 3}, 0)
 	old, last, outdated, url := c.Sites[0].Nodes[0], c.Sites[0].Nodes[1], c.Sites[0].Nodes[2], c.Sites[1].Nodes[0].URL
 	logPath := filepath.Join(old.DataDirectory, "registers")
 	oldLog := harness.ReadFileContent(t, logPath)
@@ -61,7 +48,6 @@ func requireOldLogGivesNoSecondObject(t *testing.T, options harness.Options, aft
 	require.NoError(t, os.WriteFile(logPath, oldLog, 0o600))
 	c.StartProcesses(append(slices.Concat(c.ListSiteProcesses(cluster.SiteB), c.Sites[0].Directory), old, outdated)...)
 	c.UploadObject(url, 1000)
-	afterRestart(registers, old.URL)
 	require.NotZero(t, registers.RequireUnchangedOrRefused(url))
 	c.StartProcesses(last)
 	c.WaitForRegisterHolders(cluster.SiteA, 3)

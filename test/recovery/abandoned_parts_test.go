@@ -97,7 +97,7 @@ func TestPartsOfVersion2SurviveTheReplacementOfTheOnlyDiskWithTheirManifest(t *t
 func requirePartsSurviveDiskReplacement(t *testing.T, version cluster.Version) {
 	options := harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache, "gateway.writer.volume_idle_timeout=1h"}}
 	if version == cluster.Version2 {
-		options.Build = harness.GetVersion2Build(t)
+		options.Build = harness.GetBuildOfVersion(t, cluster.Version2)
 	}
 	c := harness.StartCluster(t, options)
 	nodes := c.ListNodes()

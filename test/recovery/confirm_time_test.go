@@ -81,7 +81,8 @@ func TestDeleteUnderAConfirmedWrongTimeIsPurgedAfterTheCorrection(t *testing.T) 
 }
 
 func TestOneTimeFileOfVersion3SufficesAndNoMemberTakesTheWallClocks(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2, Settings: []string{"directory.max_cluster_version=3"}})
+	c := harness.StartCluster(t, harness.Options{Build: harness.GetBuildOfVersion(t, cluster.Version3), NodesPerSite: 2})
+	c.SetExecutable(harness.FaultsBuild.GetExecutable(t))
 	url := c.Sites[0].Nodes[0].URL
 	unexpired, expired := c.UploadWithTTL(url, 1000, 3600), c.UploadWithTTL(url, 1000, 15)
 	time.Sleep(clockObservationTime / 2)

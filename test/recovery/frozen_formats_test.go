@@ -224,7 +224,7 @@ func TestFreezeFormats(t *testing.T) {
 	options := frozenOptions
 	options.BasePort = harness.FrozenBasePort
 	if *freezeVersion2Flag {
-		options.Build = harness.GetVersion2Build(t)
+		options.Build = harness.GetBuildOfVersion(t, cluster.Version2)
 	}
 	f := &freezer{Cluster: harness.StartCluster(t, options)}
 	shell := f.GetShell()

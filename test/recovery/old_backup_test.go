@@ -10,7 +10,7 @@ import (
 )
 
 func TestBackupFromBeforeTheUpgradeRemembersSkippedStores(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Build: harness.GetVersion2Build(t)})
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3, Build: harness.GetBuildOfVersion(t, cluster.Version2)})
 	c.UploadObject(c.Sites[0].Nodes[0].URL, 1000)
 	c.SaveBackupOfAnyVersion()
 	c.SwitchBuild(harness.ReleaseBuild, c.ListProcesses()...)

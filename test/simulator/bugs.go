@@ -65,7 +65,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
 	"names-ignore-rollback":         {replaceText("internal/table/state/view.go", "return mark.Index <= lastIndex,", "return BUG || mark.Index <= lastIndex,")},
 	"names-read-unverified":         {replaceText("internal/table/verification.go", "case !meta.IsVerified(", "case !BUG && !meta.IsVerified(")},
-	"merge-keeps-abandoned-writes":  {replaceText("internal/table/abandoned_writes.go", "; meta.HasCoverage() &&", "; !BUG && meta.HasCoverage() &&")},
+	"merge-keeps-abandoned-writes":  {replaceText("internal/table/abandoned_writes.go", "; start < meta.OutboxEnd;", "; !BUG && start < meta.OutboxEnd;")},
 	"merge-covers-whole-epochs":     {replaceText("internal/table/state/view.go", "	end := protocol.GetPrefixEnd(makeNumericKey(prefixCoverage,", "if BUG { mark.Index = 0 }; end := protocol.GetPrefixEnd(makeNumericKey(prefixCoverage,")},
 	"merge-keeps-deleted-names":     {replaceText("internal/table/state/view.go", "else if version > row.Version", "else if !BUG && version > row.Version")},
 

@@ -13,7 +13,7 @@ import (
 )
 
 func TestDeletesTakedownsAndLinksOfVersion3CountAfterTheUpgrade(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{Build: harness.GetVersion3Build(t), NodesPerSite: 2, Settings: []string{"directory.trash_retention=72h"}})
+	c := harness.StartCluster(t, harness.Options{Build: harness.GetBuildOfVersion(t, cluster.Version3), NodesPerSite: 2, Settings: []string{"directory.trash_retention=72h"}})
 	deleteNewObject := func() string {
 		upload := c.UploadObject(c.Sites[1].Nodes[0].URL, 100)
 		c.DeleteObject(c.Sites[1].Nodes[0].URL, upload)

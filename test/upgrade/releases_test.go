@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -38,22 +40,14 @@ func startReleasedCluster(t *testing.T, build *harness.Build) (c *harness.Cluste
 	}
 }
 
-func TestRollingUpgradeFromVersion3AndItsRollbackFailNoRequest(t *testing.T) {
-	requireRollingUpgrade(t, harness.GetVersion3Build(t), cluster.Version3)
-}
-
-func TestRollingUpgradeFromVersion4AndItsRollbackFailNoRequest(t *testing.T) {
-	requireRollingUpgrade(t, harness.GetVersion4Build(t), cluster.Version4)
-}
-
-// requireRollingUpgrade upgrades a cluster of the released build under load, with a partial rollback before the commit.
-func requireRollingUpgrade(t *testing.T, released *harness.Build, releasedVersion cluster.Version) {
+func TestRollingUpgradeFromVersion5AndItsRollbackFailNoRequest(t *testing.T) {
+	released := harness.GetBuildOfVersion(t, cluster.Version5)
 	c, requireIntact := startReleasedCluster(t, released)
 	c.SetExecutable(harness.ReleaseBuild.GetExecutable(t))
 	c.WaitUntilRecovered()
 	firstIndex := len(c.GetEvents())
 	c.RestartAllUnderLoad(func() {
-		waitForBlocker(c, cluster.SiteB, releasedVersion, "node b-node-0 runs build")
+		waitForBlocker(c, cluster.SiteB, cluster.Version5, "node b-node-0 runs build")
 		for _, build := range []*harness.Build{released, harness.ReleaseBuild} {
 			c.SetExecutable(build.GetExecutable(t))
 			c.RestartSafely(slices.Concat(c.Sites[0].Directory, c.Sites[0].Nodes[1:], c.Sites[1].Nodes[1:2])...)
@@ -67,29 +61,41 @@ func requireRollingUpgrade(t *testing.T, released *harness.Build, releasedVersio
 	requireEqualStates(c)
 }
 
-func TestClusterOfVersion2TakesNoUploadUntilItsLastNodeIsUpgraded(t *testing.T) {
-	c, requireIntact := startReleasedCluster(t, harness.GetVersion2Build(t))
-	lastNode := c.Sites[1].Nodes[3]
-	c.SwitchBuild(harness.ReleaseBuild, slices.Concat(c.ListSiteProcesses(cluster.SiteA), c.Sites[1].Nodes[:3], c.Sites[1].Directory)...)
-	waitForBlocker(c, cluster.SiteB, cluster.Version2, "node "+lastNode.Name+" runs build")
-	refusal := c.TryUpload(c.Sites[0].Nodes[0].URL, 1000)
-	require.Equal(t, http.StatusServiceUnavailable, refusal.Reply.Status, "%s", refusal)
+func TestRunbookUpgradeOneSiteAtATime(t *testing.T) {
+	t.Parallel()
+	for version := cluster.Version2; version < cluster.OldestWritableVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			c, requireIntact := startReleasedCluster(t, harness.GetBuildOfVersion(t, version))
+			c.SwitchBuild(harness.ReleaseBuild, c.ListSiteProcesses(cluster.SiteA)...)
+			if version == cluster.Version2 {
+				c.ConfirmDisks(cluster.SiteA)
+			}
+			requireServed(c, cluster.SiteA)
+			requireServed(c, cluster.SiteB)
 
-	c.SwitchBuild(harness.ReleaseBuild, lastNode)
-	waitUntilCommitted(c, cluster.NewestVersion)
-	c.PopulateCluster(6)
-	requireIntact()
-	requireEqualStates(c)
+			lastNode := c.Sites[1].Nodes[3]
+			c.SwitchBuild(harness.ReleaseBuild, slices.Concat(c.Sites[1].Nodes[:3], c.Sites[1].Directory)...)
+			waitForBlocker(c, cluster.SiteB, version, "node "+lastNode.Name+" runs build")
+			refusal := c.TryUpload(c.Sites[0].Nodes[0].URL, 1000)
+			require.Equal(t, http.StatusServiceUnavailable, refusal.Reply.Status, "%s", refusal)
+			live, _ := history.SplitUploads(c.GetEvents())
+			c.DeleteObject(c.Sites[0].Nodes[0].URL, live[0])
+
+			c.SwitchBuild(harness.ReleaseBuild, lastNode)
+			waitUntilCommitted(c, cluster.NewestVersion)
+			c.PopulateCluster(6)
+			requireIntact()
+			requireEqualStates(c)
+		})
+	}
 }
 
 func TestBackupOfAReleaseIsRestored(t *testing.T) {
 	t.Parallel()
-	for name, getBuild := range map[string]func(testing.TB) *harness.Build{
-		"version 2": harness.GetVersion2Build, "version 3": harness.GetVersion3Build, "version 4": harness.GetVersion4Build,
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, requireIntact := startReleasedCluster(t, getBuild(t))
-			restoreBackupOf(c, getBuild(t))
+	for version := cluster.Version2; version < cluster.NewestVersion; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			c, requireIntact := startReleasedCluster(t, harness.GetBuildOfVersion(t, version))
+			restoreBackupOf(c, harness.GetBuildOfVersion(t, version))
 			requireIntact()
 		})
 	}

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -16,7 +17,7 @@ import (
 // field, which this build's members would refuse.
 var nextBuild = harness.NewMutatedBuild(
 	harness.Mutation{PathPrefix: "internal/cluster/version.go", OldText: "NewestVersion         = ", NewText: "NewestVersion = 1 + "},
-	harness.Mutation{PathPrefix: "internal/cluster/node.go", OldText: "type Node struct {", NewText: "type Node struct { Added bool `cbor:\"Added,omitempty\" since:\"6\"`"},
+	harness.Mutation{PathPrefix: "internal/cluster/node.go", OldText: "type Node struct {", NewText: "type Node struct { Added bool `cbor:\"Added,omitempty\" since:\"" + fmt.Sprint(cluster.NewestVersion+1) + "\"`"},
 	harness.Mutation{PathPrefix: "internal/node/heartbeat.go", OldText: "for _, fillReport := ", NewText: "request.Node.Added = true; for _, fillReport := "},
 )
 

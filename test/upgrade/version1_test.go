@@ -18,7 +18,7 @@ import (
 
 func runPreviousCommand(t *testing.T, arguments ...string) {
 	t.Helper()
-	runBuildCommand(t, harness.GetVersion1Build(t), arguments...)
+	runBuildCommand(t, harness.GetBuildOfVersion(t, cluster.Version1), arguments...)
 }
 
 func runBuildCommand(t testing.TB, build *harness.Build, arguments ...string) {
@@ -29,7 +29,7 @@ func runBuildCommand(t testing.TB, build *harness.Build, arguments ...string) {
 
 func startPreviousCluster(t *testing.T, nodesPerSite int, settings ...string) *harness.Cluster {
 	return harness.StartCluster(t, harness.Options{
-		Build: harness.GetVersion1Build(t), NodesPerSite: nodesPerSite,
+		Build: harness.GetBuildOfVersion(t, cluster.Version1), NodesPerSite: nodesPerSite,
 		Settings: append(settings, "security.url_secret_file="), // unknown to that build
 	})
 }
@@ -51,7 +51,7 @@ func requireServed(c *harness.Cluster, site cluster.Site) {
 
 func TestRunbookUpgradeFromVersion1AfterACrashAndARollback(t *testing.T) {
 	c := startPreviousCluster(t, 7)
-	previous, siteA, siteB := harness.GetVersion1Build(t), c.ListSiteProcesses(cluster.SiteA), c.ListSiteProcesses(cluster.SiteB)
+	previous, siteA, siteB := harness.GetBuildOfVersion(t, cluster.Version1), c.ListSiteProcesses(cluster.SiteA), c.ListSiteProcesses(cluster.SiteB)
 	url := c.Sites[0].Nodes[0].URL
 	c.PopulateCluster(30)
 	runPreviousCommand(t, "admin", "seal", "--all", "--wait", "--cluster", c.Directory)
@@ -130,7 +130,7 @@ func TestBackupOfThePreviousReleaseIsRestored(t *testing.T) {
 	c.PopulateCluster(12)
 	runPreviousCommand(t, "admin", "seal", "--all", "--wait", "--cluster", c.Directory)
 	c.PopulateCluster(6)
-	restoreBackupOf(c, harness.GetVersion1Build(t))
+	restoreBackupOf(c, harness.GetBuildOfVersion(t, cluster.Version1))
 }
 
 // restoreBackupOf takes a backup with build, destroys both directories, and restores them with this build.

@@ -12,7 +12,7 @@ import (
 )
 
 func TestIdempotencyKeysSurviveADirectUpgradeFromVersion2(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{Build: harness.GetVersion2Build(t), NodesPerSite: 3})
+	c := harness.StartCluster(t, harness.Options{Build: harness.GetBuildOfVersion(t, cluster.Version2), NodesPerSite: 3})
 	// Each key has its home in the other site with a probability of one half.
 	uploadWithKeys := func() (ids []string) {
 		for index := range 40 {

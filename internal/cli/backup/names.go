@@ -141,7 +141,7 @@ func (i *importer) pushTableRows(ctx context.Context, rows []protocol.TableRow) 
 }
 
 func (i *importer) openTableSession(ctx context.Context) (err error) {
-	// Any page commits the cluster version, which starts the table, and makes this importer the directory's peer.
+	// Any page makes this importer the directory's peer.
 	if err := i.pushPage(ctx, metadata.SyncRecords{}, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
 		return err
 	}

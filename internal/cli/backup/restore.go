@@ -112,10 +112,8 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		_, _ = io.WriteString(fileHash, "public") // never fails
 	}
 	tableMark := protocol.TableMark{Epoch: fileHash.Sum64() | 1, Index: 1}
-	if target.Versions.Committed >= cluster.Version4 { // only after an earlier import
-		if err := checkTableUnused(ctx, r.Target, tableMark); err != nil {
-			return totals, err
-		}
+	if err := checkTableUnused(ctx, r.Target, tableMark); err != nil {
+		return totals, err
 	}
 	var registered Header
 	registered.addNodes(target.Nodes...)

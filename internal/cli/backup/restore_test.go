@@ -75,6 +75,9 @@ func tryRestore(t *testing.T, page metadata.SyncRecords, listing protocol.ListSt
 			return protocol.SiteStatus{}, nil
 		})
 		rpc.Handle(server, protocol.ExchangeTime, func(context.Context, sitetime.Count) (sitetime.Reading, error) { return sitetime.Reading{}, nil })
+		rpc.Handle(server, protocol.OpenTableSession, func(context.Context, protocol.TableSessionRequest) (protocol.TableSessionResponse, error) {
+			return protocol.TableSessionResponse{}, nil
+		})
 		rpc.Handle(server, protocol.PushSyncRecords, func(_ context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
 			mutex.Lock()
 			defer mutex.Unlock()

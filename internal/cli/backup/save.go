@@ -71,7 +71,7 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 	if keys.MayLackEarlierKeys && len(keys.LostKeys) > 0 {
 		totals.Omissions = append(totals.Omissions, lostKeysOmission)
 	}
-	if reading, _ := own.ExchangeTime(ctx, cluster.Version4, sitetime.Count{}); reading.SiteUnixMilli != 0 {
+	if reading, _ := own.ExchangeTime(ctx, sitetime.Count{}); reading.SiteUnixMilli != 0 {
 		header.limitStartTime(time.UnixMilli(reading.SiteUnixMilli))
 	}
 	request := protocol.SiteStatusRequest{OmitHealthyDisks: true}

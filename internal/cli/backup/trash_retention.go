@@ -4,13 +4,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/sitetime"
 )
 
 // getRestoreUnix takes the later of this machine's and the target's time, so that neither can shorten the trash retention.
 func (r *restore) getRestoreUnix(ctx context.Context) int64 {
-	reading, _ := r.Target.ExchangeTime(ctx, cluster.Version4, sitetime.Count{})
+	reading, _ := r.Target.ExchangeTime(ctx, sitetime.Count{})
 	return max(time.Now().UnixMilli(), reading.SiteUnixMilli, reading.WallUnixMilli) / 1000
 }
 

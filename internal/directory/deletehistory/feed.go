@@ -51,8 +51,6 @@ func ReadFeedPage(view state.View, request protocol.DeleteFeedRequest) (protocol
 	r := feedReader{view: view, tenant: request.Tenant, signers: newSignerSet(meta), page: protocol.DeleteFeedPage{Deletes: []protocol.FeedDelete{}}}
 	cursor := feedCursor{Sites: [2]siteCursor{{Last: summary.FeedHeads[0]}, {Last: summary.FeedHeads[1]}}, LossUnixMilli: summary.LossUnixMilli}
 	switch {
-	case meta.ClusterVersion < cluster.Version4:
-		err = errcode.Errorf(errcode.UpgradePending, "the feed of deletes needs cluster version 4")
 	case request.Cursor == "":
 		err = errors.Join(r.rewindToOldest(cluster.SiteA, &cursor.Sites[0]), r.rewindToOldest(cluster.SiteB, &cursor.Sites[1]))
 	case request.Cursor != protocol.LatestFeedCursor:

@@ -74,7 +74,7 @@ func (f *Fleet) listUnknownShards() []unknownShard {
 	})
 }
 
-// AdoptUnknownVolumes runs until ctx ends, and needs cluster version 3. After auditDelay it audits once, for the shards
+// AdoptUnknownVolumes runs until ctx ends. After auditDelay it audits once, for the shards
 // that no inventory reports to this leader.
 func (a *Auditor) AdoptUnknownVolumes(ctx context.Context, auditDelay time.Duration) {
 	f := a.fleet

@@ -201,9 +201,6 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining || record.Draining,
 		IsDrainForced: node.IsDrainForced || record.IsDrainForced, IsContested: record.IsContested(), IsAbandoned: record.Abandoned, IsFlash: f.diskReports[id].IsFlash,
 	}}
-	if topology.Meta.ClusterVersion < cluster.Version4 { // which cannot record the flag, and whose builds force every drain
-		disk.IsDrainForced = disk.Draining
-	}
 	switch {
 	case !exists || record.Detached && (record.Abandoned || !hasHealthStatus) || nodeHealthStatus.RepairDue || diskHealthStatus.RepairDue,
 		disk.Draining && diskHealthStatus.Health == cluster.Down: // a drain does not wait for a hung disk

@@ -80,7 +80,7 @@ func (w *world) newPlannerInput(id cluster.Site) planner.Input {
 	// The zero deadline and age make every erasure and conversion due.
 	input := planner.Input{
 		Policy: planner.Policy{CompactGarbageShare: 1}, Now: time.Unix(nowUnix, 0), History: s.history,
-		Volume: s.loadRecord(), Tombstones: w.deleted.toBitmap(), Disks: map[cluster.DiskID]planner.Disk{}, CanBuildPartialStripes: true,
+		Volume: s.loadRecord(), Tombstones: w.deleted.toBitmap(), Disks: map[cluster.DiskID]planner.Disk{}, PurgesOnlyByRewrite: true,
 	}
 	for _, m := range s.listMachines() {
 		if !m.isLost && !m.isContested {
@@ -97,6 +97,7 @@ func (w *world) newPlannerInput(id cluster.Site) planner.Input {
 		}
 		input.Disks[stored.Disk] = disk
 	}
+	input.Volume.SharesMachine = input.Volume.HasShardsOnOneMachine(func(disk cluster.DiskID) string { return input.Disks[disk].Machine })
 	return input
 }
 

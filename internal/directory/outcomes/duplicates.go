@@ -85,9 +85,6 @@ func verifyWinners(view state.View, needles []metadata.UnacknowledgedNeedle, dup
 		default:
 			duplicate.NeedsRequest = volume.ReportedCount <= duplicate.Winner.Sequence
 		}
-		if duplicate.NeedsRequest && meta.ClusterVersion < cluster.Version5 { // an older member would ignore the field
-			duplicate = metadata.Duplicate{Needle: duplicate.Needle}
-		}
 		verified = append(verified, duplicate)
 	}
 	return verified, nil

@@ -8,7 +8,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -28,7 +27,7 @@ const (
 
 // forgetErasedObjects removes those of the next records whose bytes have left this site. The other site keeps its own.
 func (r *Recorder) forgetErasedObjects(ctx context.Context) error {
-	if r.State.GetMeta().ClusterVersion < cluster.Version4 || r.nextRecord == nil && time.Since(r.sweptAt) < sweepInterval {
+	if r.nextRecord == nil && time.Since(r.sweptAt) < sweepInterval {
 		return nil
 	}
 	var links []metadata.CopyLink

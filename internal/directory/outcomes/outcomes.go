@@ -101,9 +101,6 @@ func (r *Recorder) CommitReport(ctx context.Context, report protocol.OutcomeRepo
 	if !r.reportLimiter.Allow() {
 		return protocol.Empty{}, errcode.Errorf(errcode.Overloaded, "writers send more than %d reports of outcomes a second", maxReportRate)
 	}
-	if r.State.GetMeta().ClusterVersion < cluster.Version4 {
-		return protocol.Empty{}, r.commitVersion3Report(ctx, report)
-	}
 	r.unsettled.replaceCounters(report.Writer, report.UnsettledUsage) // before the commit, so that nothing counts twice
 	report.UnsettledUsage = nil
 	return protocol.Empty{}, r.settleNeedles(ctx, report)

@@ -51,7 +51,7 @@ func (r *Recorder) recordUntrackedVolumes(ctx context.Context) error {
 func (r *Recorder) listUntrackedVolumes() (_ []state.UnsettledVolume, err error) {
 	r.untracked.mutex.Lock()
 	defer r.untracked.mutex.Unlock()
-	if meta := r.State.GetMeta(); !r.untracked.isScanned && meta.IsImported() && meta.ClusterVersion >= cluster.Version4 {
+	if meta := r.State.GetMeta(); !r.untracked.isScanned && meta.IsImported() {
 		r.untracked.volumes, err = r.scanUntrackedVolumes(meta)
 		r.untracked.isScanned = err == nil
 	}

@@ -33,9 +33,6 @@ func (f *fixture) commitVersion5() {
 func TestLastNeedlesOfAVersion3WriterAreRecorded(t *testing.T) {
 	f := newVersion3Fixture(t)
 	f.addSealedVolume(2)
-	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
-	require.Empty(t, f.listRecordedSequences(), "cluster version 3 cannot store the progress")
-
 	f.commitVersion5()
 	require.NotEmpty(t, f.listUnsettled().Blocker)
 	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))

@@ -84,7 +84,7 @@ func TestReusedFragmentsKeepTheEraseDeadlineDuringAResync(t *testing.T) {
 // newFullConvertedSite returns a full site whose stripe has lost a fragment before the removal of the replicas.
 func newFullConvertedSite(t *testing.T, droppedNeedles ...uint32) *site {
 	s := newSite(t, 8, true)
-	s.input.CanPurgeInPlace, s.input.CanBuildPartialStripes = true, true
+	s.input.PurgesOnlyByRewrite = false
 	s.advanceTime(8 * day)
 	s.input.Tombstones.AddMany(droppedNeedles)
 	require.True(t, s.runJob(s.settleRecord().Job))

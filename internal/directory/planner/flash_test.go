@@ -165,7 +165,7 @@ func TestRandomFaultsAndDemotionsNeverReduceRedundancy(t *testing.T) {
 
 func TestPurgeInPlaceYieldsOnlyUntilItIsLate(t *testing.T) {
 	s := newFlashSite(t, 2, 2, imageBytes)
-	s.input.CanPurgeInPlace = true
+	s.input.PurgesOnlyByRewrite = false
 	s.input.Tombstones.Add(1)
 	s.requireJobs()
 	s.machine.Now = s.input.Policy.GetPurgeTime(s.getVolume())

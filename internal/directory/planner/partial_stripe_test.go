@@ -18,7 +18,6 @@ import (
 // newDegradedSite returns a site whose stripe has 30% of measured garbage, and the lostCount disks that it has lost.
 func newDegradedSite(t *testing.T, lostCount int) (_ *site, lostDisks []cluster.DiskID) {
 	s := newStripedSite(t, 8)
-	s.input.CanBuildPartialStripes = true
 	for index := range lostCount {
 		s.setAvailability(index, planner.Lost)
 		lostDisks = append(lostDisks, s.getVolume().Shards[index].Disk)
@@ -74,7 +73,7 @@ func TestPartialStripeThatLosesAFragmentReplacesNothing(t *testing.T) {
 // The site is full, so a job can start only if it may use the holders' reserves, and the old stripe occupies those.
 func TestCompactedStripeThatLosesADataFragmentErasesTheOldStripe(t *testing.T) {
 	s, _ := newDegradedSite(t, 0)
-	s.input.CanPurgeInPlace = true
+	s.input.PurgesOnlyByRewrite = false
 	require.True(t, s.runJob(s.decideNext().Job))
 	require.Len(t, s.settleRecord().Removal.Candidates, cluster.StripeFragments)
 	lost := s.getVolume().Shards[cluster.StripeFragments]

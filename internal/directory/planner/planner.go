@@ -94,10 +94,8 @@ type Input struct {
 	// DemotedShards lists the shards whose space a flash disk needs. IsDemotionUrgent is set if that cannot wait.
 	DemotedShards    []state.ShardKey
 	IsDemotionUrgent bool
-	// CanPurgeInPlace is set from cluster version 4 on.
-	CanPurgeInPlace bool
-	// RecordsSharedMachines and CanBuildPartialStripes are set from cluster version 5 on.
-	RecordsSharedMachines, CanBuildPartialStripes bool
+	// PurgesOnlyByRewrite is set by the model and the tests of rewrites, which have no purge in place.
+	PurgesOnlyByRewrite bool
 	// LostVolumesExceedSpace is set if the sum of all volumes' Decision.LostVolumeBytes exceeds the site's free space.
 	LostVolumesExceedSpace bool
 	// KeepsRecord prevents the drop of the volume.

@@ -42,7 +42,7 @@ func newSite(t *testing.T, diskCount int, isSealed bool) *site {
 	s.machine, _ = statetest.NewPair(t)
 	s.input = planner.Input{
 		Policy:     planner.Policy{ConvertAfter: 7 * day, ConvertMaxReadRate: 10, ConvertMinBytes: 1 << 20, CompactGarbageShare: 0.2, EraseDeadline: 30 * day},
-		Tombstones: roaring.New(), Disks: map[cluster.DiskID]planner.Disk{},
+		Tombstones: roaring.New(), Disks: map[cluster.DiskID]planner.Disk{}, PurgesOnlyByRewrite: true,
 	}
 	for index := 1; index <= diskCount; index++ {
 		name := fmt.Sprint(index)
@@ -307,6 +307,7 @@ func TestDrainMovesFragmentsUntilTooFewMachinesRemain(t *testing.T) {
 func TestShardsThatEndUpOnOneMachineAreSeparated(t *testing.T) {
 	s := newSite(t, 3, true)
 	s.editDisk(2, func(disk *planner.Disk) { disk.Machine = "1" })
+	s.machine.MustApply(state.RegisterNode{Node: cluster.Node{Name: "2", Machine: "1", Process: 2, Disks: []cluster.DiskID{2}}})
 	s.requireJobs("repair replicas 1")
 	require.Equal(t, []cluster.DiskID{1, 3}, s.getVolume().GetRoute().Disks)
 }

@@ -85,7 +85,7 @@ func (l *layout) hasFailedUrgentPurge(shards []state.Shard) bool {
 // needsRewriteToPurge reports whether a due purge is left to a job.
 func (l *layout) needsRewriteToPurge() bool {
 	measured := l.getMeasurement()
-	return !l.CanPurgeInPlace || l.CannotPatch || l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) ||
+	return l.PurgesOnlyByRewrite || l.CannotPatch || l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) ||
 		l.getPurgeUrgency() == UrgencyLatePurge && l.listPatchableShards() == nil
 }
 
@@ -119,7 +119,7 @@ func (l *layout) listPatchableShards() (shards []state.Shard) {
 
 // planPurge returns the purge in place that is due, or else when one may be.
 func (l *layout) planPurge() (*Purge, time.Time) {
-	if !l.CanPurgeInPlace || l.isEmpty || l.Tombstones.IsEmpty() && l.Volume.GarbageSinceUnix == 0 && !slices.ContainsFunc(l.Volume.Shards, l.Volume.NeedsRepeatedPurge) {
+	if l.PurgesOnlyByRewrite || l.isEmpty || l.Tombstones.IsEmpty() && l.Volume.GarbageSinceUnix == 0 && !slices.ContainsFunc(l.Volume.Shards, l.Volume.NeedsRepeatedPurge) {
 		return nil, time.Time{}
 	}
 	if !l.isFull() && l.Now.Before(l.RepairsHeldUntil) { // parity may be unreported

@@ -18,7 +18,7 @@ import (
 // newPurgeSite returns a volume with one deleted needle. It is a stripe if diskCount allows that.
 func newPurgeSite(t *testing.T, diskCount int) *site {
 	s := newSite(t, diskCount, true)
-	s.input.CanPurgeInPlace, s.machine.Now = true, s.machine.Now.Add(8*day)
+	s.input.PurgesOnlyByRewrite, s.machine.Now = false, s.machine.Now.Add(8*day)
 	s.runPurges()
 	s.input.Tombstones.Add(1)
 	require.Zero(t, s.runPurges())
@@ -196,14 +196,12 @@ func TestEraseMarkPurgesOnlyItsDeletedNeedle(t *testing.T) {
 	require.Equal(t, expectedUnix, s.getVolume().GarbageSinceUnix, "needle 1 keeps its deadline")
 }
 
-func TestVersion3AndFailedPatchesPurgeByARewrite(t *testing.T) {
-	for _, isVersion3 := range []bool{true, false} {
-		s := newPurgeSite(t, 8)
-		s.input.CanPurgeInPlace, s.input.CannotPatch = !isVersion3, !isVersion3
-		s.advanceToPurge(0)
-		require.Zero(t, s.runPurges())
-		require.EqualValues(t, 1, s.getVolume().Shards[0].DroppedCount)
-	}
+func TestFailedPatchesPurgeByARewrite(t *testing.T) {
+	s := newPurgeSite(t, 8)
+	s.input.CannotPatch = true
+	s.advanceToPurge(0)
+	require.Zero(t, s.runPurges())
+	require.EqualValues(t, 1, s.getVolume().Shards[0].DroppedCount)
 }
 
 func TestRewriteAfterFailedPatchesYieldsOnlyWithoutAnEraseMark(t *testing.T) {

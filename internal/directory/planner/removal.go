@@ -180,6 +180,6 @@ func (l *layout) planRemoval() (_ *Removal, isPostponed bool) {
 
 // isReplacedByPartialStripe reports whether the kept fragments, although they lack parity, survive as many losses as the stripe of stored.
 func (l *layout) isReplacedByPartialStripe(stored state.Shard) bool {
-	return l.CanBuildPartialStripes && !l.Now.Before(l.RepairsHeldUntil) && l.isSupersededFragment(stored) &&
+	return !l.Now.Before(l.RepairsHeldUntil) && l.isSupersededFragment(stored) &&
 		len(l.listDataFragments()) == cluster.DataFragments && !l.hasMoreFragmentsThanKept(stored.Stripe)
 }

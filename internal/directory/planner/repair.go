@@ -87,7 +87,7 @@ func (l *layout) needsCompactionBeforeRepair() bool {
 	awaitsDataFragment := func(stored state.Shard) bool {
 		return isAvailable(l.Disks[stored.Disk]) && l.isSupersededFragment(stored) && !l.hasMoreFragmentsThanKept(stored.Stripe)
 	}
-	lacksDataFragment := l.CanBuildPartialStripes && len(l.listDataFragments()) < cluster.DataFragments
+	lacksDataFragment := len(l.listDataFragments()) < cluster.DataFragments
 	return l.isSettled() && (l.isCompactionDue() || lacksDataFragment && slices.ContainsFunc(l.surplus, awaitsDataFragment))
 }
 
@@ -105,7 +105,7 @@ func (l *layout) planShrinkingReplicas(urgency Urgency) *Job {
 // planPartialStripe compacts a degraded stripe into at least as many fragments as it has, which needs only its holders'
 // reserves. It returns nil unless the old fragments could then be removed.
 func (l *layout) planPartialStripe(urgency Urgency) *Job {
-	if !l.CanBuildPartialStripes || l.CannotRebuild || len(l.kept) < l.requiredCount || l.hasMoreFragmentsThanKept(l.stripe) {
+	if l.CannotRebuild || len(l.kept) < l.requiredCount || l.hasMoreFragmentsThanKept(l.stripe) {
 		return nil
 	}
 	job := l.planRewrite(metadata.BuildStripe, Repair, urgency)
@@ -116,7 +116,7 @@ func (l *layout) planPartialStripe(urgency Urgency) *Job {
 
 // isPartialStripe reports whether the record has all data fragments of the stripe, and no trace of its last parity fragment.
 func (l *layout) isPartialStripe() bool {
-	return l.CanBuildPartialStripes && len(l.listDataFragments()) == cluster.DataFragments && !slices.ContainsFunc(l.Volume.Shards, func(stored state.Shard) bool {
+	return len(l.listDataFragments()) == cluster.DataFragments && !slices.ContainsFunc(l.Volume.Shards, func(stored state.Shard) bool {
 		return stored.IsInLayout(l.stripe) && stored.Fragment == cluster.StripeFragments-1
 	})
 }

@@ -46,7 +46,7 @@ func TestVolumeLeavesTheResyncWithFourFragmentsOfOneStripe(t *testing.T) {
 
 func TestReusedParityIsPurgedOnlyWithItsStripe(t *testing.T) {
 	s := newStripedSite(t, 8)
-	s.input.Resync.IsEnabled, s.input.CanPurgeInPlace = true, true
+	s.input.Resync.IsEnabled, s.input.PurgesOnlyByRewrite = true, false
 	reports := s.detachShards()
 	s.input.Tombstones.AddMany([]uint32{1, uint32(cluster.FirstEraseMark) + 1})
 	s.attachShards(reports[cluster.DataFragments:])

@@ -63,7 +63,7 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	}
 	// Cluster version 4 did not record a shared machine. Any revision does.
 	getMachine := func(disk cluster.DiskID) string { return l.Disks[disk].Machine }
-	if l.RecordsSharedMachines && !volume.SharesMachine && volume.HasShardsOnOneMachine(getMachine) {
+	if !volume.SharesMachine && volume.HasShardsOnOneMachine(getMachine) {
 		return &revision
 	}
 	if len(revision.Forget)+len(revision.Retire)+len(revision.Adopt) == 0 && !revision.ClampsTimes && revision.Empty == volume.Empty &&

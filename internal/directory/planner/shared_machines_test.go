@@ -11,8 +11,6 @@ import (
 func TestSharedMachineOfAnEarlierVersionIsRecorded(t *testing.T) {
 	s := newSite(t, 2, true)
 	s.editDisk(2, func(disk *planner.Disk) { disk.Machine = "1" })
-	require.Nil(t, s.decideNext().Revise)
-	s.input.RecordsSharedMachines = true
 	require.NotNil(t, s.decideNext().Revise)
 	s.input.Volume.SharesMachine = true
 	require.Nil(t, planner.Decide(s.input).Revise)

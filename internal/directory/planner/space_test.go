@@ -53,6 +53,9 @@ func TestDegradedStripeWithMuchGarbageNeedsOnlyTheReservesOfItsHolders(t *testin
 		}
 		compaction := s.decideNext().Job.Fallback
 		require.Equal(t, metadata.BuildStripe, compaction.Kind)
+		for compaction.Fallback != nil && compaction.Fallback.Kind == metadata.BuildStripe { // a partial stripe
+			compaction = compaction.Fallback
+		}
 		require.Equal(t, expectsReplicas, compaction.Fallback != nil)
 		if expectsReplicas {
 			require.Equal(t, metadata.BuildReplicas, compaction.Fallback.Kind)

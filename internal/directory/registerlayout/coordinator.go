@@ -105,7 +105,7 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 	return update, nil
 }
 
-// Run commits the changes of the layout until ctx ends. It needs cluster version 3.
+// Run commits the changes of the layout until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
 	for isLoaded := false; ctx.Err() == nil; wakeup.Sleep(ctx, planInterval) {
 		if isLoaded = isLoaded || c.loadLayout() == nil; !isLoaded {
@@ -164,7 +164,7 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 			return nil, nil
 		}
 		next = recordRebuild(next, meta.CorrectBackdating(meta.RebuiltUnix), c.clock.GetWallTime())
-	} else if meta.ClusterVersion >= cluster.Version5 {
+	} else {
 		next = RedateMembers(next, c.clock.GetWallTime())
 	}
 	return c.layout, next
@@ -183,7 +183,6 @@ func (c *Coordinator) listNodesLocked() map[string]Node {
 			nodes[name] = Node{
 				Node: node.Node, LogID: latest.LogID, TransferredEpoch: latest.TransferredEpoch, IsDraining: node.Draining, IsRemoved: node.Removed,
 				IsAbsent: c.getSilenceLocked(name) > absenceTimeout && !c.state.IsNodeReserved(node), StartRevision: latest.StartRevision,
-				IsVersion3: topology.Meta.ClusterVersion < cluster.Version4,
 			}
 		}
 	})

@@ -27,8 +27,6 @@ type Node struct {
 	StartRevision uint64
 	// IsAbsent is set if the node has been unable to vote for long enough to be replaced.
 	IsAbsent, IsDraining, IsRemoved bool
-	// IsVersion3 is set while the layout cannot record the node's restart.
-	IsVersion3 bool
 }
 
 // hasRestarted reports whether member predates the node's process. Its log may then have missed values, or be an old
@@ -103,7 +101,7 @@ func updateMembers(layout *metadata.RegisterLayout, nodes map[string]Node, revis
 			member.LogID = node.LogID
 		}
 		if node.LogID == member.LogID {
-			if node.hasRestarted(member) && member.UnverifiedEpoch == 0 && !node.IsVersion3 {
+			if node.hasRestarted(member) && member.UnverifiedEpoch == 0 {
 				member.UnverifiedEpoch, needsEpoch = max(member.TransferredEpoch, member.FirstEpoch, 1), true
 			}
 			member.TransferredEpoch = max(member.TransferredEpoch, min(node.TransferredEpoch, layout.GetEpoch()))

@@ -36,7 +36,7 @@ func (g *Guard) isAttested(ctx context.Context, branch protocol.HistoryBranch) b
 		calls.Go(func() {
 			endpoint := cluster.Endpoint{Site: g.Directory.Site, Address: member.Address}
 			verified, err := rpc.Call(ctx, g.Directory.Client, endpoint, protocol.GetVerifiedBranch, protocol.Empty{})
-			if err == nil && verified == branch || err != nil && member.Live && g.isVerifiedVersion3Member(ctx, endpoint) {
+			if err == nil && verified == branch {
 				isVerified.Store(true)
 				cancel()
 			}

@@ -97,9 +97,6 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 		return nil, err
 	}
 	input.Trash.AndNot(state.ListEraseMarks(input.Tombstones))
-	input.CanPurgeInPlace = s.options.State.GetMeta().ClusterVersion >= cluster.Version4
-	input.RecordsSharedMachines = s.options.State.GetMeta().ClusterVersion >= cluster.Version5
-	input.CanBuildPartialStripes = s.options.State.GetMeta().ClusterVersion >= cluster.Version5
 	input.RepairsHeldUntil, input.Resync = s.getRepairHoldEnd(volume, input.Now), s.newResyncInput(e.volume, s.options.State.GetMeta())
 	if input.ImportedGarbageUnix, err = s.findImportedGarbageUnix(view, &input); err != nil {
 		return nil, err

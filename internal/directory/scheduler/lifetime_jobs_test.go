@@ -32,7 +32,7 @@ func (s *lifetimeSite) assessRecord(v *lifetimeVolume) *assessment {
 		MachineCount: len(s.nodes), RackMachines: s.rackMachines, MoveFrom: v.moveFrom,
 	}
 	s.demoter.fillInput(&input)
-	input.Trash, input.CanPurgeInPlace = roaring.New(), true
+	input.Trash = roaring.New()
 	input.Trash.AddRange(uint64(v.countDeletes(s.now.Add(-trashRetention))), uint64(v.countDeletes(s.now)))
 	for _, stored := range v.Shards {
 		input.Disks[stored.Disk] = s.disks[stored.Disk].Disk

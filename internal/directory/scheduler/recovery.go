@@ -63,7 +63,7 @@ func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	s.startAction(e, func() func() {
 		results := s.fenceWriteReplicas(volume, true)
 		command := sealing.DecideSeal(volume, s.options.Site, results)
-		if command != nil && s.options.State.GetMeta().ClusterVersion >= cluster.Version4 {
+		if command != nil {
 			command.Tail, command.MayHaveTail = results.AssessTail(), !volume.IsExact
 		}
 		result := s.commitSeal(volume, command)

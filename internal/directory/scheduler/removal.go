@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
@@ -130,7 +129,7 @@ func (a *removalAttempt) listUnverified(proof planner.Proof) []state.Shard {
 func (a *removalAttempt) proveRemoval(ctx context.Context) (planner.Proof, planner.Inspections, error) {
 	removal, inspections := *a.assessed.Removal, planner.Inspections{}
 	isTrashPurged := a.assessed.Volume.Empty && a.hasCompactionMark(a.assessed)
-	if !isTrashPurged && a.options.State.GetMeta().ClusterVersion >= cluster.Version3 { // which records state.Volume.TrashFreeGeneration
+	if !isTrashPurged {
 		removal.Trash = a.assessed.Trash
 	}
 	// planner.Removal explains why the order matters.

@@ -26,7 +26,7 @@ const (
 func (a *assessment) isResyncDue() bool { return a.Job != nil && a.Job.Purpose == planner.Resync }
 
 func (s *Scheduler) newResyncInput(id cluster.VolumeID, meta state.Meta) planner.ResyncInput {
-	input := planner.ResyncInput{IsEnabled: meta.RebuiltUnix != 0 && meta.ClusterVersion >= cluster.Version4, MayUseFlash: s.resync.MayUseFlash()}
+	input := planner.ResyncInput{IsEnabled: meta.RebuiltUnix != 0, MayUseFlash: s.resync.MayUseFlash()}
 	input.SizeBytes, input.IsStriped = s.resync.GetSource(id)
 	return input
 }

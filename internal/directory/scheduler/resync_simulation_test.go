@@ -136,7 +136,7 @@ func (s *resyncSimulation) describeSite() resync.Site {
 func (s *resyncSimulation) startSimulatedJob(id cluster.VolumeID) resync.Outcome {
 	input := planner.Input{
 		Policy: s.options.Policy, Now: s.now, Volume: &state.Volume{SealedUnix: lifetimeStart.Unix()}, Tombstones: roaring.New(), MachineCount: len(s.nodes),
-		Resync: s.newResyncInput(id, state.Meta{RebuiltUnix: lifetimeStart.Unix(), ClusterVersion: cluster.Version4}),
+		Resync: s.newResyncInput(id, state.Meta{RebuiltUnix: lifetimeStart.Unix()}),
 	}
 	input.Volume.Volume.ID, input.Volume.Sealed, input.Volume.IsExact, input.Volume.FinalLength = id, true, true, 1
 	assessed := &assessment{Input: input, Decision: planner.Decide(input)}

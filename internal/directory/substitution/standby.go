@@ -73,8 +73,8 @@ func (c *Coordinator) checkSurvivor() error {
 	switch {
 	case err != nil:
 		return err
-	case meta.ClusterVersion < cluster.Version4:
-		return fmt.Errorf("the committed cluster version is %d, expected at least %d", meta.ClusterVersion, cluster.Version4)
+	case meta.ClusterVersion < cluster.OldestWritableVersion:
+		return fmt.Errorf("the committed cluster version is %d, expected at least %d", meta.ClusterVersion, cluster.OldestWritableVersion)
 	case !c.State.IsVerified():
 		return fmt.Errorf("its history is unverified: %s", protocol.DescribeUnconfirmedDisks(c.Directory.Site))
 	}

@@ -29,13 +29,6 @@ type Editor struct {
 	CheckFence func() error
 }
 
-func (e Editor) readWritableSet(ctx context.Context) (*metadata.TenancySet, error) {
-	if version := e.State.GetMeta().ClusterVersion; version < cluster.Version4 {
-		return nil, errcode.Errorf(errcode.UpgradePending, "tenants and keys need cluster version %d, the committed one is %d", cluster.Version4, version)
-	}
-	return e.readSet(ctx)
-}
-
 // commitRecords succeeds without the other site, which then gets the records from the outbox.
 func (e Editor) commitRecords(ctx context.Context, records metadata.TenancyRecords) (protocol.TenancyChange, error) {
 	result, err := e.State.Propose(ctx, state.MergeTenancy(records))
@@ -49,7 +42,7 @@ func (e Editor) MergeRecords(ctx context.Context, records metadata.TenancyRecord
 	if len(records.Credentials) > protocol.MaxMergedCredentials {
 		return change, errcode.Errorf(errcode.Invalid, "request has %d credentials, the limit is %d", len(records.Credentials), protocol.MaxMergedCredentials)
 	}
-	set, err := e.readWritableSet(ctx)
+	set, err := e.readSet(ctx)
 	if err != nil {
 		return change, err
 	}
@@ -64,7 +57,7 @@ func (e Editor) MergeRecords(ctx context.Context, records metadata.TenancyRecord
 func (e Editor) CreateTenant(ctx context.Context, request protocol.TenantRequest) (change protocol.TenancyChange, _ error) {
 	e.creationMutex.Lock()
 	defer e.creationMutex.Unlock()
-	set, err := e.readWritableSet(ctx)
+	set, err := e.readSet(ctx)
 	if err = cmp.Or(err, e.Sender.CheckLink()); err != nil {
 		return change, err
 	}
@@ -110,7 +103,7 @@ func findTenant(set *metadata.TenancySet, name string) (metadata.Tenant, error) 
 
 // UpdateTenant serves protocol.UpdateTenant.
 func (e Editor) UpdateTenant(ctx context.Context, request protocol.TenantRequest) (change protocol.TenancyChange, _ error) {
-	set, err := e.readWritableSet(ctx)
+	set, err := e.readSet(ctx)
 	if err != nil {
 		return change, err
 	}
@@ -144,7 +137,7 @@ func validateSettings(tenant metadata.Tenant) error {
 
 // CreateCredential serves protocol.CreateCredential.
 func (e Editor) CreateCredential(ctx context.Context, credential metadata.Credential) (change protocol.TenancyChange, _ error) {
-	set, err := e.readWritableSet(ctx)
+	set, err := e.readSet(ctx)
 	if err == nil {
 		_, err = findTenant(set, credential.TenantName)
 	}
@@ -163,7 +156,7 @@ func (e Editor) CreateCredential(ctx context.Context, credential metadata.Creden
 
 // RevokeCredential serves protocol.RevokeCredential.
 func (e Editor) RevokeCredential(ctx context.Context, accessKey string) (change protocol.TenancyChange, _ error) {
-	set, err := e.readWritableSet(ctx)
+	set, err := e.readSet(ctx)
 	if err != nil {
 		return change, err
 	}

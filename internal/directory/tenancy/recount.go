@@ -23,7 +23,7 @@ const (
 
 // BeginRecount serves protocol.BeginRecount.
 func (e Editor) BeginRecount(ctx context.Context, _ protocol.Empty) (none protocol.Empty, err error) {
-	if _, err = e.readWritableSet(ctx); err == nil {
+	if _, err = e.readSet(ctx); err == nil {
 		_, err = e.State.Propose(ctx, state.BeginRecount{})
 	}
 	return none, err

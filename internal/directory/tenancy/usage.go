@@ -48,7 +48,7 @@ type Meter struct {
 	Logger             *slog.Logger
 }
 
-// Run returns when ctx ends. It needs cluster version 4.
+// Run returns when ctx ends.
 func (m Meter) Run(ctx context.Context) {
 	var recounting sync.WaitGroup
 	defer recounting.Wait()

@@ -61,16 +61,15 @@ func (s *Service) getRecord() sitetime.Record { return s.options.State.GetMeta()
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	loops.Go(func() { s.saveVersion3File(ctx) })
 	loops.Go(func() {
 		for ; ctx.Err() == nil; s.awaitNextRound(ctx) {
-			reading, _ := s.options.PeerDirectory.ExchangeTime(ctx, s.options.State.GetMeta().ClusterVersion, sitetime.Count{})
+			reading, _ := s.options.PeerDirectory.ExchangeTime(ctx, sitetime.Count{})
 			s.RecordPeer(reading)
 		}
 	})
 	for ; ctx.Err() == nil; s.awaitNextRound(ctx) {
 		s.RestoreRecord(s.getRecord())
-		s.FollowLeader(s.options.Directory.ExchangeTime(ctx, s.options.State.GetMeta().ClusterVersion, s.GetCount()))
+		s.FollowLeader(s.options.Directory.ExchangeTime(ctx, s.GetCount()))
 	}
 }
 
@@ -123,7 +122,6 @@ func (s *Service) commitTime(ctx context.Context) error {
 // AnswerHeartbeat exchanges the times with a node.
 func (s *Service) AnswerHeartbeat(request protocol.HeartbeatRequest, response *protocol.HeartbeatResponse) {
 	response.Time = s.ExchangeCount(request.Count)
-	response.SiteUnixMilli, response.PeerUnixMilli = response.Time.SiteUnixMilli, response.Time.PeerUnixMilli
 }
 
 // GetExpiryUnixMilli returns the time by which the site votes for a volume's expiry, or zero if it is unknown.

@@ -28,7 +28,7 @@ var RecordTypes = map[string]reflect.Type{
 // EncodeCommand returns a log entry: the committed cluster version, and command.
 func EncodeCommand(command Command, version cluster.Version) ([]byte, error) {
 	encoded, err := cbor.Marshal(command)
-	return append([]byte{byte(max(version, cluster.Version4))}, encoded...), err
+	return append([]byte{byte(version)}, encoded...), err
 }
 
 // Machine implements consensus.StateMachine.

@@ -72,6 +72,7 @@ type Meta struct {
 func (m Meta) IsMerged() bool { return m.Mark.Incarnation != 0 }
 
 // HasCoverage reports whether the group records the last mark of each epoch of either group, for View.CoversMark.
+// It is false only while entries of cluster version 4 are replayed.
 func (m Meta) HasCoverage() bool { return m.ClusterVersion >= cluster.Version5 }
 
 // IsVerified reports whether the group has every acknowledged write, if its Raft history is at branchTerm.

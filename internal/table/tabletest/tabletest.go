@@ -35,10 +35,9 @@ type Pair struct {
 	// Clock does so too.
 	Clock clock.Clock
 
-	t          testing.TB
-	network    *rpctest.Cluster
-	ranges     protocol.HashRanges
-	maxVersion cluster.Version
+	t       testing.TB
+	network *rpctest.Cluster
+	ranges  protocol.HashRanges
 }
 
 // Member is one process.
@@ -72,12 +71,7 @@ func Start(t testing.TB) [2]*names.Client {
 
 // StartPair returns once both groups serve. network must be in memory.
 func StartPair(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int) *Pair {
-	return StartPairAtVersion(t, network, ranges, memberCount, cluster.NewestVersion)
-}
-
-// StartPairAtVersion is StartPair for directories that commit at most maxVersion.
-func StartPairAtVersion(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int, maxVersion cluster.Version) *Pair {
-	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges, maxVersion: maxVersion}
+	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges}
 	for site := range cluster.Site(2) {
 		for range memberCount {
 			p.AddMember(site)
@@ -176,7 +170,6 @@ func (p *Pair) AwaitService() {
 
 func (m *Member) newOptions() directory.Options {
 	config := directory.DefaultConfig()
-	config.MaxClusterVersion = int(m.pair.maxVersion)
 	for _, other := range m.pair.Members[m.site] {
 		config.MemberNames = append(config.MemberNames, other.Name)
 	}

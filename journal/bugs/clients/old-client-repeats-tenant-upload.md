@@ -1,6 +1,6 @@
 # The Go client of cluster version 3 stores eight objects for one failed upload with a tenant's key
 
-Status: open
+Status: closed without a fix. Cluster version 6 does not support that client.
 
 **Found by** a model testing restores and upgrades. `put` failed with "cluster unavailable", and left 8 live objects whose IDs the application lacked.
 
@@ -18,6 +18,6 @@ Status: open
 
 Today's client had the same mistake for any later format of IDs. It now fails after one upload, and its error has the ID.
 
-**Test.** `TestVersion3ClientStoresOneObjectForATenant` is expected to fail. `TestPutIsNotRepeatedForAnIDOfAnUnknownFormat` covers the current client.
+**Test.** `TestVersion3ClientStoresOneObjectForATenant` was expected to fail, and is removed. `TestPutIsNotRepeatedForAnIDOfAnUnknownFormat` covers the current client.
 
 **Cost.** None.

@@ -17,3 +17,13 @@ The proposer's side of epoch 0 is deleted. Its log records still load and are tr
 its gateway's site, so for 75 minutes after a direct upgrade, gateways [copy it to its home site](../../bugs/upgrades/direct-upgrade-forgets-keys.md) when it is used.
 
 The version checks in `directory/state` stay, since stored Raft logs replay through them.
+
+## Versions 3 and 4
+
+Version 6 moves the same gate to version 5, and a new directory starts there. What runs only behind the gate lost its checks. Those of the state machines stay for replayed logs,
+and so do those of heartbeats, deletes, the site stream and the elapsed time, which run between the start on old data and the commit.
+
+The name table stays closed until the commit. Serving names under version 4 would have kept ten branches for a peer without covered marks, to spare S3 a 503 during one site's restart.
+A rolling upgrade through version 5 avoids that 503.
+
+The planner's flag for purges in place could not be deleted: the model and most tests of the planner turned out to run without such purges, as under version 3. It is now `PurgesOnlyByRewrite`, which only they set.
