@@ -39,21 +39,32 @@ type call struct {
 	hasFreeRetry bool
 	// isRerouted keeps a read in the site whose gateway has referred it to another.
 	isRerouted bool
+	// writeHedges is nil unless the call is a write that may be hedged, which it has been hedgeCount times.
+	writeHedges *writeHedges
+	hedgeCount  int
+	// monitor belongs to the running attempt. nextGateway, if set, has answered the probe that ended the last one.
+	monitor     *overdueMonitor
+	nextGateway *gateway
 }
 
 // pickGateway prefers one site for two requests and then alternates, so that a dark site with many gateways does not
 // use up the attempts. It takes the other site if only that one is healthy, or may be tried sooner.
 func (c *call) pickGateway() gateway {
 	gateways := c.client.gateways
+	if next := c.nextGateway; next != nil {
+		c.nextGateway = nil
+		return c.markUsed(*next)
+	}
 	if c.pinnedSite != nil && 2*len(c.usedURLs) < c.client.options.MaxAttempts {
 		pinned, _ := gateways.pickInSite(*c.pinnedSite, c.isWrite, nil, c.usedURLs)
 		return c.markUsed(pinned)
 	}
-	preferred, isPreferredHealthy := gateways.pickInSite(nearestSite, c.isWrite, c.holders, c.usedURLs)
+	preferred, preferredState := gateways.pickInSite(nearestSite, c.isWrite, c.holders, c.usedURLs)
 	if len(gateways.urls[fallbackSite]) == 0 {
 		return c.markUsed(preferred)
 	}
-	other, isOtherHealthy := gateways.pickInSite(fallbackSite, c.isWrite, nil, c.usedURLs)
+	other, otherState := gateways.pickInSite(fallbackSite, c.isWrite, nil, c.usedURLs)
+	isPreferredHealthy, isOtherHealthy := preferredState == stateHealthy, otherState == stateHealthy
 	share, count := c.client.getNearestShare(), len(c.usedURLs)
 	// A dark site with many gateways always has an untried one, which looks healthy.
 	if !c.isWrite && c.fallbackStreak >= 2 && c.notBefore[fallbackSite].IsZero() && c.getDelay(preferred) <= maxBackoff {
@@ -88,7 +99,7 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 		// A hint can lead to any server, so its failure says nothing about the site. A configured gateway is next.
 		c.holders, c.hasFreeRetry = nil, true
 		if !errors.Is(err, errHintNotFound) {
-			c.client.gateways.recordFailure(gateway)
+			c.client.gateways.health.recordFailure(gateway.getHealthKey(), classifyFailure(err))
 		}
 		return err
 	}
@@ -97,15 +108,15 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 		c.notBefore[gateway.site] = time.Now().Add(status.RetryAfter)
 	}
 	switch {
-	case errors.Is(err, context.Canceled):
+	case errors.Is(err, context.Canceled), errors.Is(err, errOverdue):
 	case err == nil || isStatus && !isRetryable(err):
 		c.client.answerCount.Add(1)
 		c.client.retries.RecordSuccess()
-		c.client.gateways.recordSuccess(gateway)
+		c.client.gateways.health.recordSuccess(gateway.getHealthKey())
 		c.client.sites[gateway.site].recordSuccess()
 	case isRetryable(err):
 		// Both sites refuse writes while the link is down.
-		if c.client.gateways.recordFailure(gateway); !isStatus || !c.isWrite {
+		if c.client.gateways.health.recordFailure(gateway.getHealthKey(), classifyFailure(err)); !isStatus || !c.isWrite {
 			c.client.sites[gateway.site].recordUnanswered()
 		}
 	}
@@ -113,11 +124,12 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 }
 
 // retry calls attempt until it succeeds, fails for good or has used up the attempts.
-func (c *call) retry(ctx context.Context, attempt func(gateway) error) error {
-	return c.retryAfterFailure(ctx, nil, attempt)
+// An overdue attempt is canceled and replaced; see overdueMonitor.
+func (c *call) retry(ctx context.Context, attempt func(context.Context, gateway) error) error {
+	return c.retryAfterFailure(ctx, nil, func(gateway gateway) error { return c.runMonitored(ctx, gateway, attempt) })
 }
 
-// retryAfterFailure is retry for a call whose previous attempt ended with err, if that is not nil.
+// retryAfterFailure is retry without a monitor, for a call whose previous attempt ended with err, if that is not nil.
 func (c *call) retryAfterFailure(ctx context.Context, err error, attempt func(gateway) error) error {
 	for {
 		gateway := c.pickGateway()

@@ -28,7 +28,6 @@ const (
 	maxReplySize = MaxDeleteBatch << 10
 	// idleConnectionTimeout is just below a gateway's default idle_timeout.
 	idleConnectionTimeout = 110 * time.Second
-	lookupTimeout         = time.Second
 )
 
 // Options configures a Client. Only URLs is required.
@@ -47,7 +46,7 @@ type Options struct {
 	StallTimeout time.Duration
 	// DisableDirectReads sends reads to URLs only. Set it if the application cannot reach the individual nodes.
 	DisableDirectReads bool
-	// DisableHedging never has two reads in flight for one call.
+	// DisableHedging never has two reads in flight for one call, and never repeats a write only because it is slow.
 	DisableHedging bool
 	// Transport replaces the default, for example to trust a private certificate authority.
 	Transport http.RoundTripper
@@ -71,6 +70,8 @@ type Client struct {
 	direct   *directReads
 	hedges   hedge.Policy
 	sites    [siteCount]siteHealth
+
+	uploadHedges, deleteHedges *writeHedges
 	// retries is the budget of retries in an overload, and answerCount counts the requests that got a final answer.
 	retries     hedge.Policy
 	answerCount atomic.Uint64
@@ -90,7 +91,9 @@ func New(options Options) (*Client, error) {
 	if options.Transport == nil {
 		options.Transport = NewTransport()
 	}
-	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: checkRedirect}, gateways: &gatewaySet{}}
+	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: checkRedirect}}
+	c.gateways = &gatewaySet{isConfigured: map[string]bool{}, health: newGatewayHealth(c.sendProbe)}
+	c.uploadHedges, c.deleteHedges = newWriteHedges(), newWriteHedges()
 	c.hedges = hedge.Policy{MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
 	c.retries = hedge.Policy{Percent: retryPercent, Burst: retryBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
@@ -101,6 +104,9 @@ func New(options Options) (*Client, error) {
 			}
 			c.gateways.urls[site] = append(c.gateways.urls[site], parsed.String())
 		}
+	}
+	for _, url := range c.gateways.urls[nearestSite] {
+		c.gateways.isConfigured[url] = true
 	}
 	c.gateways.sortURLs()
 	c.direct = newDirectReads()
@@ -128,8 +134,8 @@ func (c *Client) Delete(ctx context.Context, id ID) error {
 	if _, err := id.decode(); err != nil {
 		return err
 	}
-	call := &call{client: c, isWrite: true}
-	return call.retry(ctx, func(gateway gateway) error {
+	call := &call{client: c, isWrite: true, writeHedges: c.deleteHedges}
+	return call.retry(ctx, func(ctx context.Context, gateway gateway) error {
 		response, err := c.sendRequest(ctx, gateway, request{method: http.MethodDelete, path: id.getPath()})
 		if err == nil {
 			response.Body.Close()
@@ -159,6 +165,12 @@ func decodeReply(gateway gateway, response *http.Response, reply any) error {
 		return fmt.Errorf("read reply of %s: %w", gateway.url, err)
 	}
 	return nil
+}
+
+// discardBody reads a short body to its end, which keeps the connection.
+func discardBody(response *http.Response) {
+	_, _ = io.CopyN(io.Discard, response.Body, maxReplySize)
+	response.Body.Close()
 }
 
 // dialGateway does not count the lookup of a name toward its timeout.

@@ -26,7 +26,7 @@ func (c *Client) DeleteBatch(ctx context.Context, ids []ID) []error {
 	for pending := range slices.Chunk(indexes, MaxDeleteBatch) {
 		if failure == nil { // otherwise every further request would fail in the same way
 			call := &call{client: c, isWrite: true}
-			failure = call.retry(ctx, func(gateway gateway) (err error) {
+			failure = call.retry(ctx, func(ctx context.Context, gateway gateway) (err error) {
 				pending, err = c.sendDeleteBatch(ctx, gateway, ids, pending, errs)
 				return call.recordOutcome(gateway, err)
 			})

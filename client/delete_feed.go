@@ -32,7 +32,7 @@ type DeletedObject struct {
 // at least once, unless the call fails with ErrFeedGap. It needs a token with the scope "read".
 func (c *Client) ListDeletes(ctx context.Context, cursor string) (page DeletePage, _ error) {
 	call, get := &call{client: c}, request{method: http.MethodGet, path: "/v1/deletes?cursor=" + url.QueryEscape(cursor)}
-	err := call.retry(ctx, func(gateway gateway) error {
+	err := call.retry(ctx, func(ctx context.Context, gateway gateway) error {
 		page = DeletePage{}
 		return call.recordOutcome(gateway, c.fetchJSON(ctx, gateway, get, &page))
 	})

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,11 +16,6 @@ const (
 	siteCount
 )
 
-const (
-	minAvoidance = time.Second
-	maxAvoidance = 16 * time.Second
-)
-
 type gateway struct {
 	url  string
 	site int
@@ -32,35 +25,16 @@ type gateway struct {
 	isForWrites bool
 }
 
+func (g gateway) getHealthKey() healthKey { return healthKey{g.url, g.isForWrites} }
+
 // gatewaySet holds the configured gateways, and which gateways or holders have failed lately.
 type gatewaySet struct {
 	// urls is in the order of sortURLs.
-	urls [siteCount][]string
-	// failures maps a gateway to its failure, until it answers again.
-	failures sync.Map
-	keys     keyGenerator
+	urls         [siteCount][]string
+	isConfigured map[string]bool // for the nearest site
+	health       *gatewayHealth
+	keys         keyGenerator
 }
-
-type failure struct {
-	avoidUntil time.Time
-	avoidance  time.Duration
-}
-
-func (s *gatewaySet) getFailure(picked gateway) failure {
-	value, _ := s.failures.Load(picked)
-	found, _ := value.(failure)
-	return found
-}
-
-// recordFailure avoids a gateway for a time that doubles with each failure after the previous time has passed.
-func (s *gatewaySet) recordFailure(picked gateway) {
-	if previous, now := s.getFailure(picked), time.Now(); now.After(previous.avoidUntil) {
-		avoidance := min(max(2*previous.avoidance, minAvoidance), maxAvoidance)
-		s.failures.Store(picked, failure{now.Add(avoidance), avoidance})
-	}
-}
-
-func (s *gatewaySet) recordSuccess(picked gateway) { s.failures.Delete(picked) }
 
 // sortURLs orders the gateways by a hash, so that all clients write through the same ones, which are spread over the racks.
 func (s *gatewaySet) sortURLs() {
@@ -69,25 +43,34 @@ func (s *gatewaySet) sortURLs() {
 	}
 }
 
-// pickInSite returns a random holder or else a random gateway, among those neither used nor avoided.
-// If there is none, isHealthy is false and the pick is an avoided gateway or, as the last choice, a used one.
-func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) (picked gateway, isHealthy bool) {
-	now, configured := time.Now(), s.urls[site]
-	picked = gateway{url: configured[rand.IntN(len(configured))], site: site, isForWrites: isForWrites}
+// pickInSite returns a random holder or else a random gateway, among those in the best state. It starts at most one
+// probe of a gateway whose avoidance has ended.
+func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) (picked gateway, bestState healthState) {
+	configured, hasProbed := s.urls[site], false
+	picked, bestState = gateway{url: configured[rand.IntN(len(configured))], site: site, isForWrites: isForWrites}, stateUsed
 	var writers []string
 	if isForWrites {
 		writers = configured[:min(len(configured), cluster.MaxUploadGateways)]
 	}
-	for listIndex, urls := range [][]string{holders, writers, configured} {
+	for listIndex, urls := range [...][]string{holders, writers, configured} {
 		first := rand.IntN(max(len(urls), 1))
 		for offset := range urls {
-			if url := urls[(first+offset)%len(urls)]; !slices.Contains(usedURLs, url) {
-				picked.url, picked.isHint = url, listIndex == 0 && !slices.Contains(configured, url)
-				if now.After(s.getFailure(picked).avoidUntil) {
-					return picked, true
-				}
+			key := healthKey{urls[(first+offset)%len(urls)], isForWrites}
+			if slices.Contains(usedURLs, key.url) {
+				continue
+			}
+			state, needsProbe := s.health.getState(key)
+			if needsProbe && !hasProbed {
+				hasProbed = true
+				s.health.startProbe(key)
+			}
+			if state <= bestState {
+				picked.url, picked.isHint, bestState = key.url, listIndex == 0 && !s.isConfigured[key.url], state
+			}
+			if state == stateHealthy {
+				return picked, state
 			}
 		}
 	}
-	return picked, false
+	return picked, bestState
 }

@@ -31,7 +31,7 @@ func (c *Client) CheckExistence(ctx context.Context, id ID) error {
 	}
 	check := request{method: http.MethodHead, path: id.getPath(), header: http.Header{"Haystore-Consistency": {"strong"}, "Cache-Control": {"no-cache"}}}
 	call := &call{client: c}
-	return call.retry(ctx, func(gateway gateway) error {
+	return call.retry(ctx, func(ctx context.Context, gateway gateway) error {
 		response, err := c.sendRequest(ctx, gateway, check)
 		if err == nil {
 			response.Body.Close()
@@ -94,7 +94,7 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 	if end-offset == r.Size {
 		r.checksum = newChecksum()
 	}
-	if err := r.call.retry(ctx, r.requestRemainder); err != nil {
+	if err := r.call.retryAfterFailure(ctx, nil, r.requestRemainder); err != nil {
 		return nil, err
 	}
 	header := r.attempt.response.Header

@@ -128,7 +128,7 @@ func (c *call) recordOverdue(pending map[*readAttempt]bool) (needsFailover bool)
 func (c *call) avoidOvertaken(losers map[*readAttempt]bool, winner *readAttempt) {
 	for loser := range losers {
 		if loser.start.Before(winner.start) && loser.gateway != winner.gateway {
-			c.client.gateways.recordFailure(loser.gateway)
+			c.client.gateways.health.recordFailure(loser.gateway.getHealthKey(), stateUnresponsive)
 		}
 	}
 }

@@ -84,14 +84,17 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		c.direct.recordHintOutcome(err == nil)
 	}
 	if err != nil {
-		cancel(nil)
 		if urlError, ok := errors.AsType[*url.Error](err); ok {
 			err = urlError.Err // the URL holds the ID, which is a secret and should stay out of logs
 		}
+		if ctx.Err() != nil { // not every transport returns the cause
+			err = context.Cause(ctx)
+		}
+		cancel(nil)
 		return nil, fmt.Errorf("%s %s: %w", r.method, gateway.url, err)
 	}
 	body := &responseBody{source: response.Body, timer: timer, cancel: cancel}
-	if response.Body = body; r.method == http.MethodGet && gateway.site == nearestSite {
+	if response.Body = body; r.method == http.MethodGet && gateway.site == nearestSite && !r.isAnonymous {
 		body.stopWatchingSite = c.sites[nearestSite].callWhenDown(func() { cancel(errSiteDown) })
 	}
 	if response.StatusCode/100 != 2 {

@@ -59,7 +59,7 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 	}}
 	maps.Copy(creation.header, settings.header)
 	u, call := &resumableUpload{client: c, content: source.replayable}, &call{client: c, isWrite: true}
-	err = call.retry(ctx, func(gateway gateway) error {
+	err = call.retry(ctx, func(ctx context.Context, gateway gateway) error {
 		first, previousOffset := creation, u.offset
 		if u.path != "" {
 			first = request{method: http.MethodHead, path: u.path, header: http.Header{}}
@@ -100,7 +100,7 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 // confirmID asks for the ID until two responses agree, since its checksum covers only the content.
 func (u *resumableUpload) confirmID(ctx context.Context) error {
 	call := &call{client: u.client, isWrite: true, mayBeComplete: true}
-	return call.retry(ctx, func(gateway gateway) error {
+	return call.retry(ctx, func(ctx context.Context, gateway gateway) error {
 		previousID := u.id
 		err := call.recordOutcome(gateway, u.sendRequest(ctx, gateway, request{method: http.MethodHead, path: u.path, header: http.Header{}}))
 		if err == nil && u.id != previousID {

@@ -24,7 +24,7 @@ func (c *Client) mayBeReplicating(gateway gateway, uploadSize int64, idleTime ti
 	if int64(idleTime/c.options.StallTimeout) >= bufferedMiB {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*lookupTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*probeTimeout)
 	defer cancel()
 	response, err := c.sendRequest(ctx, gateway, request{method: http.MethodGet, path: "/healthz", isAnonymous: true})
 	if err == nil {
@@ -57,17 +57,22 @@ func startUploadTimer(ctx context.Context, timeout time.Duration, mayWait func(i
 		abort()
 	})
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		// The traffic of an HTTP/2 connection may belong to other requests.
-		if secure, isTLS := info.Conn.(*tls.Conn); isTLS && secure.ConnectionState().NegotiatedProtocol != "h2" {
-			info.Conn = secure.NetConn()
-		}
-		if paced, isPaced := info.Conn.(*pacedConn); isPaced {
-			info.Conn = paced.Conn
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		socket, _ = info.Conn.(*net.TCPConn)
+		socket = getExclusiveSocket(info.Conn)
 	}}), stallTimer{timer, timeout}
+}
+
+// getExclusiveSocket returns nil for an HTTP/2 connection, whose traffic may belong to other requests.
+func getExclusiveSocket(connection net.Conn) *net.TCPConn {
+	if secure, isTLS := connection.(*tls.Conn); isTLS && secure.ConnectionState().NegotiatedProtocol != "h2" {
+		connection = secure.NetConn()
+	}
+	if paced, isPaced := connection.(*pacedConn); isPaced {
+		connection = paced.Conn
+	}
+	socket, _ := connection.(*net.TCPConn)
+	return socket
 }
 
 // getSendIdleTime returns how long the kernel has either sent no data or received no acknowledgement.

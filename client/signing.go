@@ -101,7 +101,7 @@ func (c *Client) CreateUploadURL(ctx context.Context, limits UploadLimits, ttl t
 func (c *Client) fetchSignedURL(ctx context.Context, path string) (string, error) {
 	var reply struct{ URL string }
 	call := &call{client: c} // like a read, signing needs only one site
-	err := call.retry(ctx, func(gateway gateway) error {
+	err := call.retry(ctx, func(ctx context.Context, gateway gateway) error {
 		return call.recordOutcome(gateway, c.fetchJSON(ctx, gateway, request{method: http.MethodPost, path: path}, &reply))
 	})
 	return reply.URL, err

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"sync"
 	"time"
 )
@@ -98,13 +96,9 @@ func (c *Client) getSiteShare(site int) float64 {
 }
 
 func (c *Client) probeSite(site int) {
-	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-	defer cancel()
 	gateway, _ := c.gateways.pickInSite(site, false, nil, nil)
-	if response, err := c.sendRequest(ctx, gateway, request{method: http.MethodGet, path: "/readyz", isAnonymous: true}); err == nil {
-		response.Body.Close()
-		c.sites[site].recordSuccess()
-	} else if errors.Is(err, errForeignNotFound) || errors.Is(err, ErrUnauthorized) { // a balancer that hides the path
+	probe := c.gateways.health.startProbe(gateway.getHealthKey())
+	if <-probe.done; probe.state == stateHealthy {
 		c.sites[site].recordSuccess()
 	}
 }

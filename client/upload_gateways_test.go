@@ -26,8 +26,8 @@ func TestClientsOfALargeSiteWriteThroughTheSameFewGateways(t *testing.T) {
 			isWriter[picked.url] = true
 		}
 		require.Len(t, isWriter, cluster.MaxUploadGateways)
-		picked, isHealthy := c.gateways.pickInSite(nearestSite, true, nil, slices.Collect(maps.Keys(isWriter)))
-		require.True(t, isHealthy)
+		picked, state := c.gateways.pickInSite(nearestSite, true, nil, slices.Collect(maps.Keys(isWriter)))
+		require.Equal(t, stateHealthy, state)
 		require.NotContains(t, isWriter, picked.url)
 	}
 }

@@ -151,6 +151,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 |---|---|
 | [operator-interface](decisions/tools/operator-interface.md) | How do status, listing and restore work while parts are down? |
 | [retry-budgets](decisions/tools/retry-budgets.md) | Which retries do the client and the balancers give up in an overload? |
+| [client-write-hedging](decisions/tools/client-write-hedging.md) | When does the Go client replace an overdue upload or delete? |
 | [bulk-transfers](decisions/tools/bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |
 | [benchmark-method](decisions/tools/benchmark-method.md) | How does the load generator verify every byte and stay cheap? |
 | [link-emulator](decisions/tools/link-emulator.md) | How is the link between the sites emulated without root? |

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	minAvoidance = time.Second
+	maxAvoidance = 16 * time.Second
+	probeTimeout = time.Second
+)
+
+// healthState ranks gateways, the best first.
+type healthState int
+
+const (
+	stateHealthy healthState = iota
+	stateRefusing
+	stateUnresponsive
+	// stateUsed is that of a gateway which the call has already tried.
+	stateUsed
+)
+
+// healthKey separates reads from writes, because a gateway that refuses writes may still serve reads.
+type healthKey struct {
+	url         string
+	isForWrites bool
+}
+
+// failure is kept from a failed request until a successful one. A successful probe only changes its state.
+type failure struct {
+	state     healthState
+	probeAt   time.Time
+	avoidance time.Duration
+}
+
+// gatewayHealth avoids a gateway or holder from a failure until it has passed a probe.
+type gatewayHealth struct {
+	// sendProbe requests the gateway's readiness.
+	sendProbe func(context.Context, healthKey) error
+
+	mutex    sync.RWMutex
+	failures map[healthKey]failure
+	probes   map[healthKey]*probe
+}
+
+// probe is shared by all callers that need one while it runs. state is valid once done is closed.
+type probe struct {
+	done  chan struct{}
+	state healthState
+}
+
+func newGatewayHealth(sendProbe func(context.Context, healthKey) error) *gatewayHealth {
+	return &gatewayHealth{sendProbe: sendProbe, failures: map[healthKey]failure{}, probes: map[healthKey]*probe{}}
+}
+
+// getState also reports whether the gateway's avoidance has ended, and no probe has started.
+func (h *gatewayHealth) getState(key healthKey) (_ healthState, needsProbe bool) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	found := h.failures[key]
+	return found.state, found.state != stateHealthy && h.probes[key] == nil && time.Until(found.probeAt) <= 0
+}
+
+// recordFailure avoids a gateway for a time that doubles with each failure after the previous time has passed.
+// An unresponsive gateway also gets no calls of the other kind, but is probed for those at once.
+func (h *gatewayHealth) recordFailure(key healthKey, state healthState) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	found := h.failures[key]
+	if found.state = state; time.Until(found.probeAt) <= 0 {
+		found.avoidance = min(max(2*found.avoidance, minAvoidance), maxAvoidance)
+		found.probeAt = time.Now().Add(found.avoidance)
+	}
+	if h.failures[key] = found; state == stateUnresponsive {
+		key.isForWrites = !key.isForWrites
+		found = h.failures[key]
+		found.state = state
+		h.failures[key] = found
+	}
+}
+
+func (h *gatewayHealth) recordSuccess(key healthKey) {
+	h.mutex.RLock()
+	_, hasFailed := h.failures[key]
+	if h.mutex.RUnlock(); hasFailed {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.failures, key)
+	}
+}
+
+// startProbe returns the running probe of the gateway, or a new one.
+func (h *gatewayHealth) startProbe(key healthKey) *probe {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.probes[key] == nil {
+		h.probes[key] = &probe{done: make(chan struct{})}
+		go h.runProbe(key, h.probes[key])
+	}
+	return h.probes[key]
+}
+
+func (h *gatewayHealth) runProbe(key healthKey, running *probe) {
+	defer close(running.done)
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	// A balancer may hide the path.
+	if err := h.sendProbe(ctx, key); err != nil && isRetryable(err) && !errors.Is(err, errForeignNotFound) {
+		running.state = classifyFailure(err)
+		h.recordFailure(key, running.state)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.probes, key)
+	if found, hasFailed := h.failures[key]; hasFailed && running.state == stateHealthy && time.Until(found.probeAt) <= 0 {
+		found.state = stateHealthy
+		h.failures[key] = found
+	}
+}
+
+// waitForResponse reports whether the gateway responds, with any status, within timeout.
+func (p *probe) waitForResponse(timeout time.Duration) bool {
+	select {
+	case <-p.done:
+		return p.state != stateUnresponsive
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+func classifyFailure(err error) healthState {
+	if _, isStatus := errors.AsType[*StatusError](err); isStatus {
+		return stateRefusing
+	}
+	return stateUnresponsive
+}
+
+func (c *Client) sendProbe(ctx context.Context, key healthKey) error {
+	readiness := request{method: http.MethodGet, path: "/readyz", isAnonymous: true}
+	if key.isForWrites {
+		readiness.path = "/readyz/uploads"
+	}
+	response, err := c.sendRequest(ctx, gateway{url: key.url}, readiness)
+	if err == nil {
+		discardBody(response)
+	}
+	return err
+}
