@@ -14,9 +14,6 @@ const deleteFeedTimeout = 5 * time.Second
 
 // ReadDeleteFeed returns the deletes after cursor of the objects that grant may access.
 func (s *Service) ReadDeleteFeed(ctx context.Context, grant auth.Grant, cursor string) (protocol.DeleteFeedPage, error) {
-	if !s.Objects.StoresOrigins.Load() {
-		return protocol.DeleteFeedPage{}, errcode.Errorf(errcode.UpgradePending, "the feed of deletes needs cluster version 4")
-	}
 	request := protocol.DeleteFeedRequest{Cursor: cursor}
 	if !grant.Permits(auth.ScopeAdmin) {
 		request.Tenant = &grant.TenantID

@@ -43,7 +43,6 @@ func (s *Service) newReadinessMonitor() *readiness.Monitor {
 // HandleHeartbeat takes the directory's answer to a heartbeat.
 func (s *Service) HandleHeartbeat(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	s.logReplayer.HandleHeartbeat(request, response)
-	s.writer.RecordClusterVersion(response.ClusterVersion)
 	s.Tenants.RecordClusterVersion(response.ClusterVersion)
 	s.readiness.RecordHeartbeat(response.Site)
 	s.collector.HandleHeartbeat(response)

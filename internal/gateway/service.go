@@ -69,7 +69,6 @@ type NeedleWriter interface {
 	Run(ctx context.Context)
 	CountFailedVolumes() uint64
 	UsesOwnStore() bool
-	RecordClusterVersion(version cluster.Version)
 }
 
 // Service is one process's gateway.

@@ -72,7 +72,6 @@ func (s *Service) newLedger() *ledger.Ledger {
 func (s *Service) newResumptionGuard() *snapshotguard.Guard {
 	return snapshotguard.NewGuard(snapshotguard.Options{
 		GetOwnCount:          func() sitetime.Count { return s.Objects.ExpiryClock.PeekCount() },
-		GetClusterVersion:    func() cluster.Version { return s.Objects.GetClusterVersion() },
 		ListUnsettledNeedles: func() []cluster.NeedleKey { return s.Objects.Ledger.ListUnsettledNeedles() },
 		FetchLeaderCount: func(ctx context.Context) (sitetime.Count, error) {
 			return rpc.CallDirectory(ctx, s.Directory, protocol.GetLeaderElapsedTime, protocol.Empty{})

@@ -6,7 +6,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
-// Calls of backups and restores, since cluster version 3.
+// Calls of backups and restores.
 var (
 	// ScanSyncRecords returns a page of a full scan, from a linearizable read.
 	ScanSyncRecords = NewDirectoryMethod[ScanSyncRecordsRequest, ScanSyncRecordsResponse]("ScanSyncRecords", AllowLocalDirectory|LeaderOnly)

@@ -6,7 +6,7 @@ import (
 )
 
 // PurgeShard replaces deleted needles by blank records in place, or patches parity as if that had happened. It is
-// idempotent, and keeps its progress after an error. It needs cluster version 4.
+// idempotent, and keeps its progress after an error.
 var PurgeShard = NewNodeMethod[PurgeShardRequest, PurgeShardResponse]("PurgeShard", AllowLocalDirectory)
 
 // PurgeShardRequest names a shard and the needles to purge, of which it ignores those that it does not store.

@@ -18,7 +18,7 @@ type Reach struct {
 	Nodes bool `cbor:"Nodes"`
 }
 
-// Calls that test both directions between two processes, from cluster version 3 on.
+// Calls that test both directions between two processes.
 var (
 	// CallMemberBack and CallPeerMemberBack succeed once the server has called the member with the given address.
 	CallMemberBack     = NewNodeMethod[string, Empty]("CallMemberBack", AllowLocalDirectory)

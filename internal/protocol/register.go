@@ -17,7 +17,7 @@ var (
 	TransferRegisters = NewNodeMethod[RegisterTransfer, Empty]("TransferRegisters", AllowLocalNode)
 	// FetchRegisterLayout asks a node for its layout, if that is newer than the given revision.
 	FetchRegisterLayout = NewNodeMethod[uint64, RegisterLayoutUpdate]("FetchRegisterLayout", AllowLocalNode)
-	// SyncRegisterLayout reports a node's registers and fetches the layout, from cluster version 3 on.
+	// SyncRegisterLayout reports a node's registers and fetches the layout.
 	SyncRegisterLayout = NewDirectoryMethod[RegisterReport, RegisterLayoutUpdate]("SyncRegisterLayout", AllowLocalNode|LeaderOnly)
 	// ExchangeRegisterLogPosition returns the greatest SyncedUnix that the directory has committed, or the leader's process has been sent, for the log.
 	ExchangeRegisterLogPosition = NewDirectoryMethod[RegisterLogPosition, int64]("ExchangeRegisterLogPosition", AllowNodes|LeaderOnly)

@@ -1,6 +1,6 @@
 package protocol
 
-// RelayRegister has a node send a request to the register's holders in its own site, from cluster version 4 on. A read or
+// RelayRegister has a node send a request to the register's holders in its own site. A read or
 // prepare without an Epoch takes that of the node's layout.
 var RelayRegister = NewNodeMethod[RegisterRequest, RelayedAnswers]("RelayRegister", AllowRemoteNode)
 

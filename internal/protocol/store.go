@@ -60,7 +60,7 @@ type SiteReadRequest struct {
 	Content       needle.Span `cbor:"Content"`
 	WithContent   bool        `cbor:"WithContent"`
 	WithMediaType bool        `cbor:"WithMediaType"`
-	// WithHeader adds the needle's header, if that adjoins the other fields or there are none. It needs cluster version 4.
+	// WithHeader adds the needle's header, if that adjoins the other fields or there are none.
 	WithHeader bool `cbor:"WithHeader,omitempty"`
 	// MaxWait is as in ReadRequest.
 	MaxWait time.Duration `cbor:"MaxWait"`

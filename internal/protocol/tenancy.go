@@ -5,7 +5,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
-// Calls about tenants and their credentials, since cluster version 4. Each may be repeated.
+// Calls about tenants and their credentials. Each may be repeated.
 var (
 	// SyncTenancy returns the buckets whose digests differ from the caller's, from a linearizable read.
 	SyncTenancy = NewDirectoryMethod[metadata.TenancyDigests, SyncTenancyResponse]("SyncTenancy", AllowNodes)
@@ -33,7 +33,7 @@ type SyncTenancyResponse struct {
 	Digests metadata.TenancyDigests `cbor:"Digests"`
 	// FreeBytes has what is left of each quota.
 	FreeBytes map[cluster.TenantID]int64 `cbor:"FreeBytes"`
-	// ClusterVersion is the committed one. It is zero from a build of version 4.
+	// ClusterVersion is the committed one. Without it, a build of version 5 binds no signed URL to its key.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 }
 

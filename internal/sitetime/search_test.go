@@ -153,7 +153,7 @@ func TestSearchFindsTheRulesOfClusterVersion3(t *testing.T) {
 		"slow wall clocks become the site's time": {func(s *search) {
 			s.editReading = func(r *Reading) {
 				if r.Count.Certainty == Interrupted && r.GetGap() < 0 {
-					*r = NewVersion3Reading(r.WallUnixMilli, 0)
+					*r = Reading{SiteUnixMilli: r.WallUnixMilli, ExpiredUnixMilli: r.WallUnixMilli}
 				}
 			}
 		}, expiredServed},

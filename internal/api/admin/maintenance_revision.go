@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -28,7 +27,7 @@ func getMaintenanceRevision(r *http.Request, directory *rpc.DirectoryClient) (an
 }
 
 func readMaintenanceRevision(ctx context.Context, directory *rpc.DirectoryClient) (*uint64, error) {
-	if versions, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteVersions, protocol.Empty{}); err != nil || versions.Committed < cluster.Version5 {
+	if versions, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteVersions, protocol.Empty{}); err != nil || versions.Committed < cluster.OldestWritableVersion {
 		return nil, err
 	}
 	revision, err := rpc.CallDirectory(ctx, directory, protocol.GetMaintenanceRevision, protocol.Empty{})
@@ -48,12 +47,9 @@ func getMaintenanceBase(r *http.Request, directory *rpc.DirectoryClient) (*uint6
 	return revision, cmp.Or(err, checkClientIsWaiting(r))
 }
 
-// addMaintenanceRevision adds the current one of site to query. A node of cluster version 4 lacks the endpoint.
+// addMaintenanceRevision adds the current one of site to query.
 func (c *Client) addMaintenanceRevision(ctx context.Context, site cluster.Site, query url.Values) error {
 	current, err := sendToSite[maintenanceRevision](ctx, c, site, http.MethodGet, maintenanceRevisionPath, nil)
-	if response, isResponse := errors.AsType[*Error](err); isResponse && response.Status == http.StatusNotFound {
-		return nil
-	}
 	if current.Revision != nil {
 		query.Set(revisionParameter, strconv.FormatUint(*current.Revision, 10))
 	}

@@ -19,13 +19,11 @@ import (
 // Each read of the revision returns the next number, so a change that has the second was read by the node and not by the client.
 func TestClientSendsTheMaintenanceRevisionThatItHasRead(t *testing.T) {
 	for name, test := range map[string]struct {
-		version   cluster.Version
-		isOldNode bool
-		expected  *uint64
+		version  cluster.Version
+		expected *uint64
 	}{
 		"version 5": {version: cluster.Version5, expected: new(uint64(1))},
 		"version 4": {version: cluster.Version4},
-		"old node":  {version: cluster.Version4, isOldNode: true},
 	} {
 		var readCount atomic.Uint64
 		bases := make(chan *uint64, 1)
@@ -39,9 +37,7 @@ func TestClientSendsTheMaintenanceRevisionThatItHasRead(t *testing.T) {
 			recordBase(server, protocol.SetResyncLimits, bases, func(request protocol.SetResyncLimitsRequest) *uint64 { return request.BaseRevision })
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			if test.isOldNode && strings.HasSuffix(request.URL.Path, maintenanceRevisionPath) {
-				http.NotFound(response, request)
-			} else if strings.HasPrefix(request.URL.Path, apiPath) {
+			if strings.HasPrefix(request.URL.Path, apiPath) {
 				handler.ServeHTTP(response, request)
 			}
 		}))

@@ -71,7 +71,7 @@ func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 		return nil, err
 	}
 	page, err := rpc.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, protocol.ListDeletes, request)
-	if err != nil || len(page.IDs) == 0 || r.URL.Query().Get("with_repeats") == "true" || status.Versions.Committed < cluster.Version3 {
+	if err != nil || len(page.IDs) == 0 || r.URL.Query().Get("with_repeats") == "true" {
 		return page, err
 	}
 	return separateRepeatedDeletes(r.Context(), directory, page, time.UnixMilli(request.SinceUnixMilli))

@@ -19,9 +19,6 @@ func TestDeleteEvaluatesOrRefusesEachCondition(t *testing.T) {
 		f.sendWithToken(http.MethodPost, "/v1/deletes", batch, name, value).requireError(t, http.StatusPreconditionFailed, "precondition_failed")
 	}
 	modified := f.getObject(stored).header.Get("Last-Modified")
-	f.Objects.StoresOrigins.Store(false)
-	f.sendWithToken(http.MethodDelete, stored.path, nil, "If-Unmodified-Since", modified).requireError(t, http.StatusServiceUnavailable, "unavailable")
-	f.Objects.StoresOrigins.Store(true)
 	f.requireContent(stored)
 
 	for range 2 {

@@ -294,8 +294,6 @@ type fakeWriter struct {
 func (*fakeWriter) CountFailedVolumes() uint64 { return 0 }
 func (*fakeWriter) UsesOwnStore() bool         { return true }
 
-func (*fakeWriter) RecordClusterVersion(cluster.Version) {}
-
 func (w *fakeWriter) GetQueueDelay(contentLength int) time.Duration {
 	if contentLength > writer.MaxImageBytes {
 		return time.Duration(w.clipQueueDelay.Load())

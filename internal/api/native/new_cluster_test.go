@@ -18,7 +18,7 @@ func TestNewClusterWaitsForItsFirstLayout(t *testing.T) {
 	f, table := newIdempotencyFixture(t), register.NewTable(1<<20, time.Now(), nil)
 	layout := f.Registers.GetLayout()
 	f.restartWithOptions(func(options *gateway.Options) { options.FS, options.Registers = vfs.NewMemory(), table })
-	(&register.LayoutFollower{Table: table}).HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: cluster.Version3})
+	(&register.LayoutFollower{Table: table}).HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: cluster.OldestWritableVersion})
 	defer time.AfterFunc(2*time.Second, func() { table.SetLayout(layout) }).Stop() // exceeds objects.locateRetryTimeout
 	opened, err := f.Objects.OpenRegister(t.Context(), objects.RegisterName{Site: cluster.SiteA}, time.Hour)
 	require.NoError(t, err)
@@ -31,7 +31,7 @@ func TestWaitForTheFirstLayoutDetectsALinkOutage(t *testing.T) {
 	f.remoteStore.pause.setClosed(true)
 	defer f.remoteStore.pause.setClosed(false)
 	f.restartWithOptions(func(options *gateway.Options) { options.FS, options.Registers = vfs.NewMemory(), table })
-	heartbeat := protocol.HeartbeatResponse{ClusterVersion: cluster.Version3, Site: protocol.SiteCondition{UploadProblem: "link is down"}}
+	heartbeat := protocol.HeartbeatResponse{ClusterVersion: cluster.OldestWritableVersion, Site: protocol.SiteCondition{UploadProblem: "link is down"}}
 	(&register.LayoutFollower{Table: table}).HandleHeartbeat(protocol.HeartbeatRequest{}, heartbeat)
 	start := time.Now()
 	_, err := f.Objects.OpenRegister(t.Context(), objects.RegisterName{Site: cluster.SiteA}, time.Hour)

@@ -86,7 +86,7 @@ func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) er
 	if err = cmp.Or(err, tenantErr); err != nil {
 		return err
 	}
-	signer := g.Tenants.GetURLSigner(httpserver.GetConn(request).AccessKey)
+	signer := httpserver.GetConn(request).AccessKey
 	secrets := signedurl.DeriveSignerSecrets(g.ListURLSecrets(tenant, key), signer)
 	if len(secrets) == 0 {
 		return errNoURLSecret

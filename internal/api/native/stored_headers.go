@@ -1,7 +1,6 @@
 package native
 
 import (
-	"context"
 	"net/http"
 	"strings"
 	"time"
@@ -25,15 +24,7 @@ func isFormBody(contentType string) bool {
 }
 
 // parseStoredHeaders returns the fields of an upload that its reads will return.
-func (g *Gateway) parseStoredHeaders(header *fasthttp.RequestHeader) (storedheaders.Fields, error) {
-	fields, err := selectStoredHeaders(header)
-	if fields != "" {
-		err = g.Objects.AwaitHeaderSupport(context.Background())
-	}
-	return fields, err
-}
-
-func selectStoredHeaders(header *fasthttp.RequestHeader) (storedheaders.Fields, error) {
+func parseStoredHeaders(header *fasthttp.RequestHeader) (storedheaders.Fields, error) {
 	if isFormBody(string(header.ContentType())) {
 		return "", errFormBody
 	}

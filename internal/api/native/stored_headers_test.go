@@ -103,24 +103,22 @@ func (f *fixture) sendHeartbeatResponse(version cluster.Version) {
 	f.HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: version})
 }
 
-func TestStoredHeadersAreNeverDropped(t *testing.T) {
+func TestStoredHeadersAreNeverDroppedAndNoUploadPrecedesTheUpgrade(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	content := []byte("photo")
 	sendUpload := func(headers ...string) response {
 		return f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(content), headers...)
 	}
 	f.restartWithoutHeartbeat()
-	sendUpload(sampleHeaders...).requireError(t, http.StatusServiceUnavailable, "unavailable")
+	f.getObject(f.parseCreated(sendUpload(sampleHeaders...), content)).requireSampleHeaders(t)
 	plain := f.parseCreated(sendUpload(), content)
 	require.NotEmpty(t, f.getObject(plain).header.Get("Last-Modified"))
 	f.getObject(plain, "If-Unmodified-Since", earlyDate).requireError(t, http.StatusPreconditionFailed, "precondition_failed")
 
-	f.sendHeartbeatResponse(cluster.Version3)
-	require.Contains(t, sendUpload(sampleHeaders...).getField(t, "message"), "cluster version 4")
-	stored := f.parseCreated(sendUpload("Content-Type", "uncommon/type"), content)
-	require.Equal(t, int(stored.id.MediaTypeLength), stored.id.GetSectionLength(), "a build of version 3 must be able to read the needle")
+	f.sendHeartbeatResponse(cluster.Version4)
+	require.Contains(t, sendUpload().getField(t, "message"), "cluster version 5")
 
-	for _, version := range []cluster.Version{cluster.Version4, cluster.Version3, 0} { // a rebuilt directory reports the lower ones
+	for _, version := range []cluster.Version{cluster.Version5, cluster.Version3, 0} { // a rebuilt directory reports the lower ones
 		f.sendHeartbeatResponse(version)
 		f.getObject(f.parseCreated(sendUpload(sampleHeaders...), content)).requireSampleHeaders(t)
 	}

@@ -53,10 +53,8 @@ func classifyUploadError(err error) *frontend.Error {
 		return errUploadURLUsed
 	case errors.Is(err, objects.ErrObjectExpired):
 		return frontend.NewError(fasthttp.StatusGone, "object_expired", objects.ErrObjectExpired.Error())
-	case errors.Is(err, objects.ErrHeadersUnsupported):
-		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", objects.ErrHeadersUnsupported.Error())
-	case errors.Is(err, objects.ErrUnknownClusterVersion):
-		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", objects.ErrUnknownClusterVersion.Error())
+	case errors.Is(err, objects.ErrUpgradePending):
+		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", objects.ErrUpgradePending.Error())
 	case errors.Is(err, register.ErrMayBeLost):
 		return frontend.NewError(fasthttp.StatusServiceUnavailable, "unavailable", "the state of this signed path or resumable upload may have been lost with its nodes; use a new one")
 	case errors.Is(err, resumable.ErrNotFound):
@@ -184,7 +182,7 @@ func (g *Gateway) checkUploadCreation(request *fasthttp.RequestCtx) (initial res
 		return initial, terms, err
 	}
 	initial, err = parseUploadCreation(request, terms)
-	headers, headersErr := g.parseStoredHeaders(&request.Request.Header)
+	headers, headersErr := parseStoredHeaders(&request.Request.Header)
 	initial.Headers = []byte(headers)
 	return initial, terms, cmp.Or(err, headersErr, g.Tenants.CheckQuota(terms.tenant, initial.Length), g.CheckLink())
 }

@@ -38,7 +38,7 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload
 	if err != nil {
 		return parsed, err
 	}
-	headers, err := g.parseStoredHeaders(header)
+	headers, err := parseStoredHeaders(header)
 	if err != nil {
 		return parsed, err
 	}

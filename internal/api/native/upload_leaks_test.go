@@ -114,7 +114,6 @@ func TestPatchBeforeTheFirstHeartbeatDelaysNoErasure(t *testing.T) {
 	waittest.WaitUntil(t, "the gateway knows its site", f.Routes.IsReady)
 	now := f.Clock.GetWallTime().UnixMilli()
 	f.Objects.ExpiryClock.RecordSiteTime(now, now) // as from the other site, without a cluster version
-	f.Objects.StoresOrigins.Store(false)
 	f.setRegisterFault(failChunkRecords)
 	f.sendFirstPatch(location, "1").requireError(t, http.StatusServiceUnavailable, "unavailable")
 	f.setRegisterFault(nil)

@@ -240,13 +240,6 @@ func TestSearchForAWinnerKeepsTheObjectOfAPathAfterTwoOldLogs(t *testing.T) {
 	f.sendRequest(http.MethodPost, path, strings.NewReader("34")).requireError(t, http.StatusConflict, "upload_url_used")
 }
 
-func TestUnrecordedChunkOfVersion3KeepsTheErasurePendingUntilItExpires(t *testing.T) {
-	f := newIdempotencyFixture(t)
-	f.Objects.StoresOrigins.Store(false)
-	f.completeAfterUnrecordedChunk(func() { f.Objects.StoresOrigins.Store(true) })
-	require.True(t, f.hasUnknownChunkLink())
-}
-
 func TestTusUploadWithoutAMarkerCompletesOnlyOnceItsChunksAreLinked(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)

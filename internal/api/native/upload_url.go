@@ -58,7 +58,7 @@ func (g *Gateway) serveUploadURL(request *fasthttp.RequestCtx, _ []byte) error {
 	}
 	signed := signedurl.Upload{
 		MaxSize: maxSize, ExpiresUnix: expires, ObjectTTLSeconds: int64(objectTTL / time.Second),
-		ContentType: string(query.Peek("content_type")), Tenant: grant.TenantName, Signer: g.Tenants.GetURLSigner(grant.AccessKey),
+		ContentType: string(query.Peek("content_type")), Tenant: grant.TenantName, Signer: grant.AccessKey,
 	}
 	signed.Nonce = registerkey.GenerateNonce(signed, g.Clock.GetWallTime(), g.Node.Endpoint.Site)
 	if err := signed.Validate(); err != nil {

@@ -73,9 +73,6 @@ func (a Attributes) replaceValue(attributeType AttributeType, value []byte) (edi
 	return edited
 }
 
-// ClearAttributes removes all attributes, so that builds of cluster version 3 can read the record.
-func (b *RecordBuilder) ClearAttributes() { b.setAttributes(nil) }
-
 // LocateAttributes returns the span of the attributes and their sum, which is empty if the record has none.
 func (l Layout) LocateAttributes() Span {
 	span := Span{Offset: l.LocateMediaType().End()}

@@ -49,8 +49,7 @@ func TestAttributesChangeNoOffsetThatAnIDDetermines(t *testing.T) {
 		attributes, err := layout.VerifyAttributes(key, record[layout.LocateAttributes().Offset:])
 		require.NoError(t, err)
 		require.Equal(t, value, attributes.FindValue(unknownAttribute))
-		builder.ClearAttributes()
-		plain := builder.Bind(key, 7).Bytes
+		plain := needletest.NewRecordBuilder(content, "a/b").Bind(key, 7).Bytes
 		require.EqualValues(t, 1, plain[3], "format version")
 		require.Equal(t, plain[needle.HeaderSize:idLayout.GetUnpaddedLength()], record[needle.HeaderSize:idLayout.GetUnpaddedLength()])
 	}

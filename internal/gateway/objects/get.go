@@ -29,7 +29,7 @@ type Range struct{ Start, End int64 }
 type Download struct {
 	// MediaType is the needle's media-type section, if it has one. It is valid until the first call of ReadPieces.
 	MediaType []byte
-	// UploadUnix is zero before cluster version 4, if the needle's header is corrupt, or if that would take a further disk read.
+	// UploadUnix is zero if the needle's header is corrupt, or if that would take a further disk read.
 	UploadUnix int64
 
 	service *Service
@@ -108,7 +108,7 @@ func (d *Download) readStart() (err error) {
 func (d *Download) readPrivateSegment() (err error) {
 	query, private := NewProbe(d.id), &d.private
 	query.WithMediaType, query.WithContent = d.id.GetSectionLength() > 0, d.unread.Start < d.unread.End
-	query.WithHeader = (query.WithContent || query.WithMediaType) && d.service.readsHeader(d.id)
+	query.WithHeader = (query.WithContent || query.WithMediaType) && readsHeader(d.id)
 	query.Content = needle.Span{Offset: int(d.unread.Start), Length: int(d.unread.End - d.unread.Start)}
 	if private.grant, err = d.service.acquireReadMemory(d.ctx, query, memory.BurstTimeout); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (d *Download) readImage(query reader.Query) (err error) {
 // planSegment returns the query for the segment that has the byte at offset.
 func (d *Download) planSegment(offset int64) reader.Query {
 	query, needleStart := NewProbe(d.id), findNeedleStart(offset)
-	if query.WithHeader = d.service.readsHeader(d.id); d.id.IsManifest {
+	if query.WithHeader = readsHeader(d.id); d.id.IsManifest {
 		query = newPartProbe(d.parts, int(offset/manifest.PartSize))
 	}
 	end := int(min(d.unread.End-needleStart, int64(query.Layout.ContentLength)))

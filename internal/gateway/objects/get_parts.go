@@ -24,7 +24,7 @@ func (s *Service) readManifest(ctx context.Context, id objectid.ID) (manifest.Ma
 func (d *Download) readManifest() (err error) {
 	query := NewProbe(d.id)
 	query.Content, query.WithContent, query.WithMediaType = needle.Span{Length: query.Layout.ContentLength}, true, true
-	query.WithHeader = d.service.readsHeader(d.id)
+	query.WithHeader = readsHeader(d.id)
 	var result reader.Result
 	if err := d.service.Reader.ReadNeedle(d.ctx, query, &result); err != nil {
 		return err

@@ -37,7 +37,7 @@ func NewLastLinkID(object cluster.NeedleKey) objectid.ID {
 // links, it stores a marker, which needs no directory, and commits them later.
 func (s *Service) LinkChunks(ctx context.Context, object objectid.ID, chunks []objectid.ID) error {
 	commitErr := s.Deletion.CommitCopies(ctx, object.Needle, chunks...)
-	if commitErr == nil || s.GetClusterVersion() < cluster.Version5 || !s.Deletion.CanDeferLinks() {
+	if commitErr == nil || !s.Deletion.CanDeferLinks() {
 		return commitErr
 	}
 	var links []metadata.CopyLink

@@ -41,7 +41,7 @@ func (s *Service) DiscardChunks(ctx context.Context, chunks []objectid.ID) {
 }
 
 func (s *Service) sendLoser(ctx context.Context, loser protocol.LosingObject) {
-	if s.GetClusterVersion() < cluster.Version5 || s.Link.CheckLink() != nil {
+	if s.Link.CheckLink() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)

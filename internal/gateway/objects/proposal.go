@@ -12,7 +12,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -177,11 +176,11 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *i
 }
 
 // isPromptlyOverruled must follow the choice of another object. It reports whether that came too soon after the proposal
-// of object for a holder to have forgotten its vote. Holders keep register.RestartVoteDelay from cluster version 5.
+// of object for a holder to have forgotten its vote.
 func (p *Proposal) isPromptlyOverruled(object *proposedObject) bool {
 	const maxDuration = register.RestartVoteDelay * 9 / 10 // the clocks' rates may differ
 	return object.holders != nil && object.holders.Epoch == p.register.Holders.Epoch &&
-		p.service.Clock.Now().Sub(object.proposedAt) < maxDuration && p.service.GetClusterVersion() >= cluster.Version5
+		p.service.Clock.Now().Sub(object.proposedAt) < maxDuration
 }
 
 // chooseObject fills an empty idempotency record with own. It makes an earlier object irrevocable if the upload may return its ID.

@@ -29,8 +29,7 @@ type Content struct {
 	Body io.Reader
 	// MediaType has 1 to needle.MaxMediaTypeLength bytes, unless IsNamed is set.
 	MediaType string
-	// Headers are refused until cluster version 4 is committed.
-	Headers storedheaders.Fields
+	Headers   storedheaders.Fields
 	// IsNamed marks the object with objectid.NamedMediaCode.
 	IsNamed bool
 	// VerifyBody may refuse the complete body, given its CRC32C.
@@ -130,15 +129,12 @@ func (u *Upload) Close() error {
 // be called once.
 func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 	u.content, u.input = content, bufio.NewReaderSize(content.Body, 0) // the minimum, so that reads bypass the buffer
-	if err := u.service.Ledger.CheckTenantShare(u.Tenant); err != nil {
+	if err := cmp.Or(u.service.checkVersionWritable(), u.service.Ledger.CheckTenantShare(u.Tenant)); err != nil {
 		return objectid.ID{}, err
 	}
 	if content.IsNamed {
 		u.mediaCode = objectid.NamedMediaCode
 	} else if content.Headers != "" {
-		if err := u.service.AwaitHeaderSupport(u.ctx); err != nil {
-			return objectid.ID{}, err
-		}
 		u.storedMediaType, u.mediaCode = needle.PadExtendedSection(content.MediaType + string(content.Headers))
 	} else if u.mediaCode = objectid.FindMediaCode(content.MediaType); u.mediaCode == 0 {
 		u.storedMediaType = content.MediaType

@@ -87,7 +87,7 @@ func (u *Upload) appendPartWithLedger(ctx context.Context, builder *needle.Recor
 }
 
 func (s *Service) appendEntry(ctx context.Context, builder *needle.RecordBuilder, entry *ledger.Entry, origin metadata.UploadOrigin) (writer.Receipt, error) {
-	if origin != (metadata.UploadOrigin{}) { // the writer removes the attribute before cluster version 4
+	if origin != (metadata.UploadOrigin{}) {
 		if err := builder.SetAttribute(needle.AttributeUploadOrigin, origin.EncodeAttribute()); err != nil {
 			return writer.Receipt{}, err
 		}

@@ -70,7 +70,7 @@ func (s *Service) newRegister(name RegisterName, lifetime time.Duration) *regist
 // That saves the round trips which locate and dial them.
 func (s *Service) openRelayedRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (*register.Register, error) {
 	peers := s.Link.ListPeers()
-	if name.Site == s.Client.GetIdentity().Site || len(peers) == 0 || !s.StoresOrigins.Load() {
+	if name.Site == s.Client.GetIdentity().Site || len(peers) == 0 {
 		return s.OpenRegister(ctx, name, lifetime)
 	}
 	opened := s.newRegister(name, lifetime)

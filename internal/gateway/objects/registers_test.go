@@ -46,7 +46,6 @@ func TestFallbackAfterARelayTimeoutAsksAnotherPeerFirst(t *testing.T) {
 	service.Client = servers.NewClient(cluster.SiteA, cluster.NodeRole)
 	service.Link = remotesite.NewMonitor(rpc.NewDirectoryClient(service.Client, cluster.SiteB, []string{directory.Address}), slog.New(slog.DiscardHandler))
 	service.Link.RecordRoundTrip(time.Now().Add(time.Hour)) // a stall of the test's process causes no outage
-	service.StoresOrigins.Store(true)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { service.Link.Run(t.Context()) })

@@ -75,10 +75,8 @@ type Service struct {
 	// ExpiryClock decides whether an object has expired. The callers of the reading methods must ask it first.
 	ExpiryClock      ExpiryClock
 	UploadReconciler *UploadReconciler
-	// StoresOrigins is set once cluster version 4 is known to be committed. While it is clear, that may be so too.
-	StoresOrigins  atomic.Bool
-	clusterVersion atomic.Uint32
-	startedAt      time.Time
+	clusterVersion   atomic.Uint32
+	startedAt        time.Time
 	// prepareFailedAt is when the holders of an idempotency record last failed a PrepareProposal, or nil.
 	prepareFailedAt atomic.Pointer[time.Time]
 }

@@ -83,7 +83,7 @@ func (c *cache) readNeedle(ctx context.Context, query Query, result *Result) (is
 	}
 	if query.LocateRecord().Length == 0 {
 		query.WithHeader = entry.whole.WithHeader
-	} else if query.WithHeader != entry.whole.WithHeader { // one of them precedes the commit of cluster version 4
+	} else if query.WithHeader != entry.whole.WithHeader {
 		if entry.flight == nil {
 			c.removeLocked(entry)
 		}

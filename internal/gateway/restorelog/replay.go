@@ -44,8 +44,6 @@ type Replayer struct {
 	interval atomic.Pointer[metadata.ReplayInterval]
 	// replayedUnix is the end of the last interval that was replayed.
 	replayedUnix atomic.Int64
-	// isVersion3 is false while the restored directory still refuses links.
-	isVersion3 atomic.Bool
 	// isIncomplete is set if the replay has skipped a corrupt line.
 	isIncomplete atomic.Bool
 }
@@ -67,7 +65,6 @@ func (r *Replayer) HandleHeartbeat(_ protocol.HeartbeatRequest, response protoco
 	if response.ClusterVersion >= cluster.Version5 {
 		r.Log.requiresEntry.Store(true)
 	}
-	r.isVersion3.Store(response.ClusterVersion >= cluster.Version3)
 	if response.SkippedRestoreUnix != 0 {
 		r.interval.Store(&metadata.ReplayInterval{StartUnix: response.ReplayStartUnix, EndUnix: response.SkippedRestoreUnix})
 	}
@@ -78,7 +75,7 @@ func (r *Replayer) Run(ctx context.Context) {
 	path := filepath.Join(filepath.Dir(r.Log.directory), replayedFileName)
 	for backoff := logReplayInterval; ctx.Err() == nil; wakeup.Sleep(ctx, logReplayInterval) {
 		interval := r.interval.Load()
-		if interval == nil || interval.EndUnix == r.replayedUnix.Load() || !r.isVersion3.Load() {
+		if interval == nil || interval.EndUnix == r.replayedUnix.Load() {
 			continue
 		}
 		encoded := strconv.AppendInt(nil, interval.EndUnix, 10)

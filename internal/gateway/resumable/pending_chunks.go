@@ -18,9 +18,6 @@ const (
 
 // announceChunk must precede the append of a chunk, so that the completion knows of it even after a crash.
 func (u *Upload) announceChunk(ctx context.Context, token uint64) error {
-	if err := u.objects.AwaitClusterVersion(ctx); err != nil {
-		return err
-	}
 	return u.updateState(ctx, func(state *State) error {
 		if state.ObjectID != "" || slices.Contains(state.PendingChunks, token) {
 			return nil
@@ -29,7 +26,6 @@ func (u *Upload) announceChunk(ctx context.Context, token uint64) error {
 			state.PendingChunks = []uint64{overflowToken}
 		}
 		state.PendingChunks = append(state.PendingChunks, token)
-		state.HasChunkOrigins = state.HasChunkOrigins && u.objects.StoresOrigins.Load()
 		return nil
 	})
 }

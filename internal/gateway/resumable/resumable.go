@@ -73,7 +73,7 @@ type State struct {
 	PendingChunks []uint64 `cbor:"13,keyasint,omitempty"`
 	// Version3UnusedChunks has further such chunks, whose tokens a build of cluster version 3 has removed.
 	Version3UnusedChunks []string `cbor:"14,keyasint,omitempty"`
-	// HasChunkOrigins is set if each chunk names the upload, which needs cluster version 4.
+	// HasChunkOrigins is set if each chunk names the upload. Cluster version 3 left it clear.
 	HasChunkOrigins bool `cbor:"15,keyasint,omitempty"`
 	// PriorLossUnix is the register's LossUnix or RestartUnix at the upload's creation. That loss cannot affect the upload.
 	PriorLossUnix int64 `cbor:"20,keyasint,omitempty"`

@@ -21,8 +21,7 @@ const maxLag = 3 * time.Second
 // Options are the dependencies of a Guard.
 type Options struct {
 	// GetOwnCount returns the elapsed time as this process has continued it.
-	GetOwnCount       func() sitetime.Count
-	GetClusterVersion func() cluster.Version
+	GetOwnCount func() sitetime.Count
 	// ListUnsettledNeedles returns the attempts of the uploads in progress, and of the unreported failed ones.
 	ListUnsettledNeedles func() []cluster.NeedleKey
 	FetchLeaderCount     func(context.Context) (sitetime.Count, error)
@@ -104,9 +103,8 @@ func (g *Guard) CheckWithStores(ctx context.Context, stores []cluster.Endpoint) 
 	return err
 }
 
-// canCompare is false while older builds may run, which lack the calls.
 func (g *Guard) canCompare() bool {
-	return g != nil && g.options.GetClusterVersion() >= cluster.Version5 && g.options.GetOwnCount().Certainty == sitetime.Exact
+	return g != nil && g.options.GetOwnCount().Certainty == sitetime.Exact
 }
 
 func (g *Guard) compareCount(other sitetime.Count) {

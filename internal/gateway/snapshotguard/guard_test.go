@@ -1,7 +1,6 @@
 package snapshotguard_test
 
 import (
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,7 +41,6 @@ func TestOtherDifferencesOfTheCountsKeepNoNeedle(t *testing.T) {
 		"own count leads":  func(site *snapshotguardtest.Site) { site.Own, site.Other = site.Other, site.Own },
 		"interrupted":      func(site *snapshotguardtest.Site) { site.Other.Certainty = sitetime.Interrupted },
 		"other generation": func(site *snapshotguardtest.Site) { site.Own.Generation++ },
-		"older builds":     func(site *snapshotguardtest.Site) { site.Version, site.FetchErr = cluster.Version4, io.EOF },
 	} {
 		machine := snapshotguardtest.NewMachine()
 		machine.ResumeFromSnapshot(firstKey)

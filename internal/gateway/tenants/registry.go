@@ -56,8 +56,6 @@ type Registry struct {
 	leaseEnd atomic.Pointer[clock.Instant]
 	// nextSync has not been sent yet.
 	nextSync atomic.Pointer[syncResult]
-	// bindsURLsToKeys is set before the lease that authenticates a key, once every gateway verifies such URLs.
-	bindsURLsToKeys atomic.Bool
 	// isPolling is set once the directories are known to serve protocol.SyncTenancy.
 	isPolling       atomic.Bool
 	isSyncRequested atomic.Bool
@@ -124,9 +122,6 @@ func (r *Registry) syncWith(ctx context.Context, directory *rpc.DirectoryClient)
 		r.saveSignal.Notify()
 	}
 	r.freeBytes.Store(&response.FreeBytes)
-	if response.ClusterVersion >= cluster.Version5 {
-		r.bindsURLsToKeys.Store(true)
-	}
 	r.leaseEnd.Store(new(sentAt.Add(leaseDuration)))
 	r.isPolling.Store(true)
 	if records := r.records.Load(); records.Digests != response.Digests && directory == r.options.Directory {

@@ -29,11 +29,3 @@ func (r *Registry) CheckKey(accessKey string) error {
 	}
 	return nil
 }
-
-// GetURLSigner returns accessKey if the URLs that it requests must name it, and otherwise "".
-func (r *Registry) GetURLSigner(accessKey string) string {
-	if !r.bindsURLsToKeys.Load() {
-		return ""
-	}
-	return accessKey
-}

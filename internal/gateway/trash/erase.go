@@ -8,7 +8,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -34,9 +33,6 @@ func withoutLinks(ctx context.Context) context.Context {
 
 // EraseObjects makes both sites purge deleted objects and their deleted copies at once. It returns the result of CheckPurge.
 func (s *Service) EraseObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	if !s.Objects.StoresOrigins.Load() {
-		return nil, errcode.Errorf(errcode.Unavailable, "erase needs cluster version %d: commit the upgrade, or run \"admin compact\"", cluster.Version4)
-	}
 	collector := &markCollector{}
 	markCtx := context.WithValue(ctx, markCollectorKey{}, collector)
 	if _, err := s.CheckPurge(markCtx, texts); err != nil {

@@ -131,7 +131,6 @@ func (f *fakeErasureSite) eraseObject(t *testing.T) (protocol.ObjectOutcome, []u
 	s := &Service{Objects: &objects.Service{}, Directory: directory, PeerDirectory: directory}
 	logger := slog.New(slog.DiscardHandler)
 	s.Objects.Deletion = deletion.NewBatcher(directory, remotesite.NewMonitor(directory, logger), logger)
-	s.Objects.StoresOrigins.Store(true)
 	s.Objects.FindKey = func(cluster.VolumeID) (*routes.Key, error) {
 		return &routes.Key{Signer: objectid.NewSigner(cluster.Key{})}, nil
 	}

@@ -27,9 +27,7 @@ type Transport interface {
 
 // Deleter is the part of deletion.Batcher that the writer uses.
 type Deleter interface {
-	CommitDiscards(ctx context.Context, needles ...cluster.NeedleKey) error
 	DiscardNeedles(needles ...cluster.NeedleKey)
-	DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey) (isCommitted bool)
 }
 
 // Directory has the calls of the same names.

@@ -130,17 +130,3 @@ func TestDiscardThatARestoreHasLostIsRepeatedBeforeACount(t *testing.T) {
 		f.runLocked(func() { require.Empty(t, f.isDeleted, "the writer has dropped the entry") })
 	})
 }
-
-// The hedge's volume may be one whose links the directory takes as complete.
-func TestHedgeAfterTheCommitOfVersion4NamesAnAttemptOfVersion3(t *testing.T) {
-	runWithWriter(t, func(t *testing.T, f *fixture) {
-		f.runLocked(func() { f.isVersion3 = true })
-		f.openBothVolumes()
-		f.setFault(storeFault{isPaused: true}, "b1")
-		time.AfterFunc(time.Millisecond, func() {
-			f.runLocked(func() { f.isVersion3 = false })
-			f.RecordClusterVersion(cluster.Version4)
-		})
-		f.requireEarlierAttempts(f.appendDurably(1), firstAttemptKey)
-	})
-}

@@ -79,8 +79,6 @@ type fixture struct {
 	// storedAttempts has the first record under each key, and earlierAttempts what that names.
 	storedAttempts  map[cluster.NeedleKey]needle.Attempt
 	earlierAttempts map[cluster.NeedleKey][]needle.Attempt
-	// isVersion3 must be set before the first append.
-	isVersion3 bool
 }
 
 func runWithWriter(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -153,16 +151,10 @@ func (f *fixture) GetProgressTime(sitelink.Class) (progressAt time.Time) {
 	return progressAt
 }
 
-func (f *fixture) CommitDiscards(_ context.Context, needles ...cluster.NeedleKey) error {
-	f.markNeedles(needles, true)
-	return nil
-}
-
-func (f *fixture) DiscardNeedles(needles ...cluster.NeedleKey) { f.markNeedles(needles, false) }
-
-func (f *fixture) DiscardNeedlesDurably(_ context.Context, needles ...cluster.NeedleKey) bool {
-	f.DiscardNeedles(needles...)
-	return true
+func (f *fixture) DiscardNeedles(needles ...cluster.NeedleKey) {
+	for _, key := range needles {
+		f.runLocked(func() { f.isDeleted[key] = false })
+	}
 }
 
 func (f *fixture) DiscardAttempts(_ context.Context, request []protocol.LosingAttempt) (outcomes []protocol.AttemptOutcome, _ error) {
@@ -171,7 +163,6 @@ func (f *fixture) DiscardAttempts(_ context.Context, request []protocol.LosingAt
 	if f.directoryErr != nil {
 		return nil, f.directoryErr
 	}
-	assert.False(f.t, f.isVersion3)
 	for _, losing := range request {
 		outcome := protocol.AttemptKept
 		if f.storedAttempts[losing.Attempt.Key] == losing.Attempt {
@@ -180,12 +171,6 @@ func (f *fixture) DiscardAttempts(_ context.Context, request []protocol.LosingAt
 		outcomes = append(outcomes, outcome)
 	}
 	return outcomes, nil
-}
-
-func (f *fixture) markNeedles(needles []cluster.NeedleKey, isDeleted bool) {
-	for _, key := range needles {
-		f.runLocked(func() { f.isDeleted[key] = isDeleted })
-	}
 }
 
 // AllocateVolume chooses the first stores that are not avoided, and then the last that are.
@@ -206,9 +191,7 @@ func (f *fixture) AllocateVolume(_ context.Context, request protocol.AllocateVol
 			response.Volume.WriteReplicas[site][position].Node, response.Endpoints[site][position] = node, cluster.Endpoint{Site: site, Address: node}
 		}
 	}
-	if !f.isVersion3 {
-		response.Volume.StoredWriter = request.WriterProcess
-	}
+	response.Volume.StoredWriter = request.WriterProcess
 	return response, f.directoryErr
 }
 
@@ -238,7 +221,6 @@ func (r *fakeReplicas) SendRecord(record buffer.Ref) {
 	header, err := needle.ParseHeader(record.Bytes, r.log.Volume.Salt)
 	assert.NoError(r.t, err)
 	r.runLocked(func() {
-		assert.False(r.t, r.isVersion3 && header.Layout.AttributeLength > 0)
 		if _, isStored := r.storedAttempts[header.Key]; !isStored {
 			r.storedAttempts[header.Key], r.earlierAttempts[header.Key] = header.GetAttempt(r.log.Volume.Salt), header.Layout.ListEarlierAttempts(record.Bytes)
 		}

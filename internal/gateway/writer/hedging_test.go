@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/format/needle"
-	"github.com/mipic/haystore/internal/format/needle/needletest"
 )
 
 const hedgedLatency = roundTrip + minHedgeDelay + usualLatency
@@ -181,27 +179,5 @@ func TestSlowClipDoesNotStopHedgesOfImages(t *testing.T) {
 		f.setFault(storeFault{}, "*")
 		f.setFault(storeFault{isPaused: true}, "a1")
 		require.Equal(t, hedgedLatency, f.appendImages(1, 0)[0].latency)
-	})
-}
-
-func TestUnnamedLosingManifestHasATombstoneBeforeTheAcknowledgement(t *testing.T) {
-	testUnnamedLoser(t, needle.KindManifest)
-}
-
-func TestUnnamedLosingObjectHasATombstoneBeforeTheAcknowledgement(t *testing.T) {
-	testUnnamedLoser(t, needle.KindObject)
-}
-
-func testUnnamedLoser(t *testing.T, kind needle.Kind) {
-	runWithWriter(t, func(t *testing.T, f *fixture) {
-		f.runLocked(func() { f.isVersion3 = true })
-		f.openBothVolumes()
-		f.setFault(storeFault{isPaused: true}, "a1")
-		builder := needletest.NewRecordBuilder([]byte("manifest"), "")
-		defer builder.Release()
-		builder.Header.Kind = kind
-		_, err := f.Append(t.Context(), builder)
-		require.NoError(t, err)
-		f.runLocked(func() { require.Equal(t, map[cluster.NeedleKey]bool{{Volume: 1, Sequence: 1}: true}, f.isDeleted) })
 	})
 }

@@ -191,9 +191,6 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 	if m.options.SaveKey != nil {
 		m.options.SaveKey(allocation.Key)
 	}
-	if allocation.Volume.StoredWriter != 0 {
-		m.RecordClusterVersion(cluster.Version4)
-	}
 	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: relayIndex}
 	index := slices.IndexFunc(m.volumes, func(volume *openVolume) bool { return volume.isSpare })
 	if request.Spare || index < 0 {

@@ -43,8 +43,6 @@ type upload struct {
 	builder    *needle.RecordBuilder
 	changed    wakeup.Signal
 	attempts   []*attempt
-	// isVersion3 is set if the first attempt preceded cluster version 4. Only the later attempts under that version have attributes.
-	isVersion3 bool
 	// progressAt is when the upload began, or when it or those ahead of it last advanced.
 	startedAt, progressAt time.Time
 	// pendingAt is when the upload last had an attempt that could be committed.
@@ -240,12 +238,6 @@ func (u *upload) canSupersedeAttempts(ctx context.Context) bool {
 // supersedeAttempts makes the next record name all attempts so far. It returns false if the last one has won meanwhile.
 func (u *upload) supersedeAttempts() bool {
 	if len(u.attempts) == 0 {
-		if u.isVersion3 = !u.volumePool.hasVersion4.Load(); u.isVersion3 {
-			u.builder.ClearAttributes()
-		}
-		return true
-	}
-	if u.isVersion3 && !u.volumePool.hasVersion4.Load() {
 		return true
 	}
 	last := u.attempts[len(u.attempts)-1]
@@ -337,10 +329,10 @@ func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []clus
 func (u *upload) discardAttempts() {
 	l := u.volumePool
 	for _, a := range u.attempts {
-		if !u.isVersion3 && !a.isLosing && l.discards.hasRoom() {
+		if !a.isLosing && l.discards.hasRoom() {
 			l.discards.markLosing(a.entry)
 		}
-		if u.isVersion3 || isCommitted(a.entry.GetStatus()) || a.isConfirmedLocally(l.options.Node) {
+		if isCommitted(a.entry.GetStatus()) || a.isConfirmedLocally(l.options.Node) {
 			l.options.Deletion.DiscardNeedles(a.entry.Key)
 		}
 	}

@@ -81,7 +81,6 @@ type Writer struct {
 	durableCounts     durableCounts
 	losers            loserList
 	discards          *discardingDirectory
-	hasVersion4       atomic.Bool
 	failedVolumeCount atomic.Uint64
 	usesOwnStore      atomic.Bool
 
@@ -172,9 +171,6 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	if err == nil && builder.Header.Kind == needle.KindManifest {
 		err = w.commitManifest(ctx, winner)
 	}
-	if err == nil && u.isVersion3 && len(orphans) > 0 {
-		err = w.discardUnnamedAttempts(ctx, builder.Header.Kind, orphans)
-	}
 	if err != nil {
 		u.discardAttempts()
 		return Receipt{}, err
@@ -187,9 +183,6 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 }
 
 func (w *Writer) startSeal(request protocol.SealVolumeRequest, aborted []*replication.Entry) {
-	if !w.hasVersion4.Load() {
-		aborted = nil
-	}
 	w.seals.Go(func() {
 		ctx, cancel := context.WithTimeout(w.sealCtx, progressTimeout)
 		defer cancel()

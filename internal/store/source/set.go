@@ -41,7 +41,7 @@ type Options struct {
 	Timeout time.Duration
 	// HasLowMemory selects shorter reads, and none ahead of an AreaReader.
 	HasLowMemory bool
-	// DecodesRemotely has the other site decode its own stripes, which needs cluster version 4.
+	// DecodesRemotely has the other site decode its own stripes.
 	DecodesRemotely bool
 	// AwaitLinkBytes, unless nil, paces the reads across the link.
 	AwaitLinkBytes func(ctx context.Context, byteCount int) error

@@ -14,7 +14,6 @@ import (
 // Site is what the guard's dependencies answer.
 type Site struct {
 	Own, Other sitetime.Count
-	Version    cluster.Version
 	Unsettled  []cluster.NeedleKey
 	// FetchErr fails each call to another process.
 	FetchErr error
@@ -27,14 +26,13 @@ type Machine struct {
 	site  Site
 }
 
-// NewMachine returns one under cluster version 5, whose count is exact and does not lag.
+// NewMachine returns one whose count is exact and does not lag.
 func NewMachine() *Machine {
 	count := sitetime.Count{UnixMilli: 1, Certainty: sitetime.Exact}
-	m := &Machine{site: Site{Own: count, Other: count, Version: cluster.Version5}}
+	m := &Machine{site: Site{Own: count, Other: count}}
 	fetchCount := func(context.Context) (sitetime.Count, error) { site := m.getSite(); return site.Other, site.FetchErr }
 	m.Guard = snapshotguard.NewGuard(snapshotguard.Options{
 		GetOwnCount:          func() sitetime.Count { return m.getSite().Own },
-		GetClusterVersion:    func() cluster.Version { return m.getSite().Version },
 		ListUnsettledNeedles: func() []cluster.NeedleKey { return m.getSite().Unsettled },
 		FetchLeaderCount:     fetchCount,
 		FetchStoreCount:      func(ctx context.Context, _ cluster.Endpoint) (sitetime.Count, error) { return fetchCount(ctx) },
