@@ -91,7 +91,7 @@ func TestWritersOwnStoreVerifiesNoAttempt(t *testing.T) {
 		outcomes := mustCall(site, protocol.DiscardAttempts, []protocol.LosingAttempt{newLosingAttempt(volume, volume, 1, reusedKeyChecksum)})
 		require.Equal(t, []protocol.AttemptOutcome{protocol.AttemptUnverified}, outcomes)
 		require.Empty(t, site.listDeletedAttempts(volume.ID))
-		_, err := callSite(site, protocol.DiscardAttempts, []protocol.LosingAttempt{newLosingAttempt(volume, volume, cluster.FirstUploadFence, 0)})
+		_, err := callSite(site, protocol.DiscardAttempts, []protocol.LosingAttempt{newLosingAttempt(volume, volume, cluster.SequenceLimit, 0)})
 		require.Equal(t, errcode.Invalid, errcode.GetCode(err))
 	})
 }

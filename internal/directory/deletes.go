@@ -58,7 +58,7 @@ type deleteBatch struct {
 func (b *deleteBatch) addRequest(request protocol.DeleteNeedlesRequest) {
 	b.needles, b.requests = append(b.needles, request.Needles...), metadata.MergeDeleteRequests(b.requests, request.Requests...)
 	for _, key := range request.Discards {
-		b.needles, b.discardCount = append(b.needles, key.GetDiscardMark()), b.discardCount+1
+		b.needles, b.discardCount = append(b.needles, key.WithFlag(cluster.DiscardMark)), b.discardCount+1
 	}
 	b.lacksRequests = b.lacksRequests || request.IsFromStore || request.Gateway != "" && len(request.Requests) == 0 // a gateway of version 3 sends none
 }

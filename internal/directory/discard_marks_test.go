@@ -13,5 +13,5 @@ func TestOnlyDiscardsGetDiscardMarks(t *testing.T) {
 	var batch deleteBatch
 	deleted, discarded := cluster.NeedleKey{Volume: 1}, cluster.NeedleKey{Volume: 1, Sequence: 1}
 	batch.addRequest(protocol.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{deleted, discarded}, Discards: []cluster.NeedleKey{discarded}})
-	require.Equal(t, []cluster.NeedleKey{deleted, discarded, discarded.GetDiscardMark()}, batch.needles)
+	require.Equal(t, []cluster.NeedleKey{deleted, discarded, discarded.WithFlag(cluster.DiscardMark)}, batch.needles)
 }

@@ -35,6 +35,6 @@ func TestDuplicateThatTheDirectoryDiscardsHasADiscardMark(t *testing.T) {
 			tombstones = mustCall(site, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume.ID}).Garbage.ToBitmap().ToArray()
 			return len(tombstones) > 1
 		})
-		require.Equal(t, []uint32{0, 1, uint32(duplicate.Needle.GetDiscardMark().Sequence)}, tombstones)
+		require.Equal(t, []uint32{0, 1, uint32(duplicate.Needle.WithFlag(cluster.DiscardMark).Sequence)}, tombstones)
 	})
 }

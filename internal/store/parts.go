@@ -22,7 +22,7 @@ import (
 func (s *Store) confirmParts(ctx context.Context, request protocol.PartList) (protocol.ConfirmPartsResponse, error) {
 	response := protocol.ConfirmPartsResponse{Shards: make([]cluster.ShardID, len(request.Parts))}
 	for index, part := range request.Parts {
-		if s.CheckLease(ctx, part) != nil || s.CheckLease(ctx, part.GetUploadFence()) != nil {
+		if s.CheckLease(ctx, part) != nil || s.CheckLease(ctx, part.WithFlag(cluster.UploadFence)) != nil {
 			continue
 		}
 		for _, shard := range s.ListShards(part.Volume) {

@@ -20,9 +20,9 @@ func TestOnlyLiveUnfencedPartsAreConfirmed(t *testing.T) {
 	shard := f.createWriteReplica(1, 3).request.WriteReplica.Shard
 	parts := []cluster.NeedleKey{{Volume: 1}, {Volume: 1, Sequence: 1}, {Volume: 1, Sequence: 2}, {Volume: 1, Sequence: 3}, {Volume: 2}}
 	for _, directory := range f.directories {
-		directory.deleteNeedles(1, 1, uint32(parts[2].GetUploadFence().Sequence))
+		directory.deleteNeedles(1, 1, uint32(parts[2].WithFlag(cluster.UploadFence).Sequence))
 	}
-	f.waitUntil("the store has the fence", func() bool { return f.IsDeleted(parts[2].GetUploadFence()) })
+	f.waitUntil("the store has the fence", func() bool { return f.IsDeleted(parts[2].WithFlag(cluster.UploadFence)) })
 	require.NoError(t, f.readNeedle(1, 2), "a fence deletes nothing")
 	response, err := f.confirmParts(t.Context(), protocol.PartList{Parts: parts})
 	require.NoError(t, err)

@@ -31,9 +31,9 @@ func TestListingOmitsTakenDownNamesAndTheirCommonPrefixes(t *testing.T) {
 			case "deleted":
 				needles = append(needles, id.Needle)
 			case "marked":
-				needles = append(needles, id.Needle.GetTakedownMark())
+				needles = append(needles, id.Needle.WithFlag(cluster.TakedownMark))
 			default:
-				needles = append(needles, id.Needle, id.Needle.GetTakedownMark())
+				needles = append(needles, id.Needle, id.Needle.WithFlag(cluster.TakedownMark))
 			}
 		}
 		f.StopSite(cluster.SiteB)

@@ -78,7 +78,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"revoked-id-stays-in-slot": {replaceText("internal/gateway/objects/upload_reconciler.go", "chosen, err := updateIdempotencyState(", "if BUG { return true, nil }; chosen, err := updateIdempotencyState(")},
 	"start-deletes-chosen-id":  {replaceText("internal/gateway/objects/winners.go", "case !chosen.replacesNeedle(id, origin):", "case BUG: return duplicate, s.Deletion.CommitDiscards(ctx, id.Needle); case !chosen.replacesNeedle(id, origin):")},
 	"delete-log-reveals-ids":   {replaceText("internal/gateway/restorelog/log.go", "entry.Object = id.FormatUnsigned()", "if entry.Object = id.FormatUnsigned(); BUG { entry.Object = id.String() }")},
-	"takedown-is-recoverable":  {replaceText("internal/gateway/trash/trash.go", "append(marks, id.Needle.GetTakedownMark())", "append(marks, id.Needle.GetTakedownMark()); if BUG { marks = nil }")},
+	"takedown-is-recoverable":  {replaceText("internal/gateway/trash/trash.go", "append(marks, id.Needle.WithFlag(cluster.TakedownMark))", "append(marks, id.Needle.WithFlag(cluster.TakedownMark)); if BUG { marks = nil }")},
 	"takedown-does-nothing":    {replaceText("internal/gateway/trash/trash.go", "s.Objects.ListNeedles(ctx, ids), marks", "s.Objects.ListNeedles(ctx, map[bool][]objectid.ID{false: ids}[BUG]), marks")},
 	"expired-volume-stays":     {replaceText("internal/directory/scheduler/examine.go", "command = state.VoteForExpiry{Volume: e.volume}", "if !BUG { command = state.VoteForExpiry{Volume: e.volume} }")},
 }

@@ -42,6 +42,6 @@ func TestRecoveredObjectInheritsTheLinkToUnknownChunks(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, protocol.ObjectRecovered, outcomes[0].State, outcomes[0].Detail)
 	waittest.WaitUntil(t, "the recovered object is linked to an unknown chunk", f.hasUnknownChunkLink)
-	require.Len(t, f.directories[0].listCopyLinks(original.Needle.GetRecoveryKey()), 1, "the original is linked to the recovered object")
+	require.Len(t, f.directories[0].listCopyLinks(original.Needle.WithFlag(cluster.RecoveryKey)), 1, "the original is linked to the recovered object")
 	require.Empty(t, f.directories[0].listCopyLinks(original.Needle), "a takedown of the original would follow this link")
 }

@@ -34,7 +34,7 @@ func TestRecoveryDiscardsItsObjectAfterAConcurrentTakedown(t *testing.T) {
 			member, _ := f.network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
 				rpc.Handle(server, protocol.LocateDeleted, func(_ context.Context, request protocol.VolumeNeedles) (protocol.LocateDeletedResponse, error) {
 					if isRead.Load() {
-						mark := roaring.BitmapOf(uint32(original.Needle.GetTakedownMark().Sequence))
+						mark := roaring.BitmapOf(uint32(original.Needle.WithFlag(cluster.TakedownMark).Sequence))
 						return protocol.LocateDeletedResponse{Deleted: metadata.NewNeedleSet(roaring.And(mark, request.Needles.ToBitmap()))}, locateErr
 					}
 					deleted := metadata.NewNeedleSet(roaring.BitmapOf(uint32(original.Needle.Sequence)))
@@ -51,7 +51,7 @@ func TestRecoveryDiscardsItsObjectAfterAConcurrentTakedown(t *testing.T) {
 
 			var copies []metadata.CopyLink
 			waittest.WaitUntil(t, "the new object is linked to the original", func() bool {
-				copies = f.directories[0].listCopyLinks(original.Needle.GetRecoveryKey())
+				copies = f.directories[0].listCopyLinks(original.Needle.WithFlag(cluster.RecoveryKey))
 				return len(copies) > 0
 			})
 			discarded, err := objectid.Parse(copies[0].CopyID)

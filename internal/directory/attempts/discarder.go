@@ -98,7 +98,7 @@ func (d *Discarder) discardInVolume(ctx context.Context, id cluster.VolumeID, re
 				d.Logger.Error("a needle that may be acknowledged is kept; its writer has resumed from a snapshot of its memory", "needle", attempt.Key, "node", record.Volume.Volume.WriterNode)
 			}
 		} else if outcomes[index] == protocol.AttemptDiscarded && record.NeedsTombstone(request[index]) {
-			needles = append(needles, attempt.Key, attempt.Key.GetDiscardMark())
+			needles = append(needles, attempt.Key, attempt.Key.WithFlag(cluster.DiscardMark))
 		} else if record.IsAbsent {
 			outcomes[index] = protocol.AttemptSettled
 		}

@@ -175,7 +175,7 @@ func TestPassDiscardsOnlyThePartsThatNoRecoveryNeeds(t *testing.T) {
 	site := newFakeSite()
 	abandoned, ofTrash, ofDiscarded := site.appendNeedle(1), site.appendNeedle(1), site.appendNeedle(1)
 	trashManifest, discardedManifest := site.appendNeedle(1, ofTrash), site.appendNeedle(1, ofDiscarded)
-	for _, key := range []cluster.NeedleKey{trashManifest, discardedManifest, discardedManifest.GetDiscardMark()} {
+	for _, key := range []cluster.NeedleKey{trashManifest, discardedManifest, discardedManifest.WithFlag(cluster.DiscardMark)} {
 		site.deletedAt[key] = time.Now()
 	}
 	site.hasWriterExited = true
@@ -262,7 +262,9 @@ func TestAcknowledgedUploadKeepsItsPartsInEverySchedule(t *testing.T) {
 				isVisible := func(key cluster.NeedleKey) bool {
 					return site.isDeleted(key) && time.Since(site.deletedAt[key]) > protocol.LeaseDuration
 				}
-				isAcknowledged = !slices.ContainsFunc(parts, func(part cluster.NeedleKey) bool { return isVisible(part) || isVisible(part.GetUploadFence()) })
+				isAcknowledged = !slices.ContainsFunc(parts, func(part cluster.NeedleKey) bool {
+					return isVisible(part) || isVisible(part.WithFlag(cluster.UploadFence))
+				})
 				site.inUse = nil
 			})
 			pass.Wait()

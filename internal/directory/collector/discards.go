@@ -43,8 +43,8 @@ func (s *sweep) findRecoverableParts(ctx context.Context) (map[cluster.NeedleKey
 		if err != nil {
 			return nil, err
 		}
-		trash := roaring.AndNot(volume.Tombstones, roaring.AddOffset64(volume.Tombstones, -int64(cluster.FirstDiscardMark)))
-		volume.Tombstones = roaring.Flip(trash, 0, uint64(cluster.FirstUploadFence)) // scanHolders skips these
+		trash := roaring.AndNot(volume.Tombstones, roaring.AddOffset64(volume.Tombstones, -int64(cluster.DiscardMark)))
+		volume.Tombstones = roaring.Flip(trash, 0, uint64(cluster.SequenceLimit)) // scanHolders skips these
 		markRecoverable := func(page protocol.ScanPartsResponse) {
 			for _, part := range page.NamedParts {
 				isRecoverable[part] = true

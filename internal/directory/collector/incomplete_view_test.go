@@ -56,7 +56,7 @@ func TestRestoredPartMayGetItsManifestFromANewWriter(t *testing.T) {
 		part := site.appendNeedle(0)
 		site.hasWriterExited = true
 		site.beforeCall = func() {
-			if site.isDeleted(part.GetUploadFence()) && len(site.volumes) == 1 {
+			if site.isDeleted(part.WithFlag(cluster.UploadFence)) && len(site.volumes) == 1 {
 				site.appendNeedle(1, part)
 			}
 		}

@@ -105,7 +105,7 @@ func (v Volume) findAmbiguity() error {
 }
 
 func removeNeedlesFrom(needles *roaring.Bitmap, end cluster.Sequence) {
-	needles.RemoveRange(uint64(end), uint64(cluster.FirstUploadFence))
+	needles.RemoveRange(uint64(end), uint64(cluster.SequenceLimit))
 }
 
 // partSet maps parts to their volumes.
@@ -128,7 +128,7 @@ func (s *sweep) fenceUploads(ctx context.Context, candidates partSet) error {
 			}
 		}
 		if hasWriterExited[volume.WriterProcess] {
-			fences = append(fences, part.GetUploadFence())
+			fences = append(fences, part.WithFlag(cluster.UploadFence))
 		}
 	}
 	if err := s.checkAmbiguity(len(candidates)); err != nil || len(fences) == 0 {
@@ -192,7 +192,7 @@ func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(protoc
 // Without a confirmed length it asks them all, and takes the greatest end: a store may have been rolled back with its memory.
 func (s *sweep) scanHolders(ctx context.Context, volume Volume, visit func(protocol.ScanPartsResponse)) (remaining *roaring.Bitmap, hasLength bool, failure error) {
 	remaining = roaring.New()
-	remaining.AddRange(0, uint64(cluster.FirstUploadFence))
+	remaining.AddRange(0, uint64(cluster.SequenceLimit))
 	length, hasLength := volume.Length, volume.IsLengthConfirmed
 	if hasLength {
 		removeNeedlesFrom(remaining, length)

@@ -118,7 +118,7 @@ func (r *Recorder) discardDuplicates(ctx context.Context) error {
 			if err = errors.Join(err, winnerErr, needleErr); !hasEnded && tombstones.Contains(uint32(duplicate.Winner.Sequence)) {
 				if hasEnded = true; !duplicate.NeedsRequest {
 					discards = append(discards, duplicate.Needle)
-				} else if !tombstones.Contains(uint32(duplicate.Winner.GetDiscardMark().Sequence)) {
+				} else if !tombstones.Contains(uint32(duplicate.Winner.WithFlag(cluster.DiscardMark).Sequence)) {
 					unproven = append(unproven, duplicate)
 				}
 			}

@@ -95,7 +95,7 @@ func TestDeleteOfADisconnectedWinnerDiscardsItsDuplicate(t *testing.T) {
 		f.sendReport(2, metadata.UploadOrigin{}, 1)
 		require.NoError(t, f.recorder.findWinners(t.Context()))
 		if isRevoked {
-			f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1), f.getKey(1).GetDiscardMark()}))
+			f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1), f.getKey(1).WithFlag(cluster.DiscardMark)}))
 		}
 		clientDelete := state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)})
 		clientDelete.Requests = []metadata.DeleteRequest{{IDs: objectid.AppendUnsigned(nil, objectid.FromHeader(f.getHeader(1)))}}

@@ -41,7 +41,7 @@ func (r *Recorder) sumUnreportedObjects(count metadata.SettledCount, response pr
 	return []metadata.UsageRange{{End: count.NeedleCount, Counters: counters.ListCounters()}}, err
 }
 
-// ListObjects returns some live objects of a volume from start on. next is cluster.FirstUploadFence after the last.
+// ListObjects returns some live objects of a volume from start on. next is cluster.SequenceLimit after the last.
 func (r *Recorder) ListObjects(ctx context.Context, volume *state.Volume, start cluster.Sequence) (ids []objectid.ID, next cluster.Sequence, _ error) {
 	request := protocol.ReadHeadersRequest{Volume: volume.VolumeSyncRecord, Start: start, Limit: pageSize, IncludesAttributes: volume.Volume.ExpiresUnix != 0}
 	request.Volume.Unanswered = 0
@@ -55,7 +55,7 @@ func (r *Recorder) ListObjects(ctx context.Context, volume *state.Volume, start 
 		return err
 	})
 	if err != nil || !hasObjects {
-		return nil, cluster.FirstUploadFence, err
+		return nil, cluster.SequenceLimit, err
 	}
 	request.Holders = r.listLocalHolders(volume.Shards...)
 	response, err := r.readHeaders(ctx, request)
@@ -64,7 +64,7 @@ func (r *Recorder) ListObjects(ctx context.Context, volume *state.Volume, start 
 		response, err = r.readHeaders(ctx, request)
 	}
 	if !response.More {
-		response.Next = cluster.FirstUploadFence
+		response.Next = cluster.SequenceLimit
 	}
 	return selectObjects(response), response.Next, err
 }

@@ -132,7 +132,7 @@ func TestReplicasBesideADegradedStripePurgeTheNeedlesThatItDropped(t *testing.T)
 
 func TestReplicasBesideADegradedStripePurgeMarkedNeedlesAtOnce(t *testing.T) {
 	s := newFullConvertedSite(t)
-	s.input.Tombstones.AddMany([]uint32{needleCount - 1, needleCount - 2, uint32(cluster.FirstEraseMark) + needleCount - 1})
+	s.input.Tombstones.AddMany([]uint32{needleCount - 1, needleCount - 2, uint32(cluster.EraseMark) + needleCount - 1})
 	s.runPurges()
 	require.Equal(t, []int{1, 1}, s.listReplicaPurgeCounts())
 }

@@ -185,9 +185,9 @@ func TestStaleParityIsNoWitnessOfARemoval(t *testing.T) {
 func TestEraseMarkPurgesOnlyItsDeletedNeedle(t *testing.T) {
 	s := newPurgeSite(t, 8)
 	getMark := func(sequence cluster.Sequence) uint32 {
-		return uint32(cluster.NeedleKey{Sequence: sequence}.GetEraseMark().Sequence)
+		return uint32(cluster.NeedleKey{Sequence: sequence}.WithFlag(cluster.EraseMark).Sequence)
 	}
-	s.input.Tombstones.AddMany([]uint32{30, getMark(60), uint32(cluster.NeedleKey{Sequence: 30}.GetTakedownMark().Sequence)})
+	s.input.Tombstones.AddMany([]uint32{30, getMark(60), uint32(cluster.NeedleKey{Sequence: 30}.WithFlag(cluster.TakedownMark).Sequence)})
 	require.Zero(t, s.runPurges(), "needle 60 is live")
 	s.input.Tombstones.Add(getMark(30))
 	expectedUnix := s.getVolume().GarbageSinceUnix
@@ -208,7 +208,7 @@ func TestRewriteAfterFailedPatchesYieldsOnlyWithoutAnEraseMark(t *testing.T) {
 	s := newPurgeSite(t, 8)
 	s.input.CannotPatch = true
 	require.Equal(t, planner.UrgencyScheduled, s.decideNext().Job.Urgency)
-	s.input.Tombstones.Add(uint32(cluster.NeedleKey{Sequence: 1}.GetEraseMark().Sequence))
+	s.input.Tombstones.Add(uint32(cluster.NeedleKey{Sequence: 1}.WithFlag(cluster.EraseMark).Sequence))
 	require.Equal(t, planner.UrgencyRequested, s.decideNext().Job.Urgency)
 }
 
@@ -217,7 +217,7 @@ func TestEraseMarkAppliesAfterACompactionHasDroppedTrash(t *testing.T) {
 	s.input.ForceCompact = true
 	s.runPurges()
 	s.input.ForceCompact, s.input.Trash = false, roaring.BitmapOf(1)
-	s.input.Tombstones.AddMany([]uint32{2, uint32(cluster.NeedleKey{Sequence: 2}.GetEraseMark().Sequence)})
+	s.input.Tombstones.AddMany([]uint32{2, uint32(cluster.NeedleKey{Sequence: 2}.WithFlag(cluster.EraseMark).Sequence)})
 	require.Equal(t, 1, s.runPurges())
 }
 
@@ -254,7 +254,7 @@ func TestFailedPatchesAreRewrittenAfterACompactionHasDroppedTrash(t *testing.T) 
 		s.input.ForceCompact = true
 		s.runPurges()
 		s.input.ForceCompact, s.input.Trash = false, roaring.BitmapOf(1)
-		s.input.Tombstones.AddMany([]uint32{2, uint32(cluster.NeedleKey{Sequence: 2}.GetEraseMark().Sequence)})
+		s.input.Tombstones.AddMany([]uint32{2, uint32(cluster.NeedleKey{Sequence: 2}.WithFlag(cluster.EraseMark).Sequence)})
 		s.runPurges()
 		s.reportShard(5, func(report *metadata.ShardReport) { report.Purged = metadata.PurgeSummary{} })
 		if s.input.CannotPatch = true; isHolderDown {

@@ -48,7 +48,7 @@ func TestReusedParityIsPurgedOnlyWithItsStripe(t *testing.T) {
 	s := newStripedSite(t, 8)
 	s.input.Resync.IsEnabled, s.input.PurgesOnlyByRewrite = true, false
 	reports := s.detachShards()
-	s.input.Tombstones.AddMany([]uint32{1, uint32(cluster.FirstEraseMark) + 1})
+	s.input.Tombstones.AddMany([]uint32{1, uint32(cluster.EraseMark) + 1})
 	s.attachShards(reports[cluster.DataFragments:])
 	require.Nil(t, s.decideNext().Purge)
 	s.attachShards(reports[:cluster.DataFragments])

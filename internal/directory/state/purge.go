@@ -45,7 +45,7 @@ func (v *Volume) NeedsRepeatedPurge(stored Shard) bool {
 
 // ListEraseMarks returns the needles whose erase mark is among tombstones.
 func ListEraseMarks(tombstones *roaring.Bitmap) *roaring.Bitmap {
-	marked := roaring.AddOffset64(tombstones, -int64(cluster.FirstEraseMark))
+	marked := roaring.AddOffset64(tombstones, -int64(cluster.EraseMark))
 	marked.RemoveRange(cluster.MaxNeedleCount, roaring.MaxRange)
 	return marked
 }

@@ -75,7 +75,7 @@ func (v View) FindDeleteUnix(volume cluster.VolumeID, needleCount int64) (int64,
 		union.Or(deletesByTime[deleteUnix])
 		return true, err
 	})
-	countNeedles := func() int64 { return int64(union.CardinalityInRange(0, uint64(cluster.FirstUploadFence))) }
+	countNeedles := func() int64 { return int64(union.CardinalityInRange(0, uint64(cluster.SequenceLimit))) }
 	needleCount = min(needleCount, countNeedles())
 	for _, deleteUnix := range slices.Sorted(maps.Keys(deletesByTime)) {
 		if union.AndNot(deletesByTime[deleteUnix]); countNeedles() < needleCount {

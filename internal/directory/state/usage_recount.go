@@ -67,7 +67,7 @@ func (c RecountUsage) applyTo(t *transaction) error {
 		// A later report may add an object whose delete the recount has passed.
 		t.addToCounters(status.Generation+1, t.listUnsettledDeletes(c.End))
 		if t.meta.ClusterVersion < cluster.Version5 || c.End.Volume.GetIncarnation() != t.meta.Incarnation { // such deletes may have no record
-			status.Uncertainty.ObjectCount += int64(tombstones.CardinalityInRange(uint64(c.End.Sequence), uint64(cluster.FirstUploadFence)))
+			status.Uncertainty.ObjectCount += int64(tombstones.CardinalityInRange(uint64(c.End.Sequence), uint64(cluster.SequenceLimit)))
 		}
 	}
 	t.putUsageStatus(status)

@@ -8,19 +8,16 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 )
 
-// volumeLinkSequence names no needle. A copy link under it is a volume link.
-const volumeLinkSequence = 2 * cluster.FirstUploadFence
-
 // NewVolumeLink returns the link which says that earlier has attempts that needles of successor supersede. There is one for each pair
 // of volumes, however many uploads were hedged.
 func NewVolumeLink(successor cluster.VolumeID, earlier cluster.Volume) metadata.CopyLink {
 	id := objectid.ID{Needle: cluster.NeedleKey{Volume: earlier.ID}, MediaCode: 1, ExpiresUnix: earlier.ExpiresUnix}
-	return metadata.CopyLink{Object: cluster.NeedleKey{Volume: successor, Sequence: volumeLinkSequence}, CopyID: id.FormatUnsigned()}
+	return metadata.CopyLink{Object: cluster.NeedleKey{Volume: successor}.WithFlag(cluster.VolumeLink), CopyID: id.FormatUnsigned()}
 }
 
 // ListLinkedVolumes returns the volumes that NewVolumeLink has linked to successor.
 func (v View) ListLinkedVolumes(successor cluster.VolumeID) (volumes []cluster.VolumeID, _ error) {
-	links, err := v.ListCopyLinks(successor, roaring.BitmapOf(uint32(volumeLinkSequence)))
+	links, err := v.ListCopyLinks(successor, roaring.BitmapOf(uint32(cluster.VolumeLink)))
 	for _, link := range links {
 		id, err := objectid.Parse(link.CopyID)
 		if err != nil {

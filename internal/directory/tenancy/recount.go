@@ -73,7 +73,7 @@ func getRecountLimit(volume *state.Volume, meta state.Meta) cluster.Sequence {
 	if volume.TracksOutcomes && !volume.MayLackReports(meta) || !volume.Sealed && volume.SettledCount > 0 {
 		return volume.SettledCount
 	}
-	return cluster.FirstUploadFence
+	return cluster.SequenceLimit
 }
 
 func (m Meter) readPage(ctx context.Context, volume *state.Volume, command *state.RecountUsage) error {

@@ -112,7 +112,7 @@ func ParseHeader(record []byte, salt uint32) (Header, error) {
 	if record[3] == tenantVersion {
 		header.Tenant = cluster.TenantID(record[4]>>kindBits)<<8 | cluster.TenantID(record[19])
 		header.Kind &= 1<<kindBits - 1
-		header.Key.Sequence %= cluster.FirstUploadFence
+		header.Key.Sequence %= cluster.SequenceLimit
 	}
 	if record[3] >= attributesVersion {
 		header.Layout.AttributeLength, header.UploadUnixMilli = int(endian.Uint16(record[42:])), header.UploadUnixMilli<<16>>16

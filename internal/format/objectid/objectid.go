@@ -199,7 +199,7 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 	}
 	if rest[0]&flagTenant != 0 {
 		id.Tenant = (cluster.TenantID(rest[0]>>tenantShift)<<8 | cluster.TenantID(rest[1])) & cluster.MaxTenantID
-		id.Needle.Sequence %= cluster.FirstUploadFence
+		id.Needle.Sequence %= cluster.SequenceLimit
 	}
 	if rest[0]&flagStoredMediaType != 0 {
 		id.MediaTypeLength = rest[14]

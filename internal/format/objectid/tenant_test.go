@@ -12,7 +12,7 @@ import (
 
 func TestEveryTenantSurvivesNeedleAndID(t *testing.T) {
 	const salt = 7
-	signer, key := objectid.NewSigner(cluster.GenerateKey(cluster.SiteA)), cluster.NeedleKey{Volume: 1, Sequence: cluster.FirstUploadFence - 1}
+	signer, key := objectid.NewSigner(cluster.GenerateKey(cluster.SiteA)), cluster.NeedleKey{Volume: 1, Sequence: cluster.SequenceLimit - 1}
 	for expiresUnix, length := range map[uint32]int{0: objectid.Length, 2_000_000_000: objectid.MaxLength} {
 		for tenant := range cluster.MaxTenantID + 1 {
 			builder := needle.NewRecordBuilder(0, "")

@@ -45,7 +45,7 @@ func (t usageTable) listRanges(volume cluster.VolumeID, end cluster.Sequence) []
 // sumUnsentObjects covers the objects that are in no range.
 func (t usageTable) sumUnsentObjects() (sums []protocol.UnsettledUsage) {
 	for _, volume := range slices.Sorted(maps.Keys(t)) {
-		start, counters := cluster.FirstUploadFence, metadata.UsageCounters{}
+		start, counters := cluster.SequenceLimit, metadata.UsageCounters{}
 		for _, id := range t[volume].objects {
 			start = min(start, id.Needle.Sequence)
 			counters.AddObject(id.Tenant, id.ExpiresUnix, id.Size, 1)

@@ -23,7 +23,7 @@ func (l *Log) ListTakedowns(request protocol.ListDeletesRequest) (tombstones []c
 		if entry.Status == http.StatusNoContent {
 			tombstones = append(tombstones, id.Needle)
 		}
-		tombstones = append(tombstones, id.Needle.GetTakedownMark())
+		tombstones = append(tombstones, id.Needle.WithFlag(cluster.TakedownMark))
 	})
 	return tombstones, next, err
 }

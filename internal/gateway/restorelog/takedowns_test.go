@@ -19,5 +19,5 @@ func TestTakedownLogMarksACopyWithoutDeletingIt(t *testing.T) {
 	log.RecordTakedowns([]objectid.ID{{Needle: object, MediaCode: 1}}, []objectid.ID{{Needle: duplicate, MediaCode: 1}})
 	tombstones, _, err := log.ListTakedowns(protocol.ListDeletesRequest{BeforeUnixMilli: math.MaxInt64})
 	require.NoError(t, err)
-	require.Equal(t, []cluster.NeedleKey{object, object.GetTakedownMark(), duplicate.GetTakedownMark()}, tombstones)
+	require.Equal(t, []cluster.NeedleKey{object, object.WithFlag(cluster.TakedownMark), duplicate.WithFlag(cluster.TakedownMark)}, tombstones)
 }

@@ -99,7 +99,7 @@ func (s *Service) omitUnprovenRepeatLinks(ctx context.Context, ids []verifiedID,
 	garbage := located.Garbage.ToBitmap()
 	for _, id := range ids {
 		if id.IsNamed() && hasRepeatLink[id.Needle] {
-			if isUnproven[id.Needle] = true; !garbage.Contains(uint32(id.Needle.GetDiscardMark().Sequence)) {
+			if isUnproven[id.Needle] = true; !garbage.Contains(uint32(id.Needle.WithFlag(cluster.DiscardMark).Sequence)) {
 				repeats = append(repeats, id.ID)
 			}
 		}

@@ -77,7 +77,7 @@ func (c *markCollector) addMarks(found storedCopies, isIncomplete bool, marks ..
 
 // isUnrecoverable reports whether a purge of the needle takes nothing from "admin recover".
 func (r storedCopies) isUnrecoverable(key cluster.NeedleKey) bool {
-	return r.purgeable.Contains(uint32(key.Sequence)) || r.hasMark(key.GetDiscardMark()) || r.hasMark(key.GetTakedownMark()) || r.hasMark(key.GetEraseMark())
+	return r.purgeable.Contains(uint32(key.Sequence)) || r.hasMark(key.WithFlag(cluster.DiscardMark)) || r.hasMark(key.WithFlag(cluster.TakedownMark)) || r.hasMark(key.WithFlag(cluster.EraseMark))
 }
 
 // hideStoredCopies makes the check go on to every copy.
@@ -107,7 +107,7 @@ func (s *Service) collectMarks(ctx context.Context, ids []verifiedID, found stor
 	marks := linked.marks
 	for _, id := range selected {
 		if !slices.Contains(linked.unread, id.Needle) { // its purge would destroy the only list of its copies
-			marks = append(marks, id.Needle.GetEraseMark())
+			marks = append(marks, id.Needle.WithFlag(cluster.EraseMark))
 		}
 	}
 	collector.addMarks(found, len(linked.unread) > 0, marks...)
@@ -129,7 +129,7 @@ func collectMatchMarks(ctx context.Context, found storedCopies) storedCopies {
 	var marks []cluster.NeedleKey
 	for sequence := range roaring.Values(roaring.And(found.matches, found.garbage)) {
 		if key := (cluster.NeedleKey{Volume: found.volume, Sequence: cluster.Sequence(sequence)}); found.isUnrecoverable(key) {
-			marks = append(marks, key.GetEraseMark())
+			marks = append(marks, key.WithFlag(cluster.EraseMark))
 		}
 	}
 	collector.addMarks(found, found.hasSilentHolder, marks...)

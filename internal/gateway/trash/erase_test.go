@@ -50,7 +50,7 @@ var (
 func newFakeErasureSite() *fakeErasureSite {
 	return &fakeErasureSite{
 		object:     objectid.ID{Needle: cluster.NeedleKey{Volume: objectVolume}, Size: 10, Checksum: 42, MediaCode: 1},
-		tombstones: map[cluster.VolumeID]*roaring.Bitmap{objectVolume: roaring.BitmapOf(0), linkedVolume: roaring.BitmapOf(0, 1, 2, 3, uint32(discardedKey.GetDiscardMark().Sequence))},
+		tombstones: map[cluster.VolumeID]*roaring.Bitmap{objectVolume: roaring.BitmapOf(0), linkedVolume: roaring.BitmapOf(0, 1, 2, 3, uint32(discardedKey.WithFlag(cluster.DiscardMark).Sequence))},
 	}
 }
 
@@ -63,7 +63,7 @@ func handleLocked[Request, Response any](f *fakeErasureSite, server *rpc.Server,
 }
 
 func (f *fakeErasureSite) listUnmarkedNeedles(volume cluster.VolumeID) *roaring.Bitmap {
-	stored := roaring.AndNot(f.tombstones[volume], roaring.AddOffset64(f.tombstones[volume], -int64(cluster.FirstEraseMark)))
+	stored := roaring.AndNot(f.tombstones[volume], roaring.AddOffset64(f.tombstones[volume], -int64(cluster.EraseMark)))
 	stored.RemoveRange(cluster.MaxNeedleCount, roaring.MaxRange)
 	return stored
 }
@@ -204,7 +204,7 @@ func TestEraseKeepsTheTrashOfARecoveredObjectThatIsConfirmedInUse(t *testing.T) 
 			f := newFakeErasureSite()
 			linked := f.object
 			f.hasRecord, linked.Needle = true, trashKey
-			f.copyLinks = []metadata.CopyLink{{Object: f.object.Needle.GetRecoveryKey(), CopyID: linked.FormatUnsigned()}}
+			f.copyLinks = []metadata.CopyLink{{Object: f.object.Needle.WithFlag(cluster.RecoveryKey), CopyID: linked.FormatUnsigned()}}
 			if test.isOriginal {
 				f.copyLinks[0].Object = f.object.Needle
 			}

@@ -25,7 +25,7 @@ func (s *Service) isConfirmedInUse(ctx context.Context, id objectid.ID) (bool, e
 // confirmed in use, because that one is independent of its original even after its own delete.
 func (s *Service) resolveRecoveryLinks(ctx context.Context, links []metadata.CopyLink) (resolved []metadata.CopyLink, _ error) {
 	for _, link := range links {
-		if link.Object.Sequence >= cluster.FirstRecoveryKey {
+		if link.Object.Sequence >= cluster.Sequence(cluster.RecoveryKey) {
 			recovered, err := objectid.Parse(link.CopyID)
 			if err != nil {
 				return nil, err
@@ -35,7 +35,7 @@ func (s *Service) resolveRecoveryLinks(ctx context.Context, links []metadata.Cop
 			} else if isConfirmed {
 				continue
 			}
-			link.Object.Sequence -= cluster.FirstRecoveryKey
+			link.Object.Sequence -= cluster.Sequence(cluster.RecoveryKey)
 		}
 		resolved = append(resolved, link)
 	}

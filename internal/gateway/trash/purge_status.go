@@ -183,7 +183,7 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 			id.markPending("deleted, but its bytes are still on a disk")
 		case found.blocker != "":
 			id.markPending("%s", found.blocker)
-		case found.hasMark(id.Needle.GetLinkMark()): // links replace the searches
+		case found.hasMark(id.Needle.WithFlag(cluster.LinkMark)): // links replace the searches
 			id.outcome.State = protocol.ObjectErased
 		case id.IsManifest:
 			id.outcome.State, erasedManifests = protocol.ObjectErased, append(erasedManifests, id)

@@ -31,7 +31,7 @@ type recordLinks struct {
 // or corrupt record gets no link mark, so that a contentSearch covers it.
 func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found storedCopies) (result recordLinks) {
 	var storedKeys []cluster.NeedleKey
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id objectid.ID) bool { return found.hasMark(id.Needle.GetLinkMark()) })
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id objectid.ID) bool { return found.hasMark(id.Needle.WithFlag(cluster.LinkMark)) })
 	for _, id := range ids {
 		if found.stored.Contains(uint32(id.Needle.Sequence)) {
 			storedKeys = append(storedKeys, id.Needle)
@@ -59,13 +59,13 @@ func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found stor
 		for _, attempt := range earlier {
 			duplicate := id
 			duplicate.Needle = attempt.Key
-			copies, result.marks = append(copies, duplicate), append(result.marks, attempt.Key.GetLinkMark())
+			copies, result.marks = append(copies, duplicate), append(result.marks, attempt.Key.WithFlag(cluster.LinkMark))
 		}
 		for _, copied := range copies {
 			result.links = append(result.links, metadata.CopyLink{Object: id.Needle, CopyID: copied.FormatUnsigned()})
 		}
 		if found.namesAttempts || id.IsManifest { // the duplicate of a manifest has no content
-			result.marks = append(result.marks, id.Needle.GetLinkMark())
+			result.marks = append(result.marks, id.Needle.WithFlag(cluster.LinkMark))
 		}
 	}
 	if len(result.links) > 0 && s.Objects.Deletion.CommitLinks(ctx, result.links) != nil {

@@ -48,8 +48,8 @@ func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protoco
 }
 
 func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
-	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.GetTakedownMark().Sequence)
-	eraseMark := uint32(id.Needle.GetEraseMark().Sequence)
+	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.WithFlag(cluster.TakedownMark).Sequence)
+	eraseMark := uint32(id.Needle.WithFlag(cluster.EraseMark).Sequence)
 	isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id.ID)
 	located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark, eraseMark))
 	switch {
@@ -94,7 +94,7 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	}
 	entry := upload.DeferOutcome()
 	defer func() { entry.RecordOutcome(id.outcome.State == protocol.ObjectRecovered) }()
-	links := []metadata.CopyLink{{Object: id.Needle.GetRecoveryKey(), CopyID: recovered.FormatUnsigned()}}
+	links := []metadata.CopyLink{{Object: id.Needle.WithFlag(cluster.RecoveryKey), CopyID: recovered.FormatUnsigned()}}
 	// A takedown follows only direct links, so the new object also gets those of the original.
 	for _, copied := range append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID) {
 		links = append(links, metadata.CopyLink{Object: recovered.Needle, CopyID: copied.FormatUnsigned()})
@@ -114,7 +114,7 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 
 // checkTakedownMark fails unless both directories answer that key has no takedown mark and no erase mark.
 func (s *Service) checkTakedownMark(ctx context.Context, key cluster.NeedleKey) error {
-	mark, eraseMark := uint32(key.GetTakedownMark().Sequence), uint32(key.GetEraseMark().Sequence)
+	mark, eraseMark := uint32(key.WithFlag(cluster.TakedownMark).Sequence), uint32(key.WithFlag(cluster.EraseMark).Sequence)
 	located, err := s.locateDeleted(ctx, key.Volume, roaring.BitmapOf(mark, eraseMark))
 	if located.Deleted.ToBitmap().Contains(mark) {
 		return errTakenDown

@@ -49,7 +49,7 @@ func (r storedCopies) hasMark(mark cluster.NeedleKey) bool {
 
 // findStoredCopies asks every holder. Parity comes last, because only the other shards can tell which needles do not match search.
 func (s *Service) findStoredCopies(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, search contentSearch) (storedCopies, error) {
-	located, err := s.locateDeleted(ctx, volume, roaring.Or(sequences, roaring.AddOffset(sequences, uint32(cluster.FirstRecoveryKey))))
+	located, err := s.locateDeleted(ctx, volume, roaring.Or(sequences, roaring.AddOffset(sequences, uint32(cluster.RecoveryKey))))
 	found := storedCopies{
 		volume: volume, deleted: located.Deleted.ToBitmap(), stored: roaring.New(), garbage: located.Garbage.ToBitmap(), purgeable: located.Purgeable.ToBitmap(),
 		copyLinks: located.CopyLinks, namesAttempts: located.NamesAttempts, matches: roaring.New(), blocker: located.Blocker,

@@ -49,7 +49,7 @@ func listMarkedCopies(t *testing.T, record repeatRecord) ([]objectid.ID, error) 
 				located.SettledCount++
 			}
 			if record.isDiscarded {
-				located.Garbage = metadata.NewNeedleSet(roaring.BitmapOf(uint32(repeatID.Needle.GetDiscardMark().Sequence)))
+				located.Garbage = metadata.NewNeedleSet(roaring.BitmapOf(uint32(repeatID.Needle.WithFlag(cluster.DiscardMark).Sequence)))
 			}
 			return located, nil
 		})

@@ -98,7 +98,7 @@ func (s *Service) TakeDownBoundObjects(ctx context.Context, name string, texts [
 	}
 	var marks []cluster.NeedleKey
 	for _, id := range slices.Concat(copies, ids) {
-		marks = append(marks, id.Needle.GetTakedownMark())
+		marks = append(marks, id.Needle.WithFlag(cluster.TakedownMark))
 	}
 	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{
 		Needles: append(s.Objects.ListNeedles(ctx, ids), marks...), Requests: []metadata.DeleteRequest{{IsTakedown: true, IDs: objectid.AppendUnsigned(nil, ids...)}},

@@ -136,7 +136,7 @@ func (t *tracker) dropVolume(tracked *trackedVolume) tombstonefile.Entry {
 	t.machine.releaseVolume(tracked.Volume)
 	tombstones := tracked.tombstones.getBitmap()
 	// Upload fences and takedown marks are no needles.
-	deletedCount := tombstones.CardinalityInRange(0, uint64(cluster.FirstUploadFence))
+	deletedCount := tombstones.CardinalityInRange(0, uint64(cluster.SequenceLimit))
 	if deletedCount == 0 || tombstones.CardinalityInRange(0, deletedCount) < deletedCount {
 		return tombstonefile.Entry{Volume: tracked.id, State: tombstonefile.Removed}
 	}

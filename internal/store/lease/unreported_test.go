@@ -57,7 +57,7 @@ func TestStoreThatLeasedFromTheOtherSiteReportsToItsRebuiltDirectory(t *testing.
 
 func TestTombstonesOfAnEmptiedVolumeReachARestoredDirectory(t *testing.T) {
 	first := cluster.NeedleKey{Volume: 0, Sequence: 0}
-	for _, last := range []cluster.NeedleKey{{Volume: 0, Sequence: 1}, first.GetUploadFence(), first.GetTakedownMark()} {
+	for _, last := range []cluster.NeedleKey{{Volume: 0, Sequence: 1}, first.WithFlag(cluster.UploadFence), first.WithFlag(cluster.TakedownMark)} {
 		t.Run(last.String(), func(t *testing.T) {
 			p, expected := newPersistentStore(t, 1), []cluster.NeedleKey{first, last}
 			disk := &p.disks[0]

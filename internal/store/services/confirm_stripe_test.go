@@ -15,7 +15,7 @@ func TestEveryFragmentConfirmsOnlyLiveUnfencedParts(t *testing.T) {
 	c.generateRecords(24, 10_000)
 	holders := c.addStripe(siteA)
 	deleted, fenced, live, absent := getKey(0), getKey(1), getKey(2), getKey(24)
-	c.deleteNeedles(uint32(deleted.Sequence), uint32(fenced.GetUploadFence().Sequence))
+	c.deleteNeedles(uint32(deleted.Sequence), uint32(fenced.WithFlag(cluster.UploadFence).Sequence))
 	for _, holder := range holders {
 		response, err := rpc.Call(t.Context(), c.gateway, holder.endpoint, protocol.ConfirmParts, protocol.PartList{Parts: []cluster.NeedleKey{deleted, fenced, live, absent}})
 		require.NoError(t, err)

@@ -30,7 +30,7 @@ func TestRewriteIgnoresTrashBeyondTheLengthWhileAHolderIsSilent(t *testing.T) {
 	silent, target := c.addReplica(siteA), c.addNodes(siteA, 1)[0]
 	c.addReplica(siteA)
 	job := c.newJob(metadata.BuildReplicas, target)
-	job.Priority, job.Trash = metadata.PriorityRewrite, metadata.NewNeedleSet(roaring.BitmapOf(3, uint32(job.NeedleCount), uint32(cluster.FirstUploadFence)))
+	job.Priority, job.Trash = metadata.PriorityRewrite, metadata.NewNeedleSet(roaring.BitmapOf(3, uint32(job.NeedleCount), uint32(cluster.SequenceLimit)))
 	silent.stop()
 	require.NoError(t, c.runJob(job))
 }
