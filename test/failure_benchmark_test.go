@@ -102,7 +102,7 @@ func BenchmarkDegradedPeak(b *testing.B) {
 	operator.Go(func() {
 		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {
 			// The byte counts below show whether these took effect.
-			_, _ = shell.TryCommand("admin", "compact", "--all")
+			_, _ = shell.TryCommand("admin", "compact", "--all", "--purge-trash")
 			_, _ = shell.TryCommand("admin", "scrub", "--all")
 		}
 	})

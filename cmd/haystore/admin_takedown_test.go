@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 
@@ -74,4 +75,17 @@ func TestFallbackURLIsRefusedWithAClusterFile(t *testing.T) {
 	t.Setenv("HAYSTORE_URL", "")
 	_, _, err := startClientFixture(t).runCommand("", "admin", "tenant", "list", "--cluster", t.TempDir(), "--fallback-url", "http://127.0.0.1:1")
 	require.ErrorContains(t, err, "--fallback-url needs --url")
+}
+
+func TestEmptyListOfIDsIsRefused(t *testing.T) {
+	f := startClientFixture(t)
+	require.NoError(t, os.WriteFile("empty.csv", nil, 0o600))
+	for _, command := range []string{"admin takedown", "admin erase --wait", "admin erasure-status", "admin recover", "delete", "get"} {
+		for _, list := range []string{"", "id\n", "# no rows\n"} {
+			_, _, err := f.runCommand(list, append(strings.Fields(command), "-")...)
+			require.ErrorContains(t, err, `the list "-" has no IDs`, command)
+		}
+		_, _, err := f.runCommand(fakegateway.FormatID(1, nil), append(strings.Fields(command), "-", "empty.csv")...)
+		require.ErrorContains(t, err, `the list "empty.csv" has no IDs`, command)
+	}
 }

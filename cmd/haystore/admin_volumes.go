@@ -23,7 +23,7 @@ const (
 )
 
 func newOperationCommand(flags *adminFlags, kind protocol.OperationKind, summary string) *cobra.Command {
-	var selectsAll, waits, isForced bool
+	var selectsAll, waits, isForced, purgesTrash bool
 	command := &cobra.Command{
 		Use:   string(kind) + " {--all | VOLUME}",
 		Short: summary,
@@ -45,11 +45,17 @@ Volumes that do not qualify are reported as skipped, which is not a failure.`,
 	command.Flags().BoolVar(&waits, "wait", false, "show the progress, and return when the work has ended")
 	if kind == protocol.OperationCompact {
 		command.Flags().BoolVar(&isForced, "force", false, "also delete the parts whose manifest may be on a lost or rolled-back disk")
+		command.Flags().BoolVar(&purgesTrash, "purge-trash", false, "with --all: also erase the objects deleted within trash_retention, which ends their recovery")
+		command.Long += "\n\nWith --all, recently deleted objects stay recoverable unless --purge-trash is given. Naming a VOLUME always purges its trash."
 	}
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {
 		request := admin.OperationRequest{Kind: kind, IsForced: isForced}
 		if !selectsAll {
 			request.Volume = arguments[0]
+		} else if kind == protocol.OperationCompact {
+			if request.PurgesTrash = &purgesTrash; !purgesTrash {
+				fmt.Fprintln(session.progress, "objects deleted within trash_retention stay on the disks; --purge-trash erases them")
+			}
 		}
 		var printing sync.Mutex
 		return session.runInSites(func(site cluster.Site) error {

@@ -76,12 +76,14 @@ func isTerminal(output io.Writer) bool {
 }
 
 // readEntries resolves arguments that are IDs, object URLs, files with lists, or "-" for a list on standard input.
-// It reads all of them before anything is acted on.
+// It reads all of them before anything is acted on. It refuses an empty list, which a failed export leaves.
 func readEntries(command *cobra.Command, arguments []string, handleTitle transfer.TitleHandler) (entries []transfer.Entry, err error) {
 	for _, argument := range arguments {
 		listed, err := readArgument(command, argument, handleTitle)
 		if err != nil {
 			return nil, err
+		} else if len(listed) == 0 {
+			return nil, fmt.Errorf("the list %q has no IDs", argument)
 		}
 		entries = append(entries, listed...)
 	}

@@ -341,7 +341,7 @@ paths:
             Haystore-Completion: {description: Changes every second while a gateway completes the upload., schema: {type: string}}
         "403": {description: The key that created the upload is revoked.}
         "404": {description: "The upload is unknown, expired or terminated."}
-        "410": {description: The upload's object has expired.}
+        "410": {description: The upload's object has expired or been deleted.}
         "412": {description: Tus-Resumable is missing or has another version.}
         "429": {description: The request may be repeated.}
         "503": {description: The request may be repeated.}

@@ -35,17 +35,24 @@ type Settings interface {
 	Validate() error
 }
 
+// DependentDefaults is implemented by Settings in which the default of one setting depends on another.
+type DependentDefaults interface {
+	// DeriveDefaults changes no setting in assignedKeys.
+	DeriveDefaults(assignedKeys map[string]bool)
+}
+
 // Load overwrites the defaults in target with the values in sources, and validates the result.
 func Load(target Settings, sources Sources) error {
-	settings := settingList(ListSettings(target))
+	settings, assignedKeys := settingList(ListSettings(target)), map[string]bool{}
 	if sources.File != "" {
-		if err := settings.loadFile(sources.File); err != nil {
+		if err := settings.loadFile(sources.File, assignedKeys); err != nil {
 			return err
 		}
 	}
 	for _, entry := range sources.Environment {
 		name, value, _ := strings.Cut(entry, "=")
 		if index := settings.findVariable(name); index >= 0 {
+			assignedKeys[settings[index].Key] = true
 			if err := settings[index].assignText(value); err != nil {
 				return fmt.Errorf("environment variable %s: %w", name, err)
 			}
@@ -55,6 +62,11 @@ func Load(target Settings, sources Sources) error {
 		if err := Assign(target, assignment); err != nil {
 			return fmt.Errorf("command line: %w", err)
 		}
+		key, _, _ := strings.Cut(assignment, "=")
+		assignedKeys[key] = true
+	}
+	if dependent, hasDependentDefaults := target.(DependentDefaults); hasDependentDefaults {
+		dependent.DeriveDefaults(assignedKeys)
 	}
 	if err := target.Validate(); err != nil {
 		if sources.File != "" {
@@ -128,7 +140,7 @@ func (l settingList) findKey(key string) (Setting, error) {
 	return Setting{}, fmt.Errorf("%w (the most similar key is %s)", ErrUnknownSetting, suggestion)
 }
 
-func (l settingList) loadFile(path string) error {
+func (l settingList) loadFile(path string, assignedKeys map[string]bool) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read settings: %w", err)
@@ -144,11 +156,11 @@ func (l settingList) loadFile(path string) error {
 		}
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return l.loadTable(path, "", table)
+	return l.loadTable(path, "", table, assignedKeys)
 }
 
 // loadTable reports every wrong key, so that one edit can correct them all.
-func (l settingList) loadTable(path, prefix string, table map[string]any) error {
+func (l settingList) loadTable(path, prefix string, table map[string]any, assignedKeys map[string]bool) error {
 	var failures []error
 	for _, name := range slices.Sorted(maps.Keys(table)) {
 		key := prefix + name
@@ -157,11 +169,11 @@ func (l settingList) loadTable(path, prefix string, table map[string]any) error 
 		}
 		setting, err := l.findKey(key)
 		if nested, isTable := table[name].(map[string]any); isTable && err != nil {
-			failures = append(failures, l.loadTable(path, key+".", nested))
+			failures = append(failures, l.loadTable(path, key+".", nested, assignedKeys))
 			continue
 		}
 		if err == nil {
-			err = assignTOML(setting.field, table[name])
+			assignedKeys[key], err = true, assignTOML(setting.field, table[name])
 		}
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %s: %w", path, key, err))

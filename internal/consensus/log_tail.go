@@ -18,6 +18,8 @@ import (
 const (
 	walTrailerPrefix = "\x00\x00\x00\x00\x00\x00\x05" // followed by the log number plus 1
 	walTrailerSize   = len(walTrailerPrefix) + 4
+	// The rest of a block of walBlockSize is zeroed if it is shorter than a chunk's header.
+	walBlockSize, walChunkHeaderSize = 32 << 10, 19
 )
 
 // UnreadTail is the end of a write-ahead log at which Pebble's replay stops without an error, and without a trailer.
@@ -48,7 +50,7 @@ func findUnreadTail(databaseDirectory string) (*UnreadTail, error) {
 		if err = errors.Join(replayErr, err); err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, err)
 		}
-		if closed, isTrailer := parseTrailer(content[offset:]); !isTrailer || closed != uint32(log.Num) {
+		if closed, isTrailer := parseTrailer(skipPadding(content, offset)); !isTrailer || closed != uint32(log.Num) {
 			return &UnreadTail{Path: path, Offset: offset}, nil
 		}
 	}
@@ -66,6 +68,14 @@ func findReplayEnd(log wal.LogicalLog) (int, error) {
 			return 0, err
 		}
 	}
+}
+
+// skipPadding returns content from offset, or from the next block if only padding precedes that.
+func skipPadding(content []byte, offset int) []byte {
+	if padding := walBlockSize - offset%walBlockSize; padding < walChunkHeaderSize && bytes.HasPrefix(content[offset:], make([]byte, padding)) {
+		offset += padding
+	}
+	return content[offset:]
 }
 
 func parseTrailer(data []byte) (logNumber uint32, isValid bool) {

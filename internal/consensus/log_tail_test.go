@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,7 +50,6 @@ func TestUnreadTailOfTheWriteAheadLogIsReported(t *testing.T) {
 	require.NotNil(t, findTail(nil))
 	require.NotNil(t, findTail(killed[:end-100]), "truncated record")
 
-	const walBlockSize, walChunkHeaderSize = 32 << 10, 19
 	lastHeaderOffset := end - 600 - walChunkHeaderSize
 	require.NotNil(t, findTail(closed[:lastHeaderOffset]), "truncated between two records")
 	for _, content := range [][]byte{closed, killed, closedRecycled, killedRecycled} {
@@ -64,6 +64,22 @@ func TestUnreadTailOfTheWriteAheadLogIsReported(t *testing.T) {
 			corrupted := slices.Clone(content)
 			corrupt(corrupted)
 			require.NotNil(t, findTail(corrupted), name)
+		}
+	}
+}
+
+func TestTrailerIsFoundAtEachOffsetNearABlockBoundary(t *testing.T) {
+	directory := t.TempDir()
+	for recordSize := walBlockSize - 3*walChunkHeaderSize; recordSize <= walBlockSize; recordSize++ {
+		var output bytes.Buffer
+		writer := record.NewLogWriter(&output, 7, record.LogWriterConfig{WriteWALSyncOffsets: func() bool { return true }})
+		_, err := writer.WriteRecord(bytes.Repeat([]byte{1}, recordSize))
+		require.NoError(t, errors.Join(err, writer.Close()))
+		for cutBytes, isClosed := range map[int]bool{0: true, walTrailerSize: false} {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "000007.log"), output.Bytes()[:output.Len()-cutBytes], 0o600))
+			tail, err := findUnreadTail(directory)
+			require.NoError(t, err)
+			require.Equal(t, isClosed, tail == nil, "record of %d bytes", recordSize)
 		}
 	}
 }

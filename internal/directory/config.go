@@ -52,7 +52,7 @@ type Config struct {
 	CompactGarbageShare float64 `toml:"compact_garbage_share"`
 	// EraseDeadline bounds how long the bytes of a deleted needle stay on disk, given the capacity for the jobs.
 	EraseDeadline units.Duration `toml:"erase_deadline"`
-	// TrashRetention is the least time for which the bytes of a deleted needle stay, if EraseDeadline leaves room for it.
+	// TrashRetention is the least time for which the bytes of a deleted needle stay.
 	TrashRetention units.Duration `toml:"trash_retention"`
 	// RebalanceTolerance is how far a disk's used share may lie from the site's mean before shards are moved.
 	// Zero turns rebalancing off.
@@ -101,12 +101,16 @@ func (c Config) Validate() error {
 		validation.Check(c.CompactGarbageShare > 0 && c.CompactGarbageShare <= 1, "compact_garbage_share", c.CompactGarbageShare, "more than 0 and at most 1"),
 		validation.CheckPositive("erase_deadline", c.EraseDeadline),
 		validation.CheckRange("trash_retention", c.TrashRetention, 0, units.Duration(state.MaxTrashRetention)),
+		validation.Check(c.TrashRetention <= c.GetMaxTrashRetention(), "trash_retention", c.TrashRetention, "at most half of erase_deadline"),
 		validation.Check(c.RebalanceTolerance >= 0 && c.RebalanceTolerance < 1, "rebalance_tolerance", c.RebalanceTolerance, "at least 0 and less than 1"),
 		validation.CheckMinimum("jobs_per_node", c.JobsPerNode, 1),
 		validation.AddSection("consensus", c.Consensus.Validate()),
 		validation.AddSection("detector", c.Detector.Validate()),
 	)
 }
+
+// GetMaxTrashRetention leaves time for the erasure within EraseDeadline.
+func (c Config) GetMaxTrashRetention() units.Duration { return max(c.EraseDeadline/2, 0) }
 
 func (c Config) getAdoptionDelay() time.Duration {
 	return min(c.Detector.RepairGrace.Get(), maxAdoptionDelay)

@@ -8,7 +8,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-const retainedTrashWarning = `the drain waits for trash that cannot be moved, until trash_retention ends or "admin compact" erases it in this site`
+const retainedTrashWarning = `the drain waits for trash that cannot be moved, until trash_retention ends or "admin compact --all --purge-trash" erases it in this site`
 
 // addRetainedTrash adds the results of MeasureRetainedTrash and measureKeptFragments to the usage of each drained node and disk, so that its drain waits.
 func (l *leader) addRetainedTrash(view state.View, status *protocol.SiteStatus) error {

@@ -148,6 +148,13 @@ func (c DirectoryConfig) Validate() error {
 	return errors.Join(err, validation.AddSection("directory", c.Directory.Validate()), validation.AddSection("table", c.Table.Validate()))
 }
 
+// DeriveDefaults implements config.DependentDefaults.
+func (c *DirectoryConfig) DeriveDefaults(assignedKeys map[string]bool) {
+	if !assignedKeys["directory.trash_retention"] {
+		c.Directory.TrashRetention = min(c.Directory.TrashRetention, c.Directory.GetMaxTrashRetention())
+	}
+}
+
 // setting is a key and its value, for error messages.
 type setting struct{ key, path string }
 

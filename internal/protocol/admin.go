@@ -247,6 +247,8 @@ type StartOperationRequest struct {
 	Volume *cluster.VolumeID `cbor:"Volume"`
 	// IsForced is that of the CollectionPass that precedes a compaction of all volumes.
 	IsForced bool `cbor:"IsForced,omitempty"`
+	// KeepsTrash applies to a compaction. A leader of cluster version 5 ignores it.
+	KeepsTrash bool `cbor:"KeepsTrash,omitempty"`
 }
 
 // Operation is the progress of an operation. It is kept for ten minutes after its end, or for a day if it failed.

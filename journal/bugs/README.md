@@ -63,6 +63,12 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [The elapsed time could gain 75 s when a member moved to another time namespace](directory/boot-id-ignores-time-namespaces.md)
+- [The backup of a cleanly stopped member could be reported as incomplete](restore/log-trailer-after-padding.md)
+- [An empty list of IDs looked like a completed takedown or erasure](operations/empty-id-list-exits-zero.md)
+- [`trash_retention` was shortened silently](deletes/trash-retention-shortened-silently.md)
+- [`admin compact --all` destroyed the trash without a flag](deletes/compact-all-destroys-trash.md)
+- [The repeat of an upload got 201 with a deleted ID](uploads/repeat-after-delete-returns-deleted-id.md)
 - [In a full site, a converted volume's replicas kept deleted bytes if a holder was lost before their removal](deletes/replicas-stay-after-conversion-loses-holder.md)
 - [`remove-node` dropped the fragments kept after `accept-loss` while a replica's holder was down](directory/remove-node-ignores-adopted-fragments.md)
 - [A restore revived S3 writes that a rebuild had abandoned, and destroyed acknowledged objects](restore/restore-revives-abandoned-s3-writes.md)

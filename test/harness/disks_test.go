@@ -22,7 +22,7 @@ func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
 	converted, erased := c.UploadObject(url, 300_000), c.UploadObject(url, 1000)
 	c.DeleteObject(url, erased)
 	shell.ConvertAll()
-	shell.RunCommand("admin", "compact", "--all", "--wait")
+	shell.RunCommand("admin", "compact", "--all", "--purge-trash", "--wait")
 	replicated, large := c.UploadObject(url, 300_000), c.UploadObject(url, 17<<20)
 	shell.RunCommand("admin", "seal", "--all", "--wait")
 	c.WaitUntilPurged()

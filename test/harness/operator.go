@@ -127,6 +127,12 @@ func (s Shell) ConvertAll() {
 	s.RunCommand("admin", "convert", "--all", "--wait")
 }
 
+// SealAndPurgeAll seals every volume, and rewrites it without its deleted needles.
+func (s Shell) SealAndPurgeAll() {
+	s.RunCommand("admin", "seal", "--all", "--wait")
+	s.RunCommand("admin", "compact", "--all", "--purge-trash", "--wait")
+}
+
 // PurgeObjects seals and compacts every volume, and requires the deleted objects ids to be erased. It repeats that once,
 // and only for the duplicate of a hedged upload, whose tombstone may follow the compaction.
 func (s Shell) PurgeObjects(ids ...string) {
@@ -134,8 +140,7 @@ func (s Shell) PurgeObjects(ids ...string) {
 	var output string
 	var err error
 	for range 2 {
-		s.RunCommand("admin", "seal", "--all", "--wait")
-		s.RunCommand("admin", "compact", "--all", "--wait")
+		s.SealAndPurgeAll()
 		WaitUntil(s.T, "the gateways have deleted their duplicates", func() error {
 			if output, err = s.TryCommand(append([]string{"admin", "erasure-status"}, ids...)...); strings.Contains(output, "may have yet to delete") {
 				return err

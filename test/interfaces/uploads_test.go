@@ -135,7 +135,7 @@ func TestIdempotencyKey(t *testing.T) {
 	require.Equal(t, content, sendWithHeaders(t, http.MethodGet, nodes[0].URL+first, nil).body)
 
 	getApplication(c).sendChange(t, http.MethodDelete, first, "", nil)
-	require.Equal(t, first, post(2, "key", content).header.Get("Location"), "a late retry must not bring a deleted photo back")
+	post(2, "key", content).requireStatus(t, http.StatusGone) // a late retry must not bring a deleted photo back
 }
 
 // tusClient speaks tus to one gateway.

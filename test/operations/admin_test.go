@@ -65,7 +65,7 @@ func TestListingHasExactlyTheLiveObjects(t *testing.T) {
 	requireExactListing(c, "open volumes")
 	shell.RunCommand("admin", "seal", "--all", "--wait")
 	requireExactListing(c, "replicas")
-	shell.RunCommand("admin", "compact", "--all", "--wait")
+	shell.RunCommand("admin", "compact", "--all", "--purge-trash", "--wait")
 	requireExactListing(c, "compacted replicas")
 	shell.ConvertAll()
 	c.DeleteObject(url, large)

@@ -101,7 +101,7 @@ func TestRunbookDeletedObjects(t *testing.T) {
 			require.False(t, isOnDisk(contents[clip][offset:offset+32]), "an erased manifest alone is no proof for the part at offset %d", offset)
 		}
 	}
-	shell.RunCommand("admin", "compact", "--all", "--wait")
+	shell.RunCommand("admin", "compact", "--all", "--purge-trash", "--wait")
 	waitForPurge(listPath)
 	for id, content := range contents {
 		require.Equal(t, id == live, isOnDisk(content[:32]))

@@ -69,9 +69,7 @@ func TestCompactionErasesAbandonedPartsAndSparesOthers(t *testing.T) {
 	c.KillProcesses(crashing)
 	c.StartProcesses(crashing)
 	c.WaitUntilRecovered()
-	for _, action := range []string{"seal", "compact"} {
-		c.GetShell().RunCommand("admin", action, "--all", "--wait")
-	}
+	c.GetShell().SealAndPurgeAll()
 	require.NoError(t, checkAbsentFromDisks(c, abandoned.getSample()))
 
 	_, err := inProgress.body.Write(inProgress.content[len(inProgress.content)-1:])
@@ -129,7 +127,7 @@ func requirePartsSurviveDiskReplacement(t *testing.T, version cluster.Version) {
 			return nil
 		})
 	}
-	require.Contains(t, c.GetShell().RunCommand("admin", "compact", "--all", "--wait"), expectedWarning)
+	require.Contains(t, c.GetShell().RunCommand("admin", "compact", "--all", "--purge-trash", "--wait"), expectedWarning)
 
 	c.KillProcesses(intact)
 	require.NoError(t, errors.Join(os.RemoveAll(intact.DataDirectory), os.Rename(intact.DataDirectory+".intact", intact.DataDirectory)))

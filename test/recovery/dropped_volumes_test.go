@@ -50,9 +50,7 @@ func dropVolumes(t *testing.T, c *harness.Cluster, backupPath string, sizes ...i
 	for _, upload := range deleted {
 		c.DeleteObject(url, upload)
 	}
-	for _, action := range []string{"seal", "compact"} {
-		shell.RunCommand("admin", action, "--all", "--wait")
-	}
+	shell.SealAndPurgeAll()
 	harness.WaitUntil(t, "a backup has only the volumes' summaries", func() error {
 		shell.RunCommand("directory", "backup", "--config", c.GetConfigPath("b-directory-0"), "--output", backupPath)
 		for _, upload := range deleted {

@@ -12,9 +12,7 @@ func TestVolumeThatIsNewerThanARestoredBackupExpires(t *testing.T) {
 	c.SaveBackup()
 	rewritten := c.UploadWithTTL(url, 1000, 15)
 	c.DeleteObject(url, c.UploadWithTTL(url, 1000, 15))
-	for _, action := range []string{"seal", "compact"} {
-		shell.RunCommand("admin", action, "--all", "--wait")
-	}
+	shell.SealAndPurgeAll()
 	appended := c.UploadWithTTL(url, 1000, 10)
 	c.UploadWithTTL(url, 1000, 3600)
 	c.UploadObject(url, 1000)

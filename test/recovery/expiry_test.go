@@ -98,9 +98,7 @@ func TestWrongClocksNeitherHideNorDestroyAnExpiringObject(t *testing.T) {
 	})
 	require.Equal(t, http.StatusServiceUnavailable, c.Client.UploadObject(wrong.URL, history.Content{TTLSeconds: 60}).Reply.Status)
 	c.UploadObject(wrong.URL, 1000)
-	for _, action := range []string{"seal", "compact"} { // both leaders examine every volume, and finish its removals
-		c.GetShell().RunCommand("admin", action, "--all", "--wait")
-	}
+	c.GetShell().SealAndPurgeAll() // both leaders examine every volume, and finish its removals
 	require.Equal(t, http.StatusOK, c.Client.GetObject(correct.URL, upload).Reply.Status)
 	require.GreaterOrEqual(t, len(locateContent(t, upload, c.ListNodes()...)), 2*cluster.ReplicasPerSite)
 	c.RequireNoViolations()

@@ -33,11 +33,11 @@ func TestSkippedStoreOfTheOtherSiteBlocksTheCollectorUntilItIsRemoved(t *testing
 	c.RestoreBackup("--skip-store", "b=absent")
 	shell.RunCommand("admin", "audit", "--wait")
 
-	output, _ := shell.TryCommand("admin", "compact", "--all", "--wait", "--force")
+	output, _ := shell.TryCommand("admin", "compact", "--all", "--purge-trash", "--wait", "--force")
 	require.Contains(t, output, "that the restore skipped")
 	require.Error(t, checkAbsentFromDisks(c, abandoned.getSample()))
 
 	shell.RunCommand("admin", "remove-node", "absent", "--only-site", "b")
-	shell.RunCommand("admin", "compact", "--all", "--wait", "--force")
+	shell.RunCommand("admin", "compact", "--all", "--purge-trash", "--wait", "--force")
 	require.NoError(t, checkAbsentFromDisks(c, abandoned.getSample()))
 }

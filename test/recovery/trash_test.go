@@ -29,9 +29,10 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	shell.RunCommand("admin", "audit", "--wait")
 	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
 	shell.ConvertAll()
+	shell.RunCommand("admin", "compact", "--all", "--wait")
 	recoveredID := objectid.Pattern.FindAllString(shell.RunCommand("admin", "recover", deleted.ID), 2)[1]
 	shell.RunCommand("admin", "seal", "--all", "--wait")
-	shell.RunCommand("admin", "compact", "--all", "--wait")
+	shell.RunCommand("admin", "compact", "--all", "--wait", "--purge-trash")
 	volumeID, _, _ := strings.Cut(deleted.ID, "-")
 	for path := range locateContent(t, deleted, c.ListNodes()...) { // the recovered object is in another volume
 		require.NotContains(t, path, volumeID)

@@ -20,7 +20,7 @@ import (
 func waitUntilErased(shell harness.Shell, id string) {
 	harness.WaitUntil(shell.T, "erasure-status prints erased", func() error {
 		shell.RunCommand("admin", "seal", "--all", "--wait")
-		shell.RunCommand("admin", "compact", "--all", "--wait")
+		shell.RunCommand("admin", "compact", "--all", "--purge-trash", "--wait")
 		if output, _ := shell.TryCommand("admin", "erasure-status", id); !strings.Contains(output, ",erased,") {
 			return fmt.Errorf("output is %q", output)
 		}

@@ -27,7 +27,7 @@ func drainNode(f *fault) {
 }
 
 func startOperation(f *fault) {
-	request := admin.OperationRequest{Kind: pickElement([]protocol.OperationKind{protocol.OperationSeal, protocol.OperationConvert, protocol.OperationCompact, protocol.OperationScrub})}
+	request := admin.OperationRequest{Kind: pickElement([]protocol.OperationKind{protocol.OperationSeal, protocol.OperationConvert, protocol.OperationCompact, protocol.OperationScrub}), PurgesTrash: new(true)}
 	err := f.admin.RunOperation(f.faultPhase, pickElement(bothSites), request, func(admin.Operation) bool { return true })
 	f.recordChange("starts %s: error %v", request.Kind, err)
 }

@@ -93,7 +93,7 @@ func TestRunbookUpgradeFromVersion1AfterACrashAndARollback(t *testing.T) {
 	c.WaitUntilUploaded(40)
 	stopLoad()
 	c.GetShell().ConvertAll()
-	c.GetShell().RunCommand("admin", "compact", "--all", "--wait")
+	c.GetShell().RunCommand("admin", "compact", "--all", "--purge-trash", "--wait")
 	c.VerifyAllObjects()
 	requireEqualStates(c)
 

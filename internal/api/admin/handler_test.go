@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -100,6 +101,28 @@ func TestOperationStartsAgainAfterChangeOfLeader(t *testing.T) {
 	}))
 	require.NoError(t, client.RunOperation(t.Context(), cluster.SiteB, OperationRequest{Kind: protocol.OperationSeal}, func(o Operation) bool { return o.Finished }))
 	require.GreaterOrEqual(t, startCount.Load(), int32(2))
+}
+
+func TestCompactionKeepsTheTrashOrIsRefused(t *testing.T) {
+	var committed, keepingCount, purgingCount atomic.Int32
+	client := newTestClient(startNode(t, func(_ cluster.Site, server *rpc.Server) {
+		rpc.Handle(server, protocol.GetSiteVersions, func(context.Context, protocol.Empty) (protocol.SiteVersions, error) {
+			return protocol.SiteVersions{Committed: cluster.Version(committed.Load())}, nil
+		})
+		rpc.Handle(server, protocol.StartOperation, func(_ context.Context, request protocol.StartOperationRequest) (protocol.Operation, error) {
+			map[bool]*atomic.Int32{true: &keepingCount, false: &purgingCount}[request.KeepsTrash].Add(1)
+			return protocol.Operation{Finished: true}, nil
+		})
+	}))
+	compactAll := func(purgesTrash *bool) error {
+		return client.RunOperation(t.Context(), cluster.SiteA, OperationRequest{Kind: protocol.OperationCompact, PurgesTrash: purgesTrash}, func(Operation) bool { return true })
+	}
+	committed.Store(int32(cluster.Version5))
+	require.ErrorContains(t, compactAll(nil), "needs cluster version 6")
+	require.NoError(t, compactAll(new(true)))
+	committed.Store(int32(cluster.Version6))
+	require.NoError(t, errors.Join(compactAll(nil), compactAll(new(false))))
+	require.Equal(t, []int32{2, 1}, []int32{keepingCount.Load(), purgingCount.Load()})
 }
 
 func TestClientPassesDeadAndSilentNodes(t *testing.T) {

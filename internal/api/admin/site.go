@@ -21,6 +21,8 @@ type OperationRequest struct {
 	Volume string                 `json:"volume,omitempty"`
 	// IsForced applies only to a compaction of all volumes.
 	IsForced bool `json:"force,omitempty"`
+	// PurgesTrash does too. A client sends false, so that a node of cluster version 5 refuses the request instead of purging.
+	PurgesTrash *bool `json:"purge_trash,omitempty"`
 }
 
 // Operation is the progress of an operation in one site. A scrub counts stores, and the others count volumes.
@@ -108,6 +110,12 @@ func startOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error
 			return nil, err
 		}
 		request.Volume = &volume
+	} else if request.KeepsTrash = body.Kind == protocol.OperationCompact && (body.PurgesTrash == nil || !*body.PurgesTrash); request.KeepsTrash {
+		if versions, err := rpc.CallDirectory(r.Context(), directory, protocol.GetSiteVersions, protocol.Empty{}); err != nil {
+			return nil, err
+		} else if versions.Committed < cluster.Version6 {
+			return nil, errcode.Errorf(errcode.Invalid, "a compaction that keeps the trash needs cluster version %d: commit the upgrade first", cluster.Version6)
+		}
 	}
 	progress, err := rpc.CallDirectory(r.Context(), directory, protocol.StartOperation, request)
 	return convertOperation(progress), err

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/registerlayout"
 	"github.com/mipic/haystore/internal/gateway"
@@ -40,7 +38,7 @@ func TestWrongClockDoesNotFreeTheKeyOfADeletedObject(t *testing.T) {
 			f.pushTombstone(first.id.Needle)
 			f.reviseLayout(func(layout *metadata.RegisterLayout) { layout.Epochs = []uint64{layout.Revision} })
 			f.restartWithClockOffset(offsets[1])
-			require.Equal(t, first.id, f.uploadWithKey().id)
+			f.sendWithKey().requireError(t, http.StatusGone, "object_deleted")
 		})
 	}
 }

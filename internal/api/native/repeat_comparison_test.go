@@ -43,5 +43,5 @@ func TestRepeatOfARecordWithoutSHA256IsComparedByItsBytes(t *testing.T) {
 	f.editIdempotencyRecord(func(fields map[int]cbor.RawMessage) { delete(fields, contentSHA256Key) })
 	require.Equal(t, first.id, f.uploadWithKey().id)
 	require.Equal(t, http.StatusNoContent, f.sendWithToken(http.MethodDelete, first.path, nil).status)
-	require.Equal(t, first.id, f.uploadWithKey().id)
+	f.sendWithKey().requireError(t, http.StatusGone, "object_deleted")
 }

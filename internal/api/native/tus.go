@@ -51,6 +51,8 @@ func classifyUploadError(err error) *frontend.Error {
 	switch {
 	case errors.Is(err, objects.ErrOtherContent), errors.Is(err, objects.ErrIdempotencyRecordUsed):
 		return errUploadURLUsed
+	case errors.Is(err, objects.ErrObjectDeleted):
+		return frontend.NewError(fasthttp.StatusGone, "object_deleted", objects.ErrObjectDeleted.Error())
 	case errors.Is(err, objects.ErrObjectExpired):
 		return frontend.NewError(fasthttp.StatusGone, "object_expired", objects.ErrObjectExpired.Error())
 	case errors.Is(err, objects.ErrUpgradePending):
@@ -248,7 +250,10 @@ func (g *Gateway) serveResumableUpload(request *fasthttp.RequestCtx, idText []by
 	default:
 		err = errMethodNotAllowed
 	}
-	if err = cmp.Or(err, upload.CheckObjectExpiry()); err == nil {
+	if err == nil {
+		err = upload.CheckObject(ctx)
+	}
+	if err == nil {
 		respondWithProgress(request, status, upload)
 	}
 	return err

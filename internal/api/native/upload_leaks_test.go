@@ -59,7 +59,7 @@ func TestKeyOfADeletedObjectRefusesOtherBytesWithTheSameChecksum(t *testing.T) {
 	require.NoError(t, err)
 	f.pushTombstone(id.Needle)
 	sendBody("other").requireError(t, http.StatusUnprocessableEntity, "idempotency_key_reused")
-	require.Equal(t, http.StatusCreated, sendBody("first").status)
+	sendBody("first").requireError(t, http.StatusGone, "object_deleted")
 }
 
 func TestStartingGatewayWaitsForTheSiteTimeOfATusRequest(t *testing.T) {

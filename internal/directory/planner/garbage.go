@@ -34,9 +34,20 @@ func (p Policy) getPurgeCycle() time.Duration {
 // getLatePurgeDelay is a third of the margin of getPurgeCycle.
 func (p Policy) getLatePurgeDelay() time.Duration { return p.EraseDeadline / 30 }
 
+// PurgesTrash reports whether an administrator has ended the retention of the volume's trash.
+func (i *Input) PurgesTrash() bool { return i.ForceCompact && !i.KeepsTrash }
+
+// listCompactable returns the deleted needles that a requested compaction drops.
+func (l *layout) listCompactable() *roaring.Bitmap {
+	if l.KeepsTrash {
+		return l.purgeable
+	}
+	return l.Tombstones
+}
+
 // GetTrashSinceUnix returns the time from which deletes belong in Input.Trash.
 func (i *Input) GetTrashSinceUnix() int64 {
-	if i.ForceCompact || i.Policy.GetRetention() == 0 {
+	if i.PurgesTrash() || i.Policy.GetRetention() == 0 {
 		return math.MaxInt64
 	}
 	return i.Now.Add(i.ClockCorrection - i.Policy.GetRetention()).Unix()

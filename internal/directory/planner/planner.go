@@ -90,7 +90,9 @@ type Input struct {
 	ImportedGarbageUnix int64
 	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the shard on that disk.
 	ForceConvert, ForceCompact bool
-	MoveFrom                   cluster.DiskID
+	// KeepsTrash keeps ForceCompact from ending the retention.
+	KeepsTrash bool
+	MoveFrom   cluster.DiskID
 	// DemotedShards lists the shards whose space a flash disk needs. IsDemotionUrgent is set if that cannot wait.
 	DemotedShards    []state.ShardKey
 	IsDemotionUrgent bool
@@ -118,7 +120,7 @@ type Decision struct {
 	HasSurplus bool
 	// UnderReplicatedVolume is set if the volume has fewer readable shards than it should.
 	UnderReplicatedVolume *protocol.UnderReplicatedVolume
-	// IsCompact is set if the volume is sealed and no shard on an available disk holds a deleted needle.
+	// IsCompact is set if the volume is sealed and no shard on an available disk holds a deleted needle, apart from kept trash.
 	IsCompact bool
 	// ViolatesRackSpread is set if the volume is open, and has to be sealed so that it can be spread over racks.
 	ViolatesRackSpread bool
@@ -219,7 +221,7 @@ func Decide(input Input) Decision {
 		return decision
 	}
 	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })
-	decision.IsCompact = l.isFull() && l.countGarbage(l.kept, l.Tombstones) == 0 && !decision.HasSurplus
+	decision.IsCompact = l.isFull() && l.countGarbage(l.kept, l.listCompactable()) == 0 && !decision.HasSurplus
 	if l.needsResync() {
 		decision.Job = l.planResync()
 	} else {

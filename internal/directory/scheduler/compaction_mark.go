@@ -16,7 +16,7 @@ func (s *Scheduler) planCompactionMark(assessed *assessment) state.Command {
 	volume := assessed.Volume
 	isEmpty := volume.Empty || assessed.Revise != nil && assessed.Revise.Empty
 	mayHaveTrash := volume.FinalLength > 0 && len(volume.Shards) > 0
-	if !assessed.ForceCompact || !isEmpty || !mayHaveTrash || s.hasCompactionMark(assessed) {
+	if !assessed.PurgesTrash() || !isEmpty || !mayHaveTrash || s.hasCompactionMark(assessed) {
 		return nil
 	}
 	return state.NewDeleteNeedles([]cluster.NeedleKey{volume.Volume.ID.GetCompactionMark(s.options.Site)})

@@ -91,6 +91,7 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	input := s.options.Fleet.NewPlannerInput(volume)
 	input.Policy, input.History, input.MoveFrom = s.options.Policy, e.history, e.moveFrom
 	input.ForceConvert, input.ForceCompact = e.hasOperation(protocol.OperationConvert), e.needsCompaction()
+	input.KeepsTrash = e.keepsTrash()
 	earlier, later := s.options.State.GetClockCorrection(input.Now)
 	input.ClockCorrection, input.ClockSpread = earlier, later-earlier
 	if input.Tombstones, input.Trash, err = view.GetTrash(e.volume, input.GetTrashSinceUnix(), math.MaxInt64); err != nil {

@@ -83,7 +83,7 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 	result, err := rpc.Call(ctx, s.options.Client, job.targets[0].Endpoint, method, request)
 	if err == nil {
 		_, err = local.Propose(s.term, state.CommitJob{
-			Volume: job.volume, Job: job.record.ID, Shards: result.Shards, SuspectedTail: result.SuspectedTail, PurgesTrash: assessed.ForceCompact && job.record.Compacts,
+			Volume: job.volume, Job: job.record.ID, Shards: result.Shards, SuspectedTail: result.SuspectedTail, PurgesTrash: assessed.PurgesTrash() && job.record.Compacts,
 		})
 	}
 	if err != nil {

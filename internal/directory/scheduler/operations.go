@@ -29,6 +29,7 @@ const (
 
 // operation is an administrator's request in progress.
 type operation struct {
+	keepsTrash   bool
 	progress     protocol.Operation
 	pendingCount int
 	isEnumerated bool
@@ -83,7 +84,7 @@ func (s *Scheduler) addOperation(request protocol.StartOperationRequest, volume 
 	if runningCount >= maxOperations {
 		return errcode.Errorf(errcode.Overloaded, "%d operations are running", runningCount)
 	}
-	added := &operation{progress: protocol.Operation{ID: request.ID, Kind: request.Kind}, startedAt: time.Now()}
+	added := &operation{progress: protocol.Operation{ID: request.ID, Kind: request.Kind}, keepsTrash: request.KeepsTrash, startedAt: time.Now()}
 	if volume != nil {
 		added.progress.Subject = volume.Volume.ID.String()
 	}
@@ -152,6 +153,13 @@ func (e *entry) hasOperation(kind protocol.OperationKind) bool {
 func (e *entry) needsCompaction() bool {
 	return slices.ContainsFunc(e.operations, func(o *operation) bool {
 		return o.progress.Kind == protocol.OperationCompact && !slices.Contains(e.compacted, o)
+	})
+}
+
+// keepsTrash reports whether the volume has a compaction, and none that has yet to purge its trash.
+func (e *entry) keepsTrash() bool {
+	return e.hasOperation(protocol.OperationCompact) && !slices.ContainsFunc(e.operations, func(o *operation) bool {
+		return o.progress.Kind == protocol.OperationCompact && !o.keepsTrash && !slices.Contains(e.compacted, o)
 	})
 }
 

@@ -154,7 +154,7 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 	if s.UploadReconciler.discardLoser(ctx, object, chosen); !isSame {
 		return objectid.ID{}, cmp.Or(err, ErrOtherContent)
 	}
-	return first, s.CheckExpiry(first)
+	return first, s.CheckRepeatedID(s.Link.WatchLinkContext(), first)
 }
 
 // proposeObject returns the idempotency record's chosen record. It replaces an expired object whose ID has reached no client.

@@ -95,6 +95,8 @@ type Upload struct {
 	openedAt time.Time
 	// stored is the ledger's entry for the last result of storeObject, until recordOutcome.
 	stored *ledger.Entry
+	// copiedID is the result of this request's copyChunks.
+	copiedID objectid.ID
 }
 
 // Create starts an upload in the gateway's site. It takes the fields of initial up to IdempotencyRecord, which may be zero.
@@ -172,12 +174,15 @@ func (u *Upload) findUnrecordedObject(ctx context.Context) (objectid.ID, error) 
 	return u.objects.ConfirmRecordedObject(ctx, u.IdempotencyRecord, u.getOwner(), func() bool { return u.reloadState(ctx) == nil && u.ObjectID == "" })
 }
 
-// CheckObjectExpiry must precede each response that has the ID of Object.
-func (u *Upload) CheckObjectExpiry() error {
-	if u.Object == nil {
+// CheckObject must precede each response that has the ID of Object.
+func (u *Upload) CheckObject(ctx context.Context) error {
+	switch {
+	case u.Object == nil:
 		return nil
+	case *u.Object == u.copiedID: // a first upload needs no directory
+		return u.objects.CheckExpiry(*u.Object)
 	}
-	return u.objects.CheckExpiry(*u.Object)
+	return u.objects.CheckRepeatedID(ctx, *u.Object)
 }
 
 // getOwner identifies the upload in its idempotency record, without revealing its ID.
@@ -273,6 +278,7 @@ func (u *Upload) completeObject(ctx context.Context, rest io.Reader, shouldStopW
 	defer func() { u.recordOutcome(u.ObjectID != "") }()
 	id, chunks, err := u.copyChunks(ctx, ownLastChunk, rest)
 	if err == nil {
+		u.copiedID = id
 		return u.recordObject(ctx, id, ownLastChunk, chunks)
 	}
 	if releaseErr := u.releaseLease(ctx); errors.Is(releaseErr, ErrNotFound) || u.ObjectID != "" {

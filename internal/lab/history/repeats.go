@@ -67,6 +67,9 @@ func (c *checker) checkRepeat(repeat Event) {
 	if repeat.ID == "" && !c.isUploadErrorPermitted(repeat) {
 		c.report(Protocol, repeat, "expected an acknowledgement or a retryable error")
 	}
+	if target := c.objects[repeat.ID]; target != nil && !target.deleteEnd.IsZero() && target.deleteEnd.Add(c.clockSkew).Before(repeat.Start) {
+		c.report(ReadCorrectness, repeat, "acknowledged with an ID that was deleted before")
+	}
 	c.checkSingleObject(repeat)
 }
 
@@ -79,7 +82,16 @@ func (c *checker) isUploadErrorPermitted(upload Event) bool {
 		return other.Content != upload.Content && !other.Start.After(upload.End.Add(c.clockSkew))
 	}
 	return upload.Reply.isRetryable() || c.isRefusedAfterURLExpiry(upload) || upload.isRefusedAfterItsTTL() || c.isRefusedAfterGroupExpiry(upload) ||
+		c.isRefusedAfterGroupDelete(upload) ||
 		upload.Reply.Status == conflictStatus && slices.ContainsFunc(c.groups[upload.getGroupName()], mayHaveWon)
+}
+
+// isRefusedAfterGroupDelete reports whether an upload got 410 when the object of another attempt may have been deleted.
+func (c *checker) isRefusedAfterGroupDelete(upload Event) bool {
+	return upload.Reply.Status == http.StatusGone && slices.ContainsFunc(c.groups[upload.getGroupName()], func(attempt Event) bool {
+		target := c.objects[attempt.ID]
+		return target != nil && !target.deleteStart.IsZero() && !target.deleteStart.After(upload.End.Add(c.clockSkew))
+	})
 }
 
 // checkSingleObject compares an upload with the earlier ones of its group.

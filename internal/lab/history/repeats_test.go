@@ -27,6 +27,7 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 		created := Reply{Status: 201}
 		early, late := newRepeat("volume-second", 11, created), newRepeat("volume-second", 20, created)
 		deletion := modifyEvent(newEvent(Delete, 15, 15, Reply{}), func(e *Event) { e.ID = first.ID })
+		acknowledgedDeletion := modifyEvent(deletion, func(e *Event) { e.Reply.Status = 204 })
 		newFault := func(kind Kind, seconds float64, url string) Event {
 			return modifyEvent(newEvent(kind, seconds, seconds, Reply{}), func(e *Event) { e.URL = url })
 		}
@@ -36,6 +37,10 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 				"second ID":                  {[]Event{first, late}, secondID},
 				"second object":              {[]Event{first, newAttempt("volume-second", 20, func(e *Event) { e.Content.Seed++ })}, secondID},
 				"after a delete":             {[]Event{first, deletion, late}, secondID},
+				"deleted ID":                 {[]Event{first, acknowledgedDeletion, newRepeat(first.ID, 20, created)}, "deleted before"},
+				"ID of an uncertain delete":  {[]Event{first, deletion, newRepeat(first.ID, 20, created)}, ""},
+				"gone after a delete":        {[]Event{first, deletion, newRepeat("", 20, Reply{Status: 410})}, ""},
+				"gone before a delete":       {[]Event{first, deletion, newRepeat("", 12, Reply{Status: 410})}, unexpectedError},
 				"after a shutdown":           {[]Event{first, newFault(Shutdown, 15, ""), late}, secondID},
 				"after a crash":              {[]Event{first, newFault(Crash, 15, ""), late}, secondID},
 				"after an earlier crash":     {[]Event{first, newFault(Crash, 5, ""), late}, secondID},

@@ -47,8 +47,20 @@ func (c Clock) Now() Instant {
 
 var readKernelBootID = sync.OnceValue(func() string {
 	content, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // empty after an error
-	return strings.TrimSpace(string(content))
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")       // missing in a kernel without time namespaces
+	return formatBootID(strings.TrimSpace(string(content)), string(offsets))
 })
+
+// formatBootID adds a time namespace's offset of CLOCK_BOOTTIME, because all namespaces share the kernel's boot ID.
+func formatBootID(bootID, offsets string) string {
+	for line := range strings.Lines(offsets) {
+		// The clock is "boottime" or, before Linux 5.7, its number.
+		if fields := strings.Fields(line); bootID != "" && len(fields) == 3 && (fields[0] == "boottime" || fields[0] == "7") && fields[1]+fields[2] != "00" {
+			return bootID + " " + fields[1] + " " + fields[2]
+		}
+	}
+	return bootID
+}
 
 // GetBootID is equal for processes whose instants are comparable. It is empty if that is unknown.
 func (c Clock) GetBootID() string {
