@@ -26,6 +26,28 @@ func GetF4ReadRate(ageDays float64) float64 {
 	return rates[index] * math.Pow(ageDays/ages[index], exponent)
 }
 
+// StretchAgeCurve returns the curve of a fleet in which each day of getReadRate's takes the space of 1/factor days. It
+// gives the same flash disks factor times as many days of uploads.
+func StretchAgeCurve(getReadRate AgeCurve, factor float64) AgeCurve {
+	return func(ageDays float64) float64 {
+		if factor*ageDays > fleetAgeDays {
+			return 0
+		}
+		return getReadRate(factor * ageDays)
+	}
+}
+
+// Aging describes the reads of an aged fleet.
+type Aging struct {
+	GetReadRate AgeCurve
+	// DailyUploadCount uploads make a day pass.
+	DailyUploadCount float64
+	// HasPopularColdImages gives the old images the popularity of the recent ones. Otherwise all are read in turn.
+	HasPopularColdImages bool
+	// IsRoutedByID sends each read to the site that its ID names, except those of the cold objects that are read in turn.
+	IsRoutedByID bool
+}
+
 const (
 	// The ages of reads, in days, form a geometric series of bins from minAgeDays to fleetAgeDays.
 	minAgeDays   = 1e-4
@@ -47,20 +69,37 @@ const (
 )
 
 // agingModel picks objects as in a fleet with fleetAgeDays of constant uploads. An object's age is the number of later
-// uploads divided by dailyUploadCount. The cold objects stand for all that are older than the catalogs.
+// uploads divided by DailyUploadCount. The cold objects stand for all that are older than the catalogs.
 type agingModel struct {
-	dailyUploadCount float64
+	Aging
 	// cumulativeReads is indexed by age bin.
 	cumulativeReads []float64
+	// popularImages is indexed by the ranks of popularity. unpopular has the other cold objects.
+	popularImages []*object
+	popularity    popularityTable
+	unpopular     coldSet
 }
 
-func newAgingModel(getReadRate AgeCurve, dailyUploadCount float64) *agingModel {
-	model, total := &agingModel{dailyUploadCount: dailyUploadCount}, 0.0
+func (w *workload) setAging(aging Aging) {
+	model, total := &agingModel{Aging: aging, unpopular: w.cold}, 0.0
 	for ageDays := minAgeDays; ageDays < fleetAgeDays; ageDays *= ageBinRatio {
-		total += getReadRate(ageDays) * ageDays
+		total += aging.GetReadRate(ageDays) * ageDays
 		model.cumulativeReads = append(model.cumulativeReads, total)
 	}
-	return model
+	if aging.HasPopularColdImages {
+		dailyImageCount := (1 - w.config.ClipFraction) * aging.DailyUploadCount
+		model.popularImages, model.unpopular = w.cold.splitPopularImages(w.config.Seed)
+		model.popularity = newPopularityTable(aging.GetReadRate, max(float64(w.images.countAdded())/dailyImageCount, 1), dailyImageCount, len(model.popularImages))
+	}
+	w.aging, w.config.HotCount = model, 0
+}
+
+// pickOldObject returns a popular image without a site, or the next of the unpopular objects.
+func (m *agingModel) pickOldObject(random *rand.Rand, isClip bool) (*object, *site) {
+	if rank := m.popularity.drawRank(random); !isClip && rank < len(m.popularImages) {
+		return m.popularImages[rank], nil
+	}
+	return m.unpopular.pickObject(random, isClip)
 }
 
 // getReadShare returns the share of reads that go to objects younger than ageDays.
@@ -93,10 +132,10 @@ func (w *workload) pickByAge(random *rand.Rand) (picked *object, coldSite *site)
 	}
 	recent.mutex.RLock()
 	defer recent.mutex.RUnlock()
-	objectCount, dailyCount := len(recent.objects), classShare*w.aging.dailyUploadCount
+	objectCount, dailyCount := len(recent.objects), classShare*w.aging.DailyUploadCount
 	recentShare := w.aging.getReadShare(float64(objectCount) / dailyCount)
 	if objectCount == 0 || random.Float64() >= recentShare {
-		return w.cold.pickObject(random, isClip)
+		return w.aging.pickOldObject(random, isClip)
 	}
 	for {
 		rank := min(int(w.aging.drawAgeDays(random, recentShare)*dailyCount), objectCount-1)
@@ -106,11 +145,11 @@ func (w *workload) pickByAge(random *rand.Rand) (picked *object, coldSite *site)
 	}
 }
 
-// pickAgedForDelete hits every cold volume in turn, and each recent volume on one day in deleteRotationDays. A purge
-// cycle of one day then costs the few cold volumes as much as a full disk, and the recent ones no more than by default.
+// pickAgedForDelete hits every cold volume in turn, and each recent volume on one day in deleteRotationDays. Under a
+// shortened purge cycle, a recent volume is then purged no more often than by default.
 func (w *workload) pickAgedForDelete(random *rand.Rand) *object {
 	if random.Float64() >= coldDeleteShare {
-		day := uint64(float64(w.images.countAdded()+w.clips.countAdded()) / w.aging.dailyUploadCount)
+		day := uint64(float64(w.images.countAdded()+w.clips.countAdded()) / w.aging.DailyUploadCount)
 		for range maxRejectionCount {
 			if picked := w.pickObject(random, KeysUniform); (uint64(picked.Key.Volume)+day)%deleteRotationDays == 0 {
 				return picked
@@ -120,17 +159,15 @@ func (w *workload) pickAgedForDelete(random *rand.Rand) *object {
 	return w.cold.pickFromNextVolume(random)
 }
 
-// SetAgeCurve makes later reads follow getReadRate and a popularity, and later deletes hit objects of all ages. A day
-// passes with every dailyUploadCount uploads. MarkCold must precede it.
-func (g *Generator) SetAgeCurve(getReadRate AgeCurve, dailyUploadCount float64) {
-	g.workload.aging, g.workload.config.HotCount = newAgingModel(getReadRate, dailyUploadCount), 0
+// SetAging makes later reads follow aging and a popularity, and later deletes hit objects of all ages. MarkCold must precede it.
+func (g *Generator) SetAging(aging Aging) {
+	g.workload.setAging(aging)
+	g.router.isRoutedByID = aging.IsRoutedByID
 }
 
-// DeleteFromColdVolumes deletes one object of each cold volume.
-func (g *Generator) DeleteFromColdVolumes(ctx context.Context) error {
-	return g.executeUnmeasured(ctx, len(g.workload.cold.volumes), func(random *rand.Rand) operation {
-		return operation{class: Delete, object: g.workload.cold.pickFromNextVolume(random)}
-	})
+// SendDeletes sends deleteCount deletes of the workload, and stops at the first failure.
+func (g *Generator) SendDeletes(ctx context.Context, deleteCount int) error {
+	return g.executeUnmeasured(ctx, deleteCount, g.workload.drawDelete)
 }
 
 // SendReads sends readCount reads of the workload, and stops at the first failure.

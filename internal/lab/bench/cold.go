@@ -14,7 +14,7 @@ import (
 type coldGroup struct {
 	site      *site
 	objects   []*object
-	readCount atomic.Uint64
+	readCount *atomic.Uint64
 }
 
 func (g *coldGroup) takeNextObject() *object {
@@ -105,7 +105,7 @@ func (g *Generator) groupByDisk(objects []*object, findDisk func(string, Referen
 				continue
 			}
 			if groupsByDisk[disk] == nil {
-				groupsByDisk[disk] = &coldGroup{site: site}
+				groupsByDisk[disk] = &coldGroup{site: site, readCount: new(atomic.Uint64)}
 				groups = append(groups, groupsByDisk[disk])
 			}
 			groupsByDisk[disk].objects = append(groupsByDisk[disk].objects, cold)

@@ -36,6 +36,16 @@ func (h Histogram) getQuantile(quantile float64, missCount int64) float64 {
 	return float64(h.counts.ValueAtPercentile(100*rank/float64(count))) / 1000
 }
 
+// countAbove returns how many latencies exceed limit, to the histogram's precision.
+func (h Histogram) countAbove(limit time.Duration) (count int64) {
+	for _, bar := range h.counts.Distribution() {
+		if bar.From > limit.Microseconds() {
+			count += bar.Count
+		}
+	}
+	return count
+}
+
 // MarshalText encodes the histogram.
 func (h Histogram) MarshalText() ([]byte, error) {
 	return h.counts.Encode(hdrhistogram.V2CompressedEncodingCookieBase)

@@ -79,3 +79,14 @@ func TestSearchFindsTheCapacity(t *testing.T) {
 	_, err = search(5000, slow)
 	require.ErrorIs(t, err, ErrWrongAnswer)
 }
+
+func TestShareAboveALimitCountsMisses(t *testing.T) {
+	result := newResult(DefaultConfig(), time.Now())
+	reads := result.getClass(ImageRead)
+	for _, milliseconds := range []time.Duration{1, 24, 25, 26} {
+		reads.Latency.recordLatency(milliseconds * time.Millisecond)
+	}
+	reads.MissCount = 1
+	require.InDelta(t, 0.4, result.GetShareAbove(ImageRead, 25*time.Millisecond), 1e-9)
+	require.Zero(t, result.GetShareAbove(ClipRead, time.Millisecond))
+}

@@ -21,6 +21,8 @@ type router struct {
 	gateways []*Server // of all sites
 	servers  sync.Map  // URL to *Server, including servers that only a Target knows
 	dialer   Dialer
+	// isRoutedByID is Aging.IsRoutedByID.
+	isRoutedByID bool
 }
 
 // Dialer is implemented by a Target that opens its own connections.
@@ -115,19 +117,27 @@ func pickServer(servers []*Server, skippedURLs []string) (*Server, error) {
 	return nil, errNoServer
 }
 
-// pickForRead returns the server for a read, in requiredSite or else in a random site that has one.
+// pickForRead returns the server for a read, in requiredSite or else in the first site that has one.
 // isRouted is false if the configured route was not followed, because no usable location was cached.
 func (r *router) pickForRead(object Reference, requiredSite *site) (server *Server, isRouted bool, err error) {
 	if requiredSite != nil {
 		return r.pickInSite(requiredSite, object, r.config.Route)
 	}
-	first := rand.IntN(len(r.sites))
+	first := r.pickFirstSite(object)
 	for offset := range r.sites {
 		if server, isRouted, err = r.pickInSite(r.sites[(first+offset)%len(r.sites)], object, r.config.Route); err == nil {
 			break
 		}
 	}
 	return server, isRouted, err
+}
+
+// pickFirstSite returns an index into sites. An ID names the site in which its volume was created.
+func (r *router) pickFirstSite(object Reference) int {
+	if r.isRoutedByID {
+		return int(object.Key.Volume.GetIncarnation().GetSite()) % len(r.sites)
+	}
+	return rand.IntN(len(r.sites))
 }
 
 func (r *router) pickInSite(site *site, object Reference, route Route) (server *Server, isRouted bool, err error) {

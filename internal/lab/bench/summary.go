@@ -102,6 +102,15 @@ func (r *Result) ComputeSummary() Summary {
 	return summary
 }
 
+// GetShareAbove returns the share of a class's requests that took longer than limit or missed.
+func (r *Result) GetShareAbove(class Class, limit time.Duration) float64 {
+	statistics, exists := r.Classes[class]
+	if !exists {
+		return 0
+	}
+	return divideOrZero(float64(statistics.Latency.countAbove(limit)+statistics.MissCount), float64(statistics.Latency.counts.TotalCount()+statistics.MissCount))
+}
+
 func divideOrZero(dividend, divisor float64) float64 {
 	if divisor == 0 {
 		return 0

@@ -151,7 +151,11 @@ func (w *workload) drawRead(random *rand.Rand) operation {
 
 func (w *workload) pickForRead(random *rand.Rand) (picked *object, coldSite *site) {
 	if w.aging != nil {
-		picked, coldSite = w.pickByAge(random)
+		for range maxPickCount {
+			if picked, coldSite = w.pickByAge(random); picked == nil || !picked.isSkipped(random) {
+				break
+			}
+		}
 	} else if w.config.ColdFraction > 0 && random.Float64() < w.config.ColdFraction {
 		picked, coldSite = w.cold.pickObject(random, random.Float64() < w.config.ClipFraction)
 	}
@@ -159,6 +163,11 @@ func (w *workload) pickForRead(random *rand.Rand) (picked *object, coldSite *sit
 		return picked, coldSite
 	}
 	return w.pickObject(random, w.config.Keys), nil
+}
+
+// isSkipped reports whether a pick that has landed on o is repeated.
+func (o *object) isSkipped(random *rand.Rand) bool {
+	return o.isDeleteStarted.Load() && random.Float64() >= deletedReadShare
 }
 
 // getRankLimit returns the part of HotCount that falls to a catalog with the given share of the objects.
@@ -179,7 +188,7 @@ func (w *workload) pickObject(random *rand.Rand, keys Keys) (picked *object) {
 		if picked = preferred.pickObject(random, keys, w.getRankLimit(share)); picked == nil {
 			picked = other.pickObject(random, keys, w.getRankLimit(1))
 		}
-		if !picked.isDeleteStarted.Load() || random.Float64() < deletedReadShare {
+		if !picked.isSkipped(random) {
 			break
 		}
 	}

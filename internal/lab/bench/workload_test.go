@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,7 +58,7 @@ func TestColdReadsLoadDisksEquallyAndRepeatNoObjectEarly(t *testing.T) {
 	mix.config.ColdFraction, mix.config.ClipFraction = 0.25, 0
 	mix.addObject(&object{payload: newPayload(1)})
 	for _, objectCount := range []int{6000, 60_000} {
-		group := &coldGroup{site: &site{gateways: []*Server{{}}}}
+		group := &coldGroup{readCount: new(atomic.Uint64), site: &site{gateways: []*Server{{}}}}
 		for range objectCount {
 			group.objects = append(group.objects, &object{payload: newPayload(1)})
 		}

@@ -35,8 +35,7 @@ func (t *testbed) loadAgedData(ctx context.Context) error {
 	t.evictor.Go(func() {
 		evictFiles(t.deployment.running, func() []string { return t.disks.listDataFiles(t.disks.listAllDisks()...) })
 	})
-	t.generator.SetAgeCurve(t.profile.getAgeCurve(), scale.getDailyUploadCount())
-	if err := t.uploadDays(ctx, agedImageDays-agedClipDays, false, 0); err != nil {
+	if err := t.uploadDays(ctx, scale.imageDays-agedClipDays, false, 0); err != nil {
 		return err
 	}
 	// A fast load makes too many volumes leave the flash disks. The last day is slower, and refills them.
@@ -52,27 +51,38 @@ func (t *testbed) loadAgedData(ctx context.Context) error {
 		}
 	}
 	if system, isHaystore := t.system.(*agedHaystore); isHaystore {
-		if err := system.startScrubbing(ctx); err != nil {
-			return err
-		}
+		return system.startScrubbing(ctx)
 	}
-	return t.generator.DeleteFromColdVolumes(ctx)
+	return nil
 }
 
-// uploadDays sends the unmeasured uploads of dayCount days, and waits for stepDelay before each step.
+// uploadDays sends the unmeasured uploads of dayCount days, and waits for stepDelay before each step. The days with
+// clips also have their deletes, so that the first measured day purges as many needles as any later one.
 func (t *testbed) uploadDays(ctx context.Context, dayCount int, hasClips bool, stepDelay time.Duration) error {
 	uploadCount := t.getScale().getDailyUploadCount() / agingStepsPerDay
 	readCount, preload := int(uploadCount*t.options.agingReadsPerUpload), t.generator.Preload
+	deleteCount := int(uploadCount * bench.DefaultConfig().DeletesPerUpload)
 	if !hasClips {
 		uploadCount, preload = uploadCount*(1-clipFraction), t.generator.PreloadImages
 	}
+	if !hasClips || t.systemName == peerName { // SeaweedFS is not asked to erase
+		deleteCount = 0
+	}
 	for range dayCount * agingStepsPerDay {
 		wakeup.Sleep(ctx, stepDelay)
-		if err := errors.Join(t.waitForFlashSpace(ctx), preload(ctx, int(uploadCount)), t.generator.SendReads(ctx, readCount)); err != nil {
+		t.setAging()
+		err := errors.Join(t.waitForFlashSpace(ctx), preload(ctx, int(uploadCount)), t.generator.SendReads(ctx, readCount), t.generator.SendDeletes(ctx, deleteCount))
+		if err != nil {
 			return fmt.Errorf("load recent data: %w", err)
 		}
 	}
 	return nil
+}
+
+func (t *testbed) setAging() {
+	aging := t.profile.aging
+	aging.DailyUploadCount = t.getScale().getDailyUploadCount()
+	t.generator.SetAging(aging)
 }
 
 func (t *testbed) waitForFlashSpace(ctx context.Context) error {
@@ -118,7 +128,7 @@ func (t *testbed) runPhase(ctx context.Context, readRate, uploadRate float64, du
 
 func (t *testbed) runPeak(ctx context.Context, readRate float64) (run dayRun, err error) {
 	scale := t.getScale()
-	t.generator.SetAgeCurve(t.profile.getAgeCurve(), scale.getDailyUploadCount())
+	t.setAging()
 	if err := errors.Join(t.disks.setAllStates(diskemulator.Healthy), t.prepareFault(ctx)); err != nil {
 		return run, err
 	}
@@ -186,7 +196,7 @@ func (t *testbed) measureDay(ctx context.Context, rate float64) (measured report
 		if err := t.runOffPeak(ctx, readRate, &run); err != nil {
 			return measured, t.deployment.appendLog(err)
 		}
-		t.reportLatencies(&measured, "off-peak ", run.offPeak.ComputeSummary())
+		t.reportLatencies(&measured, "off-peak ", run.offPeak)
 		t.reportDailyWork(&measured, run)
 	}
 	t.printReport(&measured)
@@ -200,7 +210,7 @@ func (t *testbed) searchDays(ctx context.Context) ([]figure, error) {
 		if t.profile.getPeakReadRate(rate) == 0 {
 			return false, nil
 		}
-		measured, err := t.measureDay(ctx, rate)
+		measured, err := t.repeatRejectedStep(func() (report, error) { return t.measureDay(ctx, rate) })
 		isPassed := err == nil && len(measured.missedTargets) == 0
 		if isPassed {
 			best = measured.figures

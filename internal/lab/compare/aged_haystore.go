@@ -109,6 +109,16 @@ func (s *agedHaystore) getOldestUnerasedDeleteAge() (age time.Duration, err erro
 	return age, nil
 }
 
+// countPurges sums the members' counters. A member that has completed no purge lacks the series.
+func (s *agedHaystore) countPurges() (purgeCount float64) {
+	for _, member := range slices.Concat(s.cluster.Sites[0].Directory, s.cluster.Sites[1].Directory) {
+		if count, err := bench.ReadMetric(member.URL, s.cluster.AdminToken, `haystore_directory_jobs_total{purpose="purge",result="completed"}`); err == nil {
+			purgeCount += count
+		}
+	}
+	return purgeCount
+}
+
 // uploadGatewayTarget sends each upload to one of urls.
 type uploadGatewayTarget struct {
 	bench.Target

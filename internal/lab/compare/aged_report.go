@@ -23,7 +23,7 @@ const countableReadShare = 0.915
 
 func (t *testbed) reportPeak(r *report, run dayRun) {
 	summary := run.peak.ComputeSummary()
-	t.reportLatencies(r, "", summary)
+	t.reportLatencies(r, "", run.peak)
 	r.addMaximum("image read p99.9 ms", float64(summary.Classes[bench.ImageRead].P999), 0)
 	r.addMaximum("cold image read p99 ms", float64(summary.ColdImageP99), 0)
 
@@ -35,6 +35,7 @@ func (t *testbed) reportPeak(r *report, run dayRun) {
 	r.checkMinimum("disk reads per cold read", diskReadCount/float64(run.peak.ColdReadCount), minReadsPerColdRead*(1-clipFraction))
 	if t.systemName != peerName {
 		r.addMaximum("% of flash used before the peak", 100*run.start.usedFlashShare, 0)
+		r.addMaximum("purges at the peak", run.peakEnd.purgeCount-run.start.purgeCount, 0)
 	}
 	diskSeconds := run.peak.Config.Duration.Seconds() * float64(t.getLoadedDiskCount())
 	r.addMaximum("% disk time at the peak", 100*hard.SumCauses(diskemulator.Causes...).BusyTime.Seconds()/diskSeconds, 0)
@@ -56,8 +57,11 @@ func (t *testbed) reportDailyWork(r *report, run dayRun) {
 	verifiedBytes := run.dayEnd.scrubbedBytes - run.start.scrubbedBytes + float64(hard[diskemulator.LargeWrite].ByteCount)
 	r.addMinimum("MB/s per disk scrubbed or written", verifiedBytes/diskSeconds/1e6, minVerificationShare*verificationRate/1e6)
 	if t.systemName == peerName {
-		return // it purges no stripe, and agedSeaweedFS bounds its flash
+		return // it purges no stripe, and seaweedSystem bounds its flash
 	}
 	r.addMaximum("% of flash used at the end", 100*run.dayEnd.usedFlashShare, 100*(max(run.start.usedFlashShare, defaultFlashShare)+maxFlashGrowth))
+	// No delete reaches its deadline within a few days, so a backlog shows first in the purges of the old stripes.
+	oldStripeCount := 2 * float64(scale.getColdObjectCount()) * meanObjectSize / float64(scaledVolumeSize)
+	r.addMinimum("purges a day", run.dayEnd.purgeCount-run.start.purgeCount, oldStripeCount*scale.day.Seconds()/scale.getEraseDeadline().Seconds())
 	r.addMaximum("oldest unerased delete, % of deadline", 100*run.oldestUnerasedDeleteAge.Seconds()/scale.getEraseDeadline().Seconds(), 100)
 }

@@ -24,9 +24,13 @@ const (
 
 	// flashDays is a site's flash capacity in days of uploads: 1,500 disks of 4 TB.
 	flashDays = 12
+	// targetFlashFactor is the flash of the fifth year's 4,100 servers in a site, relative to that.
+	targetFlashFactor = 4100.0 / 1500
 	// The uploads of so many days precede the measurement. One copy of the images, or two of both classes, fill the flash.
-	agedImageDays = 29
-	agedClipDays  = 6
+	defaultImageDays = 29
+	agedClipDays     = 6
+	// coldDataDays of verificationRate cover the old stripes.
+	coldDataDays = 1.25
 
 	// fullDiskBytes is a disk of 20 TB that is 88% full. It is verified and purged once in maintenancePeriod.
 	fullDiskBytes     = 17.6e12
@@ -42,11 +46,12 @@ type fleetScale struct {
 	day                  time.Duration
 	nodeCount, diskCount int
 	// diskFill is the share of fullDiskBytes for which the cold objects stand.
-	diskFill float64
+	diskFill  float64
+	imageDays int
 }
 
 func (t *testbed) getScale() fleetScale {
-	return fleetScale{t.options.duration, t.getNodeCount(), t.getDiskCount(), t.options.diskFill}
+	return fleetScale{t.options.duration, t.getNodeCount(), t.getDiskCount(), t.options.diskFill, t.options.imageDays}
 }
 
 func (s fleetScale) getFactor() float64 { return s.day.Hours() / 24 }
@@ -78,17 +83,17 @@ func (s fleetScale) getFlashBytes() float64 {
 	return 2 * flashDays * s.getDailyUploadCount() * meanObjectSize
 }
 
-// getEraseDeadline gives a purge cycle of one day, which is 80% of the deadline.
-func (s fleetScale) getEraseDeadline() time.Duration { return s.day * 5 / 4 }
+// getEraseDeadline lets a purge outwait a peak, as it can in the fleet: it may yield for a thirtieth of the deadline,
+// which is a quarter of a day. The purge cycle is 6.6 days, so the deletes of the last agedClipDays nearly fill it.
+func (s fleetScale) getEraseDeadline() time.Duration { return s.day * 30 / 4 }
 
-// getColdObjectCount keeps a full disk's ratio of stored bytes to erase_deadline.
 func (s fleetScale) getColdObjectCount() int {
-	return int(s.diskFill * verificationRate * s.getEraseDeadline().Seconds() * float64(s.diskCount) / stripeOverhead / meanObjectSize)
+	return int(s.diskFill * verificationRate * coldDataDays * s.day.Seconds() * float64(s.diskCount) / stripeOverhead / meanObjectSize)
 }
 
 // getScrubPeriod returns the time in which verificationRate covers the stripes that do not fit on flash.
 func (s fleetScale) getScrubPeriod() time.Duration {
-	agedBytes := s.getDailyUploadCount() * (agedClipDays*meanObjectSize + (agedImageDays-agedClipDays)*meanImageBytes)
+	agedBytes := s.getDailyUploadCount() * (agedClipDays*meanObjectSize + float64(s.imageDays-agedClipDays)*meanImageBytes)
 	storedBytes := stripeOverhead*(float64(s.getColdObjectCount())*meanObjectSize+agedBytes) - s.getFlashBytes()
 	return time.Duration(storedBytes/float64(s.diskCount)/verificationRate) * time.Second
 }
@@ -102,7 +107,7 @@ func (s fleetScale) listArguments() []string {
 		fmt.Sprint("--set=directory.max_open_duration=", s.scaleDuration(week)),
 		fmt.Sprint("--set=directory.convert_min_size=", s.scaleSize(64*units.MiB)),
 		fmt.Sprint("--set=directory.erase_deadline=", s.getEraseDeadline()),
-		fmt.Sprint("--set=directory.trash_retention=", s.getEraseDeadline()/10),
+		fmt.Sprint("--set=directory.trash_retention=", s.day/8),
 		fmt.Sprint("--set=store.cache_size=", s.scaleNodeSize(64*units.GiB)),
 		fmt.Sprint("--set=gateway.reader.cache_size=", s.scaleNodeSize(128*units.MiB)),
 	}

@@ -59,12 +59,12 @@ func NewCommand() *cobra.Command {
 	flags := command.PersistentFlags()
 	flags.StringVar(&o.haystorePath, "haystore", "", "haystore `binary` (default: built from the current module)")
 	flags.StringVar(&o.baselinePath, "baseline", "", "an older haystore `binary` to run as well")
-	flags.StringVar(&o.peerPath, "seaweedfs", "weed", "SeaweedFS `binary`; 4.53 syncs every copy, 4.18 only one")
+	flags.StringVar(&o.peerPath, "seaweedfs", "weed", "SeaweedFS `binary`; tested with 4.18, which syncs one of its four copies")
 	flags.StringArrayVar(&o.haystoreArguments, "haystore-arg", nil, "extra `argument` for \"haystore dev\", such as --set=KEY=VALUE; not for the baseline")
 	flags.StringSliceVar(&o.peerEnvironment, "seaweedfs-env", defaultPeerEnvironment, "environment of the SeaweedFS servers")
 	flags.IntVar(&o.repeatCount, "repeats", 3, "runs of each system in each scenario")
 	flags.DurationVar(&o.linkRoundTrip, "rtt", 20*time.Millisecond, "round trip of haystore's link; SeaweedFS crosses none")
-	flags.IntVar(&o.basePort, "base-port", 14000, "first of 200 loopback ports")
+	flags.IntVar(&o.basePort, "base-port", 14000, "first of 200 loopback ports; SeaweedFS also uses those 10,000 higher")
 	flags.StringVar(&o.directory, "dir", os.TempDir(), "`directory` for the servers' data, which is removed after each run")
 	flags = command.Flags()
 	flags.SortFlags = false
@@ -193,7 +193,7 @@ func (o *options) writeConditions(output io.Writer) {
 Median (lowest-highest) of %d runs of %v. Ratios above 1 favour haystore.
 Servers: %d per system on cores %s; CPU time includes directory members and the master. Generator: cores %s.
 haystore crosses an emulated %v link (the emulator runs on the generator's cores) and syncs four copies.
-SeaweedFS crosses no link, and has the same latency limits.
+SeaweedFS crosses no link, syncs one copy, and has the same latency limits.
 nginx serves static files and verifies nothing. fio appends and syncs 152 KiB; its rate is divided by four copies.
 `, o.repeatCount, o.duration, 2*o.nodesPerSite, formatCores(o.cores.server), formatCores(o.cores.generator), o.linkRoundTrip)
 }

@@ -194,9 +194,8 @@ func addScrubSettings(settings map[string]any, period time.Duration, maxBytesPer
 	settings["jobs"] = jobs
 }
 
-func (s *haystoreSystem) limitWriters(_ context.Context, generator *bench.Generator, nodeCount int) error {
+func (s *haystoreSystem) limitWriters(generator *bench.Generator, nodeCount int) {
 	generator.ExcludeGateways(slices.Concat(s.getTarget().GetSites()...)[nodeCount:])
-	return nil
 }
 
 func (*haystoreSystem) runMaintenance(context.Context) error    { return nil }

@@ -1,10 +1,16 @@
 package compare
 
 import (
+	"fmt"
+	"maps"
 	"runtime"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/lab/bench"
 )
 
@@ -14,7 +20,7 @@ const (
 	scaledVolumeSize   = 128 * units.MiB
 	unfilledVolumeSize = 4 * units.GiB
 	flashDiskSize      = 2 * units.GiB
-	// peerFlashDiskSize is larger, because SeaweedFS places volumes and new shards without regard to free space.
+	// peerFlashDiskSize is larger, because SeaweedFS places volumes without regard to free space.
 	peerFlashDiskSize = 8 * units.GiB
 	// nodeMemory includes the page cache.
 	nodeMemory = units.GiB
@@ -58,7 +64,11 @@ const (
 // rackCount lets a stripe avoid one rack, with each fragment in a rack of its own.
 const rackCount = 7
 
-var ageCurves = map[string]bench.AgeCurve{"steep": bench.GetSteepReadRate, "f4": bench.GetF4ReadRate}
+// agingOptions are the suffixes that the name of an aged profile may have, each after a plus sign.
+var agingOptions = map[string]func(*bench.Aging){
+	"popular": func(aging *bench.Aging) { aging.HasPopularColdImages = true },
+	"routed":  func(aging *bench.Aging) { aging.IsRoutedByID = true },
+}
 
 // profile is a workload on a kind of server, with its targets. A target of zero is not checked. No request may fail.
 type profile struct {
@@ -74,8 +84,8 @@ type profile struct {
 	// coldDataFactor multiplies the cold data.
 	coldDataFactor int
 	fault          fault
-	// ageCurveName is a key of ageCurves for an aged fleet, which ignores coldFraction and coldDataFactor.
-	ageCurveName string
+	// aging has a curve only for an aged fleet, which ignores coldFraction and coldDataFactor.
+	aging bench.Aging
 
 	maxImageRead, maxClipRead time.Duration
 	// maxUploadExcess is added to the link's round trip.
@@ -98,8 +108,15 @@ func listProfiles() []profile {
 	degraded := derive(peak, "", func(p *profile) { p.rate, p.maxImageRead = 75, 45*ms })
 	reads := derive(peak, "", func(p *profile) { p.isReadOnly, p.isSteadyState = true, false })
 	coldReads := derive(reads, "", func(p *profile) { p.rate, p.hasNoClips, p.maxReadsPerColdRead = 60, true, 1.05 })
-	steep := derive(peak, "aged-steep", func(p *profile) { p.ageCurveName, p.rate, p.maxImageRead, p.maxClipRead = "steep", 100, 25*ms, 400*ms })
-	f4 := derive(steep, "aged-f4", func(p *profile) { p.ageCurveName, p.rate, p.maxImageRead = "f4", 40, 40*ms })
+	steep := derive(peak, "aged-steep", func(p *profile) {
+		p.aging.GetReadRate, p.rate, p.maxImageRead, p.maxClipRead = bench.GetSteepReadRate, 100, 25*ms, 400*ms
+	})
+	f4 := derive(steep, "aged-f4", func(p *profile) { p.aging.GetReadRate, p.rate, p.maxImageRead = bench.GetF4ReadRate, 40, 40*ms })
+	addTargetFlash := func(base profile, rate float64) profile {
+		return derive(base, base.name+"-4100", func(p *profile) {
+			p.aging.GetReadRate, p.rate = bench.StretchAgeCurve(base.aging.GetReadRate, targetFlashFactor), rate
+		})
+	}
 	addAgedFault := func(base profile, suffix string, fault fault) profile {
 		return derive(base, base.name+suffix, func(p *profile) {
 			p.fault, p.maxImageRead, p.maxClipRead, p.maxUploadExcess = fault, 50*ms, 0, 0
@@ -129,16 +146,38 @@ func listProfiles() []profile {
 		derive(peak, "flash-full", func(p *profile) { p.fault = fullFlash }),
 		derive(peak, "flash-stalled", func(p *profile) { p.fault = stalledFlash }),
 		derive(peak, "flash-dead", func(p *profile) { p.fault = deadFlash }),
-		steep, f4,
+		steep, addTargetFlash(steep, 150), addTargetFlash(f4, 40), f4,
 		addAgedFault(steep, "-dark-site", isolatedSite), addAgedFault(f4, "-dark-site", isolatedSite),
 		addAgedFault(steep, "-dead-flash", deadFlash), addAgedFault(f4, "-dead-flash", deadFlash),
 		addAgedFault(steep, "-dead-rack", deadRackFlash), addAgedFault(f4, "-dead-rack", deadRackFlash),
 	}
 }
 
-func (p profile) isAged() bool                { return p.ageCurveName != "" }
-func (p profile) getAgeCurve() bench.AgeCurve { return ageCurves[p.ageCurveName] }
-func (p profile) hasDarkSite() bool           { return p.fault == darkSite || p.fault == isolatedSite }
+// findProfile returns the profile of a name, which may have agingOptions, and end in "@RATE".
+func findProfile(name string) (profile, error) {
+	nameWithOptions, rate, hasRate := strings.Cut(name, "@")
+	parts := strings.Split(nameWithOptions, "+")
+	if err := validation.CheckChoice("--profiles", parts[0], listProfileNames()...); err != nil {
+		return profile{}, err
+	}
+	p := listProfiles()[slices.Index(listProfileNames(), parts[0])]
+	for _, option := range parts[1:] {
+		if !p.isAged() || agingOptions[option] == nil {
+			return profile{}, fmt.Errorf("--profiles has %q, expected an aged profile with options from %q", name, slices.Sorted(maps.Keys(agingOptions)))
+		}
+		agingOptions[option](&p.aging)
+	}
+	if p.name = name; hasRate {
+		var err error
+		if p.rate, err = strconv.ParseFloat(rate, 64); err != nil || !(p.rate >= minRate) {
+			return profile{}, fmt.Errorf("--profiles has %q, expected a rate of at least %v after the @", name, minRate)
+		}
+	}
+	return p, nil
+}
+
+func (p profile) isAged() bool      { return p.aging.GetReadRate != nil }
+func (p profile) hasDarkSite() bool { return p.fault == darkSite || p.fault == isolatedSite }
 
 // canPrecede reports whether next can run on the testbed that p leaves.
 func (p profile) canPrecede(next profile) bool {
@@ -146,11 +185,8 @@ func (p profile) canPrecede(next profile) bool {
 		isCompatible := p.fault == noFault && next.fault != deadRackFlash || p.fault == isolatedSite && next.fault == isolatedSite
 		return p.isAged() && next.isAged() && isCompatible
 	}
-	getSetup := func(p profile) profile {
-		return profile{
-			hasFlash: p.hasFlash, disksPerNode: p.disksPerNode, coldFraction: p.coldFraction, coldDataFactor: p.coldDataFactor,
-			isReadOnly: p.isReadOnly, hasNoClips: p.hasNoClips, isSteadyState: p.isSteadyState,
-		}
+	getSetup := func(p profile) [7]any {
+		return [...]any{p.hasFlash, p.disksPerNode, p.coldFraction, p.coldDataFactor, p.isReadOnly, p.hasNoClips, p.isSteadyState}
 	}
 	return p.fault == noFault && getSetup(p) == getSetup(next)
 }

@@ -34,6 +34,8 @@ type loadRun struct {
 type report struct {
 	figures       []figure
 	missedTargets []string
+	// isRejected means that the machine was too busy for the figures to count. It implies a missed target.
+	isRejected bool
 }
 
 // addMaximum adds a figure that must not exceed limit, unless that is zero.
@@ -73,13 +75,21 @@ func sumWrites(usage diskemulator.Usage) diskemulator.Work {
 
 func (t *testbed) buildReport(run loadRun) (r report) {
 	r.addMinimum(rateName, run.result.Rate/float64(t.getLoadedDiskCount()), 0)
-	t.reportLatencies(&r, "", run.result.ComputeSummary())
+	t.reportLatencies(&r, "", run.result)
 	t.reportDiskWork(&r, run)
 	return r
 }
 
 // reportLatencies begins the name of each figure with prefix.
-func (t *testbed) reportLatencies(r *report, prefix string, summary bench.Summary) {
+func (t *testbed) reportLatencies(r *report, prefix string, result *bench.Result) {
+	summary := result.ComputeSummary()
+	t.reportSummary(r, prefix, summary)
+	if limit := time.Duration(t.options.limitFactor * float64(t.profile.maxImageRead)); limit > 0 {
+		r.addMaximum(prefix+"% of image reads above the limit", 100*result.GetShareAbove(bench.ImageRead, limit), 0)
+	}
+}
+
+func (t *testbed) reportSummary(r *report, prefix string, summary bench.Summary) {
 	p, o := t.profile, t.options
 	addLatency := func(name string, class bench.Class, limit time.Duration) {
 		if statistics, exists := summary.Classes[class]; exists {
@@ -93,10 +103,11 @@ func (t *testbed) reportLatencies(r *report, prefix string, summary bench.Summar
 		maxUpload = o.linkRoundTrip + p.maxUploadExcess
 	}
 	addLatency("image upload", bench.ImageUpload, maxUpload)
-	r.addMaximum(prefix+"dispatch lag p99 ms", float64(summary.DispatchLagP99), 0)
+	r.addMaximum(prefix+"dispatch lag p99 ms", float64(summary.DispatchLagP99), getMilliseconds(o.maxDispatchLag))
+	r.isRejected = r.isRejected || o.maxDispatchLag > 0 && float64(summary.DispatchLagP99) > getMilliseconds(o.maxDispatchLag)
 	failureCount, allowedCount := summary.MissCount, int64(0)
 	if t.systemName == peerName {
-		// It refuses deletes while it encodes their volume, and fails a few reads as the replicas go.
+		// It refuses deletes while it moves their volume, and fails a few reads as the replicas go.
 		failureCount, allowedCount = failureCount-summary.Classes[bench.Delete].MissCount, summary.Classes[bench.ImageRead].Count/1000
 	}
 	r.addMaximum(prefix+"failed requests", float64(failureCount), 0)

@@ -38,6 +38,6 @@ func TestRunWithoutSteadyStateOrColdMissesDoesNotPass(t *testing.T) {
 func TestOneFailureOrALateTailMissesTheTarget(t *testing.T) {
 	bed := &testbed{options: &productionOptions{options: &options{linkRoundTrip: 20 * time.Millisecond}, limitFactor: 1}, profile: listProfiles()[0]}
 	var measured report
-	bed.reportLatencies(&measured, "", bench.Summary{MissCount: 1, Classes: map[bench.Class]bench.ClassSummary{bench.ImageRead: {P99: 26}, bench.ImageUpload: {P99: 70}}})
+	bed.reportSummary(&measured, "", bench.Summary{MissCount: 1, Classes: map[bench.Class]bench.ClassSummary{bench.ImageRead: {P99: 26}, bench.ImageUpload: {P99: 70}}})
 	require.Equal(t, []string{"image read p99 ms is 26, expected at most 25", "1 requests failed"}, measured.missedTargets)
 }

@@ -35,7 +35,7 @@ type storageSystem interface {
 	// loadColdData has generator upload objectCount objects, erasure-codes them onto the hard disks and marks them cold.
 	loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error
 	// limitWriters directs uploads to the open volumes of nodeCount nodes.
-	limitWriters(ctx context.Context, generator *bench.Generator, nodeCount int) error
+	limitWriters(generator *bench.Generator, nodeCount int)
 	// runMaintenance does, until ctx ends, the background work that the system does not start by itself.
 	runMaintenance(ctx context.Context) error
 	// finishMaintenance completes the conversions that runMaintenance has left.
@@ -56,6 +56,8 @@ type testbed struct {
 	evictor    sync.WaitGroup
 	// isWarm is set after the off-peak hours of a day, which the next peak can follow at once.
 	isWarm bool
+	// rejectedStepCount counts the current profile's steps with too long a dispatch lag.
+	rejectedStepCount int
 }
 
 func (t *testbed) getNodesPerSite() int {
@@ -112,10 +114,8 @@ func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 		workload.Route = bench.RouteDirect
 	}
 	switch {
-	case t.systemName == peerName && t.profile.isAged():
-		t.system, err = startAgedSeaweedFS(ctx, t)
 	case t.systemName == peerName:
-		t.system, err = startTieredSeaweedFS(ctx, t)
+		t.system, err = startSeaweedOnDisks(ctx, t)
 	case t.profile.isAged():
 		t.system, err = startAgedHaystore(ctx, t, binary, arguments)
 	default:
@@ -173,9 +173,7 @@ func (t *testbed) loadRecentData(ctx context.Context) error {
 	}
 	nodeCount := t.getNodeCount()
 	for writerCount := 1; writerCount <= nodeCount; writerCount++ {
-		if err := t.system.limitWriters(ctx, t.generator, writerCount); err != nil {
-			return err
-		}
+		t.system.limitWriters(t.generator, writerCount)
 		if err := t.generator.Preload(ctx, 2*recentObjectsPerNode*writerCount/(nodeCount+1)); err != nil {
 			return err
 		}
@@ -183,7 +181,7 @@ func (t *testbed) loadRecentData(ctx context.Context) error {
 	// So fast a load makes too many volumes leave the flash disks. A slower one refills them.
 	for step := 0; step < refillStepCount && t.profile.hasFlash; step++ {
 		wakeup.Sleep(ctx, refillInterval)
-		if err := errors.Join(t.system.limitWriters(ctx, t.generator, nodeCount), t.generator.Preload(ctx, refillObjectsPerNode*nodeCount)); err != nil {
+		if err := t.generator.Preload(ctx, refillObjectsPerNode*nodeCount); err != nil {
 			return err
 		}
 	}
@@ -212,6 +210,7 @@ func (t *testbed) finishDeferredWrites(ctx context.Context) (usage diskemulator.
 type counters struct {
 	hard, flash                   diskemulator.Usage
 	scrubbedBytes, usedFlashShare float64
+	purgeCount                    float64
 }
 
 func (t *testbed) readCounters() (counters, error) {
@@ -222,7 +221,11 @@ func (t *testbed) readCounters() (counters, error) {
 	}
 	scrubbedBytes, scrubErr := t.system.countScrubbedBytes()
 	usedFlashShare, spaceErr := t.disks.getUsedFlashShare()
-	return counters{hard, flash, scrubbedBytes, usedFlashShare}, errors.Join(hardErr, flashErr, scrubErr, spaceErr)
+	current := counters{hard: hard, flash: flash, scrubbedBytes: scrubbedBytes, usedFlashShare: usedFlashShare}
+	if system, isAged := t.system.(*agedHaystore); isAged {
+		current.purgeCount = system.countPurges()
+	}
+	return current, errors.Join(hardErr, flashErr, scrubErr, spaceErr)
 }
 
 // measureRate runs the profile at rate requests per second and hard disk.

@@ -63,10 +63,13 @@ The baseline runs only the routes "any" and "direct", and SeaweedFS only "direct
 	return command
 }
 
+// maxRoutesNodeCount keeps the servers of both sites within 100 ports.
+const maxRoutesNodeCount = 49
+
 func (o *routesOptions) compareRoutes(command *cobra.Command, _ []string) error {
 	ctx := command.Context()
 	o.progress, o.nodesPerSite = command.ErrOrStderr(), o.nodeCount
-	err := errors.Join(o.config.Validate(), validation.CheckRange("nodes-per-site", o.nodeCount, 4, grpcPortOffset/2-1), validation.CheckPositive("rate", o.rate))
+	err := errors.Join(o.config.Validate(), validation.CheckRange("nodes-per-site", o.nodeCount, 4, maxRoutesNodeCount), validation.CheckPositive("rate", o.rate))
 	for _, route := range o.routes {
 		err = errors.Join(err, validation.CheckChoice("routes", route, routeNames...))
 	}

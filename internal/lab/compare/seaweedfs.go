@@ -1,7 +1,9 @@
 package compare
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -24,9 +26,8 @@ const (
 	serversPerRack = 2
 	replication    = "030"
 	assignCount    = 16
-	// assignmentLifetime keeps uploads away from a volume that has filled and is being encoded.
+	// assignmentLifetime keeps uploads away from a volume that has filled.
 	assignmentLifetime = time.Second
-	grpcPortOffset     = 100
 )
 
 // defaultPeerEnvironment trades memory for fewer collections; see journal/decisions/tools/benchmark-method.md.
@@ -39,9 +40,9 @@ func (o *options) startSeaweedFS(ctx context.Context, d *deployment) (bench.Targ
 		if err != nil {
 			return nil, err
 		}
-		volumeArguments[index] = []string{"-dir=" + directory, "-max=100"}
+		volumeArguments[index] = []string{"-dir=" + directory}
 	}
-	target, err := o.startSeaweedServers(ctx, d, nil, volumeArguments)
+	target, err := o.startSeaweedServers(ctx, d, volumeArguments)
 	if err != nil {
 		return nil, err
 	}
@@ -50,37 +51,43 @@ func (o *options) startSeaweedFS(ctx context.Context, d *deployment) (bench.Targ
 }
 
 func (o *options) getMasterFlag() string {
-	return fmt.Sprintf("-master=127.0.0.1:%d.%d", o.basePort, o.basePort+grpcPortOffset)
+	return fmt.Sprint("-master=127.0.0.1:", o.basePort)
 }
 
 // startSeaweedServers starts a master and a volume server for each element of volumeArguments, and waits until all have joined.
-func (o *options) startSeaweedServers(ctx context.Context, d *deployment, masterArguments []string, volumeArguments [][]string) (*seaweedTarget, error) {
+// Each also listens 10,000 ports higher, where version 4.18 looks for some of its peers whatever -port.grpc says.
+func (o *options) startSeaweedServers(ctx context.Context, d *deployment, volumeArguments [][]string) (*seaweedTarget, error) {
 	// The benchmark creates the volumes in advance.
 	environment := append([]string{"WEED_MASTER_VOLUME_GROWTH_DISABLE=true"}, o.peerEnvironment...)
 	startWeed := func(role string, port int, arguments []string) (url string, pid int, err error) {
 		pid, err = d.startProcess(syscall.SIGKILL, environment, append([]string{
-			o.peerPath, "-logtostderr", role, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
-			fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+grpcPortOffset),
+			o.peerPath, "-logtostderr", role, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", fmt.Sprint("-port=", port),
 		}, arguments...)...)
 		d.meters = append(d.meters, bench.NewProcessMeter(fmt.Sprint(role, "-", port), pid))
 		return fmt.Sprint("http://127.0.0.1:", port), pid, err
 	}
 
-	masterURL, _, err := startWeed("master", o.basePort,
-		slices.Concat([]string{"-mdir=" + d.directory, "-telemetry=false", "-peers=none", "-defaultReplication=" + replication}, masterArguments))
+	masterURL, _, err := startWeed("master", o.basePort, []string{"-mdir=" + d.directory, "-telemetry=false", "-peers=none", "-defaultReplication=" + replication})
 	if err != nil {
 		return nil, err
 	}
 	target := &seaweedTarget{masterURL: masterURL, assignments: make(chan assignment, 64)}
 	for index, arguments := range volumeArguments {
 		url, pid, err := startWeed("volume", o.basePort+1+index, slices.Concat(
-			[]string{o.getMasterFlag(), fmt.Sprint("-rack=", index/serversPerRack), "-index=memory", "-hasSlowRead=false", "-readBufferSizeMB=1"}, arguments))
+			[]string{o.getMasterFlag(), fmt.Sprint("-rack=", index/serversPerRack), "-max=1000", "-index=memory", "-hasSlowRead=false", "-readBufferSizeMB=1"}, arguments))
 		if err != nil {
 			return nil, err
 		}
 		target.volumeURLs, target.volumePIDs = append(target.volumeURLs, url), append(target.volumePIDs, pid)
 	}
 	return target, d.waitUntilReady(ctx, func() error { return target.checkTopology(ctx) })
+}
+
+// selectCollection returns a target that uploads to the volumes of collection.
+func (t *seaweedTarget) selectCollection(collection, diskType, replication string) *seaweedTarget {
+	selected := *t
+	selected.layoutQuery, selected.assignments = "&collection="+collection+"&disk="+diskType+"&replication="+replication, make(chan assignment, cap(t.assignments))
+	return &selected
 }
 
 func (t *seaweedTarget) growVolumes(ctx context.Context, count int) error {
@@ -219,8 +226,26 @@ func (t *seaweedTarget) Delete(servers bench.Servers, object bench.Reference) er
 	return err
 }
 
+type lookupReply struct{ Locations []struct{ URL string } }
+
+// listHolders returns at least one address.
+func (t *seaweedTarget) listHolders(ctx context.Context, id cluster.VolumeID) (addresses []string, _ error) {
+	var reply lookupReply
+	body, err := fetchURL(ctx, fmt.Sprint(t.masterURL, "/dir/lookup?volumeId=", uint64(id)))
+	if err := cmp.Or(err, json.Unmarshal(body, &reply)); err != nil {
+		return nil, err
+	}
+	for _, location := range reply.Locations {
+		addresses = append(addresses, location.URL)
+	}
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("volume %d has no holder", uint64(id))
+	}
+	return addresses, nil
+}
+
 func (t *seaweedTarget) Locate(servers bench.Servers, _ *bench.Server, path string) (response locations.Response, err error) {
-	var reply struct{ Locations []struct{ URL string } }
+	var reply lookupReply
 	err = callServer(servers, t.masterURL, bench.Request{Method: http.MethodGet, Path: "/dir/lookup?volumeId=" + extractVolumeID(path)}, &reply)
 	for _, location := range reply.Locations {
 		response.URLs = append(response.URLs, "http://"+location.URL)
