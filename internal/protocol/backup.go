@@ -16,7 +16,7 @@ var (
 	CheckVolumesKnown = NewDirectoryMethod[Empty, Empty]("CheckVolumesKnown", AllowRemoteDirectory|LeaderOnly)
 )
 
-// Calls that keep a change outside the directories for a restore. Every gateway serves them from cluster version 5 on.
+// Calls that keep a change outside the directories for a restore.
 var (
 	// ReplicateLogLines returns once the receiver has synced another gateway's entries to its own log.
 	ReplicateLogLines = NewNodeMethod[LogLines, Empty]("ReplicateLogLines", AllowNodes)
@@ -30,7 +30,7 @@ var (
 	SaveTenancy = NewNodeMethod[metadata.TenancyRecords, Empty]("SaveTenancy", AllowDirectories)
 )
 
-// ConfirmNewCluster is an operator's statement that no ID has a key which the directory lacks. It needs cluster version 5.
+// ConfirmNewCluster is an operator's statement that no ID has a key which the directory lacks.
 var ConfirmNewCluster = NewDirectoryMethod[Empty, Empty]("ConfirmNewCluster", AllowNodes|LeaderOnly)
 
 // LogLines has whole lines of a gateway's log.

@@ -8,7 +8,7 @@ import (
 
 // Calls that change a running node's disks. A node sends the first three to a leader, which sends the last two to the store.
 var (
-	// GetMaintenanceRevision returns a number that grows with each drain, undrain and change of the resync limits. It needs cluster version 5.
+	// GetMaintenanceRevision returns a number that grows with each drain, undrain and change of the resync limits.
 	GetMaintenanceRevision = NewDirectoryMethod[Empty, uint64]("GetMaintenanceRevision", AllowNodes|LeaderOnly)
 	// DrainDisk's progress is DiskStatus.ShardCount, which falls to zero.
 	DrainDisk = NewDirectoryMethod[DrainDiskRequest, Empty]("DrainDisk", AllowNodes|LeaderOnly)

@@ -23,7 +23,6 @@ var (
 )
 
 // CommitRepeatLinks is a call of the table's leader to its own directory, which does not wait for the other site.
-// It needs cluster version 5.
 var CommitRepeatLinks = NewDirectoryMethod[[]metadata.CopyLink, Empty]("CommitRepeatLinks", AllowLocalDirectory|LeaderOnly)
 
 // HashRangeCount is the number of hash ranges.

@@ -9,18 +9,18 @@ var (
 	// PushTableRows returns once the peer group has committed the rows.
 	PushTableRows = NewDirectoryMethod[TablePush, TablePushResponse]("PushTableRows", AllowRemoteDirectory|LeaderOnly)
 	// LookupTableRows returns the peer group's row or tombstone for each key, and errcode.NamesLost unless that group
-	// has every acknowledged write. It needs cluster version 5.
+	// has every acknowledged write.
 	LookupTableRows = NewDirectoryMethod[TableLookup, TableLookupResponse]("LookupTableRows", AllowRemoteDirectory|LeaderOnly)
 	// ScanTable returns the rows from a position on, for a backup. The first position is empty.
 	ScanTable = NewDirectoryMethod[[]byte, TableBackupPage]("ScanTable", AllowLocalDirectory|LeaderOnly)
 	// AwaitTableConfirmation returns once the peer has the writes that a member's read may have seen, or the link is down
-	// without an election in the peer. It needs cluster version 5.
+	// without an election in the peer.
 	AwaitTableConfirmation = NewDirectoryMethod[RecentRead, Empty]("AwaitTableConfirmation", AllowLocalDirectory|LeaderOnly)
 	// AttestTable presents a member's mark to its leader. It returns true if the member has to discard its state.
 	AttestTable = NewDirectoryMethod[TableAttestation, bool]("AttestTable", AllowLocalDirectory|LeaderOnly)
 )
 
-// PingTableMember succeeds if the process runs a member of the name table. It needs cluster version 5.
+// PingTableMember succeeds if the process runs a member of the name table.
 var PingTableMember = NewDirectoryMethod[Empty, Empty]("PingTableMember", AllowRemoteDirectory)
 
 // RecentRead has seen the outbox entries below OutboxEnd, but only their rows whose keys start with one of Prefixes.
@@ -92,7 +92,7 @@ type TablePush struct {
 	// IsCaughtUp is set once the receiver's epoch has confirmed every entry that an earlier one may have.
 	IsCaughtUp bool       `cbor:"IsCaughtUp,omitempty"`
 	Page       *TablePage `cbor:"Page,omitempty"`
-	// NeedsLog makes the receiver call LogNameRows after its commit. It is set from cluster version 5 on.
+	// NeedsLog makes the receiver call LogNameRows after its commit.
 	NeedsLog bool `cbor:"NeedsLog,omitempty"`
 	// RowVersion is the highest version of the sender's rows, and RequiredVersion the least with which a group may serve.
 	RowVersion      uint64 `cbor:"RowVersion,omitempty"`

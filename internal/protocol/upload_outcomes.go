@@ -19,7 +19,7 @@ var (
 	ListUnreportedNeedles = NewNodeMethod[Empty, OutcomeReport]("ListUnreportedNeedles", AllowNodes)
 	// FindWinners has a gateway read the needles' idempotency records. The response omits those that are undecided.
 	FindWinners = NewNodeMethod[[]metadata.UnacknowledgedNeedle, []metadata.Duplicate]("FindWinners", AllowLocalDirectory)
-	// ReplicateLoser has a gateway of the other site commit what the caller's directory did not confirm. It needs cluster version 5.
+	// ReplicateLoser has a gateway of the other site commit what the caller's directory did not confirm.
 	ReplicateLoser = NewNodeMethod[LosingObject, Empty]("ReplicateLoser", AllowNodes)
 )
 

@@ -20,7 +20,8 @@ func (c *Cluster) RestartSafely(processes ...clusterfile.Process) {
 
 // RestartAllUnderLoad restarts every process while a load runs that stands for a load balancer, from which a node is
 // withdrawn before it stops. The first node of each site goes last. Both callbacks run under load.
-func (c *Cluster) RestartAllUnderLoad(beforeLastNodes, afterLastNodes func()) {
+// Each of extraLoads runs beside it, with one serving gateway of each site.
+func (c *Cluster) RestartAllUnderLoad(beforeLastNodes, afterLastNodes func(), extraLoads ...func(ctx context.Context, urls [2]string)) {
 	runUnderLoad := func(servingIndex int, finish func(), restarted ...clusterfile.Process) {
 		ctx, cancel := context.WithCancel(c.T.Context())
 		var load sync.WaitGroup
@@ -33,6 +34,9 @@ func (c *Cluster) RestartAllUnderLoad(beforeLastNodes, afterLastNodes func()) {
 				KeepsExpiringObjects: true, // the caller may read one afterwards
 			})
 		})
+		for _, runLoad := range extraLoads {
+			load.Go(func() { runLoad(ctx, [2]string{urls[0][0], urls[1][0]}) })
+		}
 		c.WaitUntilUploaded(5)
 		c.RestartSafely(restarted...)
 		finish()

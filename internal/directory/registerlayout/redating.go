@@ -8,7 +8,7 @@ import (
 )
 
 // RedateMembers returns a revision that dates at now each end of a member that is too far ahead to be a time, or
-// layout if there is none. It needs cluster version 5.
+// layout if there is none.
 func RedateMembers(layout *metadata.RegisterLayout, now time.Time) *metadata.RegisterLayout {
 	isMisdated := func(member metadata.RegisterMember) bool {
 		return member.RedatedUnixMilli == 0 && int64(member.EndEpoch) > now.Add(metadata.MaxEpochLead).UnixMilli()
