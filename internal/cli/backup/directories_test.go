@@ -101,9 +101,9 @@ func TestRestoreDoesNotMixTheNamesOfTwoBackups(t *testing.T) {
 func TestDirectoryRefusesTheBackupOfAnEarlierBuild(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		own := startDirectoryPair(t).newClient(cluster.SiteA, cluster.SiteA)
-		waittest.WaitUntil(t, "cluster version 5 is committed", func() bool {
+		waittest.WaitUntil(t, "the newest cluster version is committed", func() bool {
 			status, err := callDirectory(t.Context(), protocol.GetSiteStatus, own, protocol.SiteStatusRequest{})
-			return err == nil && status.Versions.Committed >= cluster.Version5
+			return err == nil && status.Versions.Committed == cluster.NewestVersion
 		})
 		_, err := callDirectory(t.Context(), protocol.ScanSyncRecords, own, protocol.ScanSyncRecordsRequest{})
 		require.ErrorContains(t, err, "its backup would be incomplete")

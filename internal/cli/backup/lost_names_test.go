@@ -78,13 +78,13 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 	return g
 }
 
-// startLoggingPair returns a bucket of a cluster at version 5 with a gateway in each site.
+// startLoggingPair returns a bucket of a cluster with a gateway in each site.
 func startLoggingPair(t *testing.T) (p directoryPair, gateways [2]*loggingGateway, client *names.Client, bucket names.Bucket) {
 	p = startDirectoryPair(t)
 	for site := range cluster.Site(2) {
-		waittest.WaitUntil(t, "cluster version 5 is committed", func() bool {
+		waittest.WaitUntil(t, "the newest cluster version is committed", func() bool {
 			status, err := callDirectory(t.Context(), protocol.GetSiteStatus, p.newClient(site, site), protocol.SiteStatusRequest{})
-			return err == nil && status.Versions.Committed >= cluster.Version5
+			return err == nil && status.Versions.Committed == cluster.NewestVersion
 		})
 		gateways[site] = p.startLoggingGateway(site, fmt.Sprint("gateway-", site))
 	}
