@@ -14,7 +14,8 @@ import (
 )
 
 func TestBlockedLoopBlocksNoOtherCallOnTheConnection(t *testing.T) {
-	blocked := &Group{transport: transport{methods: defaultMethods}, lifetime: t.Context(), tasks: make(chan func() error, maxQueuedTasks)}
+	blocked := &Group{router: NewRouter(defaultMethods), lifetime: t.Context(), tasks: make(chan func() error, maxQueuedTasks)}
+	require.NoError(t, blocked.router.addGroup(blocked))
 	otherMethod := protocol.NewDirectoryMethod[protocol.Empty, protocol.Empty]("Other", protocol.AllowLocalDirectory)
 	servers := rpctest.NewCluster(t)
 	endpoint, _ := servers.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {

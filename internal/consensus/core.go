@@ -86,6 +86,7 @@ type network interface {
 }
 
 type coreOptions struct {
+	key         GroupKey
 	self        Member
 	seeds       []string
 	maxLogBytes int

@@ -10,9 +10,10 @@ import (
 // envelope is the unit of communication between members. It may be lost, delayed or duplicated.
 // At most one of Raft, Report and Refusal is set.
 type envelope struct {
-	Group  groupID `cbor:"Group"`
-	From   uint64  `cbor:"From"`
-	Sender Member  `cbor:"Sender"`
+	Key    GroupKey `cbor:"Key,omitempty"`
+	Group  groupID  `cbor:"Group"`
+	From   uint64   `cbor:"From"`
+	Sender Member   `cbor:"Sender"`
 	// Epochs is the sender's epochVector when it produced the content.
 	Epochs epochVector `cbor:"Stamps"`
 	// Applied is the last entry that the sender has applied, and Term its current term.

@@ -77,8 +77,9 @@ type Options struct {
 	Logger     *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
-	// Methods is nil for the first group of a process.
-	Methods *Methods
+	// Router receives the member's calls under Key, which all members of the group share. It is nil for the directory.
+	Router *Router
+	Key    GroupKey
 	// HandleCorruption, if set, is called in place of ending the process. It has to stop the member, and must not block.
 	HandleCorruption func()
 	// HandleFatalError, if set, replaces the end of the process after a fatal error of the database. It must not return.
@@ -91,6 +92,8 @@ type Group struct {
 	logger          *slog.Logger
 	metrics         metrics
 	storage         *pebbleStorage
+	router          *Router
+	key             GroupKey
 	transport       transport
 	snapshotLimiter *rate.Limiter
 
@@ -157,12 +160,15 @@ func Open(options Options) (*Group, error) {
 		return nil, err
 	}
 	storage.machine = options.StateMachine
+	router := cmp.Or(options.Router, NewRouter(defaultMethods))
 	g := &Group{
+		router:  router,
+		key:     options.Key,
 		config:  options.Config,
 		logger:  options.Logger,
 		storage: storage,
 		transport: transport{
-			client: options.Client, methods: cmp.Or(options.Methods, defaultMethods), logger: options.Logger, queues: map[string]*sendQueue{},
+			client: options.Client, methods: router.methods, logger: options.Logger, queues: map[string]*sendQueue{},
 			callTimeout: max(2*options.Config.ElectionTimeout.Get(), time.Second),
 		},
 		snapshotLimiter: rate.NewLimiter(rate.Limit(options.Config.SnapshotRate), 4*streamBufferBytes),
@@ -182,6 +188,9 @@ func Open(options Options) (*Group, error) {
 	g.metrics = newMetrics(options.Registerer, g.GetStatus)
 	g.registerDiskGauges(options.Registerer, options.DataDirectory)
 	g.publishState()
+	if err := router.addGroup(g); err != nil {
+		return nil, errors.Join(err, g.Close())
+	}
 	return g, nil
 }
 
@@ -208,7 +217,7 @@ func (g *Group) startCore(options Options) error {
 		return err
 	}
 	g.core, err = newCore(coreOptions{
-		self: options.Self, seeds: options.Seeds, maxLogBytes: int(options.Config.LogSize),
+		key: options.Key, self: options.Self, seeds: options.Seeds, maxLogBytes: int(options.Config.LogSize),
 		storage: g.storage, network: g, random: random, logger: g.logger,
 	}, state)
 	return err
@@ -216,12 +225,14 @@ func (g *Group) startCore(options Options) error {
 
 // Abandon ends the member's leadership and its calls, if Run may be blocked for ever. It releases nothing.
 func (g *Group) Abandon() {
+	g.router.removeGroup(g)
 	g.stop()
 	g.publishStop()
 }
 
 // Close releases the storage, after the calls to View that are in progress. Run must have returned.
 func (g *Group) Close() error {
+	g.router.removeGroup(g)
 	g.stop()
 	g.workers.Wait()
 	g.stagingMutex.Lock()

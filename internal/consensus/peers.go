@@ -192,7 +192,7 @@ func (c *core) warnIfExcluded() {
 
 func (c *core) newEnvelope() *envelope {
 	return &envelope{
-		Group: c.applied.Membership.Group, From: c.id, Sender: c.self, Epochs: c.epochs,
+		Key: c.key, Group: c.applied.Membership.Group, From: c.id, Sender: c.self, Epochs: c.epochs,
 		Applied: c.applied.Entry, Term: c.hard.Term, DurableIndex: c.durableIndex,
 	}
 }

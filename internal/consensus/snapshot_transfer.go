@@ -121,7 +121,7 @@ func (g *Group) receiveSnapshot(stream *rpc.Stream, incoming *envelope) error {
 }
 
 func isSnapshot(incoming *envelope) bool {
-	return incoming != nil && incoming.Raft != nil && incoming.Raft.message.GetType() == raftpb.MsgSnap
+	return incoming.Raft != nil && incoming.Raft.message.GetType() == raftpb.MsgSnap
 }
 
 // pacedWriter limits the rate of a transfer.

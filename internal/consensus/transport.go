@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,10 +107,8 @@ func (g *Group) transmitEnvelope(address string, outgoing *envelope) {
 }
 
 func (g *Group) acceptEnvelopes(ctx context.Context, batch []*envelope) (protocol.Empty, error) {
-	for _, incoming := range batch {
-		if incoming == nil || isSnapshot(incoming) {
-			return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "envelope is null or has a snapshot without data")
-		}
+	if slices.ContainsFunc(batch, isSnapshot) {
+		return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "envelope has a snapshot without data")
 	}
 	if g.dropsEnvelopes.Load() && len(g.tasks) == cap(g.tasks) {
 		return protocol.Empty{}, errLoopBlocked

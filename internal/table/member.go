@@ -57,7 +57,7 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 	groupOptions := consensus.Options{
 		Config: options.Consensus, FS: isolated.fs, HandleFatalError: isolated.handleFatalError, DataDirectory: t.dataDirectory, StateMachine: &m.machine,
 		Self: consensus.Member{Name: name, Address: options.Endpoint.Address}, Seeds: t.listDirectoryAddresses(),
-		Methods: consensusMethods, Client: options.Client, Logger: options.Logger, HandleCorruption: func() { stop(consensus.ErrCorrupt) },
+		Router: t.router, Client: options.Client, Logger: options.Logger, HandleCorruption: func() { stop(consensus.ErrCorrupt) },
 	}
 	err = isolated.runStep(func() (err error) {
 		m.group, err = consensus.Open(groupOptions)

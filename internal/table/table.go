@@ -93,6 +93,7 @@ type Options struct {
 type Table struct {
 	options       Options
 	dataDirectory string
+	router        *consensus.Router
 	// member is set while one runs, and failure after one has failed.
 	member  atomic.Pointer[member]
 	failure atomic.Pointer[error]
@@ -104,19 +105,14 @@ type Table struct {
 func New(options Options) *Table {
 	options.FS, options.Logger = unpreallocatedFS{cmp.Or(options.FS, vfs.Default)}, options.Logger.With("group", "table")
 	options.Consensus.CacheSize = options.Config.CacheSize
-	t := &Table{options: options, dataDirectory: filepath.Join(options.ParentDirectory, DirectoryName)}
+	t := &Table{options: options, dataDirectory: filepath.Join(options.ParentDirectory, DirectoryName), router: consensus.NewRouter(consensusMethods)}
 	t.registerMetrics()
 	return t
 }
 
 // RegisterHandlers adds the member's methods to server.
 func (t *Table) RegisterHandlers(server *rpc.Server) {
-	consensusMethods.RegisterHandlers(server, func() *consensus.Group {
-		if m := t.member.Load(); m != nil {
-			return m.group
-		}
-		return nil
-	})
+	t.router.RegisterHandlers(server)
 	rpc.Handle(server, protocol.ReadTable, t.readRows)
 	handleAsLeader(t, server, protocol.WriteTable, (*leader).writeRows)
 	handleAsLeader(t, server, protocol.TakeGarbage, (*leader).takeGarbage)
