@@ -32,8 +32,9 @@ func Bootstrap(fs vfs.FS, dataDirectory, name string, members []Member) (err err
 	return storage.initialize(name, id, applied)
 }
 
-// bootstrapIndex is that of the initial state. It is not in the log, so a member that joins later starts from a snapshot.
-const bootstrapIndex = 1
+// bootstrapTerm and bootstrapIndex are those of the initial state. It is not in the log, so a member that joins later
+// starts from a snapshot.
+const bootstrapTerm, bootstrapIndex = 1, 1
 
 // planBootstrap returns the ID of name and the initial state.
 func planBootstrap(name string, members []Member) (uint64, appliedState, error) {
@@ -64,5 +65,5 @@ func planBootstrap(name string, members []Member) (uint64, appliedState, error) 
 		return 0, appliedState{}, fmt.Errorf("name %q is not among the members %v", name, members)
 	}
 	initial.Group.Origin = origin.Sum64()
-	return id, appliedState{Entry: entryID{Term: 1, Index: bootstrapIndex}, Membership: initial}, nil
+	return id, appliedState{Entry: entryID{Term: bootstrapTerm, Index: bootstrapIndex}, Membership: initial}, nil
 }

@@ -5,9 +5,12 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 // Protocol intervals, in ticks.
@@ -94,6 +97,9 @@ type coreOptions struct {
 	network     network
 	random      *rand.Rand
 	logger      *slog.Logger
+	// leaseOptions is nil in a group without leases. grantDuration is at most maxGrantDuration.
+	leaseOptions  *LeaseOptions
+	grantDuration time.Duration
 }
 
 // core is the protocol of one member. It has no goroutine, clock or randomness but those that it is given.
@@ -117,6 +123,7 @@ type core struct {
 	node     *raft.RawNode
 	recovery recovery
 	election electionTimer
+	lease    leaseState
 	// quorumRecoveryUntil is the tick before which the reports of a bare quorum end a recovery.
 	quorumRecoveryUntil int
 	// isRecoveryForced is set from ForceRecovery until a leader is known. takeover is this member's order meanwhile.
@@ -137,6 +144,7 @@ type core struct {
 func newCore(options coreOptions, state durableState) (*core, error) {
 	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, epochs: state.epochs, catchUpDeadlines: map[uint64]int{}}
 	c.isRecoveryForced, c.durableIndex = state.isRecoveryForced, state.applied.Entry.Index
+	c.lease.expiryByGrantor = map[uint64]clock.Instant{}
 	err := c.storage.deleteArchive()
 	if err != nil {
 		return nil, err
@@ -222,16 +230,18 @@ func (c *core) receiveEnvelope(incoming *envelope) error {
 			return c.advanceRecovery()
 		}
 	case incoming.Raft != nil && c.node != nil && !sender.hasExcludedEntry:
-		c.stepRaft(incoming.From, incoming.Raft.message)
+		c.stepRaft(incoming)
 	}
 	return nil
 }
 
-func (c *core) stepRaft(from uint64, message *raftpb.Message) {
-	if message.GetFrom() != from || message.GetTo() != c.id || c.violatesFloor(message) {
+func (c *core) stepRaft(incoming *envelope) {
+	from, message := incoming.From, incoming.Raft.message
+	if message.GetFrom() != from || message.GetTo() != c.id || c.violatesFloor(message) || c.violatesGrant(incoming) {
 		return
 	}
 	_ = c.node.Step(message) // fails only for a response from a non-member
+	c.receiveLeaseMessage(incoming)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if c.node.BasicStatus().Lead == from {

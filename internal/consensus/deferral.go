@@ -115,6 +115,6 @@ func (g *Group) updateDeferral() time.Time {
 		}
 	})
 	g.deferral.rankFollowers(durableIndexes, getQuorumSize(voterCount)-1)
-	appliedIndex := g.quorumProgress.Load().index
+	appliedIndex := g.quorumProgress.getIndex()
 	return g.deferral.checkProgress(c.hard.Commit+appliedIndex, appliedIndex < c.log.getLastEntry().Index, time.Now())
 }

@@ -55,7 +55,7 @@ func (c *core) advanceElection() {
 	if c.now >= c.election.forgetAt {
 		_ = c.node.ForgetLeader()
 	}
-	if c.now >= c.election.campaignAt && c.applied.Membership.isVoter(c.id) && !c.isBelowFloor() {
+	if c.now >= c.election.campaignAt && c.applied.Membership.isVoter(c.id) && !c.isBelowFloor() && !c.withholdsVote() {
 		_ = c.node.Campaign()
 		c.election.campaignAt = c.now + 2 + c.random.IntN(retryTicks)
 	}
@@ -72,6 +72,7 @@ func (c *core) updateLeadership() {
 	}
 	if c.leaderTerm != 0 {
 		c.logger.Info("stopped leading", "term", c.leaderTerm)
+		c.endLease()
 	}
 	if term != 0 {
 		c.logger.Info("started leading", "term", term)

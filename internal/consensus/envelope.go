@@ -22,6 +22,8 @@ type envelope struct {
 
 	Raft   *raftMessage `cbor:"Raft,omitempty"`
 	Report *report      `cbor:"Report,omitempty"`
+	// Lease accompanies Raft.
+	Lease leaseMessage `cbor:"Lease,omitzero"`
 	// DurableIndex is the applied index that the sender has synced.
 	DurableIndex uint64 `cbor:"DurableIndex"`
 	// ReadToken is that of a stuck member's read barrier, in its query and in the reply.

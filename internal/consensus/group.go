@@ -80,6 +80,8 @@ type Options struct {
 	// Router receives the member's calls under Key, which all members of the group share. It is nil for the directory.
 	Router *Router
 	Key    GroupKey
+	// Lease is nil for a group without leader leases.
+	Lease *LeaseOptions
 	// HandleCorruption, if set, is called in place of ending the process. It has to stop the member, and must not block.
 	HandleCorruption func()
 	// HandleFatalError, if set, replaces the end of the process after a fatal error of the database. It must not return.
@@ -120,10 +122,11 @@ type Group struct {
 	nextRead atomic.Pointer[chan struct{}]
 
 	// Outputs of Run's goroutine and, while that stalls, of a timer. publishMutex orders their writes.
-	publishMutex   sync.Mutex
-	quorumProgress atomic.Pointer[quorumProgress]
-	status         atomic.Pointer[Status]
-	leadership     atomic.Pointer[leadership]
+	publishMutex sync.Mutex
+	// appliedProgress has this member's applied index, and quorumProgress the highest that a quorum has durably applied.
+	appliedProgress, quorumProgress indexProgress
+	status                          atomic.Pointer[Status]
+	leadership                      atomic.Pointer[leadership]
 
 	// Owned by Run's goroutine.
 	core       *core
@@ -181,7 +184,8 @@ func Open(options Options) (*Group, error) {
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.status.Store(&Status{Recovering: true})
 	g.leadership.Store(newLeadership(0))
-	g.quorumProgress.Store(&quorumProgress{superseded: make(chan struct{})})
+	g.appliedProgress.setIndex(0)
+	g.quorumProgress.setIndex(0)
 	if err := g.startCore(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", options.DataDirectory, err), g.Close())
 	}
@@ -219,6 +223,7 @@ func (g *Group) startCore(options Options) error {
 	g.core, err = newCore(coreOptions{
 		key: options.Key, self: options.Self, seeds: options.Seeds, maxLogBytes: int(options.Config.LogSize),
 		storage: g.storage, network: g, random: random, logger: g.logger,
+		leaseOptions: options.Lease, grantDuration: min(grantTicks*g.getTickInterval(), maxGrantDuration),
 	}, state)
 	return err
 }
@@ -287,21 +292,9 @@ func (g *Group) AwaitReadBarrier(ctx context.Context) error {
 	return g.awaitClose(ctx, *round)
 }
 
-// quorumProgress is the highest index that a quorum has durably applied.
-type quorumProgress struct {
-	index      uint64
-	superseded chan struct{}
-}
-
 // AwaitAppliedQuorum returns, on the leader, once a quorum has durably applied all that the leader has applied now.
 func (g *Group) AwaitAppliedQuorum(ctx context.Context) error {
-	index := g.storage.visibleIndex.Load()
-	for progress := g.quorumProgress.Load(); progress.index < index; progress = g.quorumProgress.Load() {
-		if err := g.awaitClose(ctx, progress.superseded); err != nil {
-			return err
-		}
-	}
-	return nil
+	return g.awaitIndex(ctx, &g.quorumProgress, g.storage.visibleIndex.Load())
 }
 
 // TransferLeadership asks the named voter to take over from this member. It does not wait for the outcome.

@@ -155,9 +155,7 @@ func (g *Group) startRead() bool {
 func (g *Group) publishState() {
 	g.publishMutex.Lock()
 	defer g.publishMutex.Unlock()
-	if index := g.core.getQuorumAppliedIndex(); index != g.quorumProgress.Load().index {
-		close(g.quorumProgress.Swap(&quorumProgress{index: index, superseded: make(chan struct{})}).superseded)
-	}
+	g.quorumProgress.setIndex(g.core.getQuorumAppliedIndex())
 	status := g.core.getStatus()
 	term := g.core.leaderTerm
 	if g.isStopping {
@@ -165,6 +163,7 @@ func (g *Group) publishState() {
 	}
 	g.status.Store(&status)
 	g.setLeaderTerm(term)
+	g.appliedProgress.setIndex(status.AppliedIndex)
 	if g.completedRead != nil {
 		close(g.completedRead)
 		g.completedRead = nil

@@ -14,6 +14,7 @@ import (
 func (c *core) flush() error {
 	for c.node != nil && c.node.HasReady() {
 		ready := c.node.Ready()
+		c.lease.commitIndex.Store(max(c.hard.Commit, ready.GetCommit()))
 		// A leader whose term is already durable writes in parallel with its followers (Raft thesis, 10.2.1).
 		sendsFirst := c.leaderTerm != 0 && ready.SoftState == nil && c.node.BasicStatus().GetTerm() == c.leaderTerm
 		if sendsFirst {
@@ -90,7 +91,7 @@ func (c *core) sendMessages(messages []*raftpb.Message) {
 			continue
 		}
 		outgoing := c.newEnvelope()
-		outgoing.Raft = &raftMessage{message}
+		outgoing.Raft, outgoing.Lease = &raftMessage{message}, c.prepareLeaseMessage(message)
 		if message.GetType() != raftpb.MsgSnap {
 			c.network.sendEnvelope(address, outgoing)
 			continue
@@ -155,6 +156,7 @@ func (c *core) applyEntries(entries []*raftpb.Entry) error {
 	c.applied = applied
 	for _, change := range changes {
 		c.node.ApplyConfChange(change)
+		c.publishLease()
 	}
 	c.completeProposals(entries, results)
 	return nil

@@ -88,6 +88,7 @@ func (c *core) advanceRecovery() error {
 		}
 	}
 	c.recovery.floor = summary.newestEntry
+	c.awaitForgottenGrants(summary)
 	c.logger.Info("recovered", "term", c.hard.Term, "last_index", c.log.getLastEntry().Index,
 		"reported_index", summary.newestEntry.Index, "reporters", c.listReporters())
 	if err := c.startRaft(); err != nil {
@@ -250,7 +251,7 @@ func (c *core) mergeEpochs(incoming epochVector) error {
 	return nil
 }
 
-// discardAcknowledgements makes Raft forget the vote and the log position of id.
+// discardAcknowledgements makes Raft forget the vote and the log position of id, and the leader its grant.
 func (c *core) discardAcknowledgements(id uint64) {
 	record, isMember := c.applied.Membership.findByID(id)
 	if c.node == nil || !isMember {
@@ -260,6 +261,8 @@ func (c *core) discardAcknowledgements(id uint64) {
 	case raft.StateCandidate:
 		_ = c.node.Campaign() // starts over with a pre-vote, and cannot fail
 	case raft.StateLeader:
+		delete(c.lease.expiryByGrantor, id)
+		c.publishLease()
 		// Raft resets a member's progress only when it is added. The placeholder voter keeps the quorum from
 		// shrinking in between, which could commit an entry too early.
 		for _, change := range []membershipChange{

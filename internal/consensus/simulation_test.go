@@ -10,6 +10,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 // This file runs cores over a simulated network and disks, and checks safety as they run.
@@ -41,6 +43,9 @@ type simulatedProcess struct {
 	// failsCommand, if set, selects the commands that cannot be applied.
 	failsCommand func(index uint64) bool
 	exitErr      error
+	// instant is the reading of the clock, which advances by clockRatePercent of the time.
+	instant          clock.Instant
+	clockRatePercent int
 }
 
 type packet struct {
@@ -75,6 +80,8 @@ type simulation struct {
 	lossRate float64
 	// tamper, if set, edits each envelope in transit. It turns a safeguard off without a switch in the core.
 	tamper func(sent *envelope, recipient uint64)
+	// leases is nil in a group without them.
+	leases *leaseSimulation
 
 	checker
 }
@@ -140,6 +147,7 @@ func (s *simulation) addProcess(name string) *simulatedProcess {
 func (s *simulation) runTicks(count int) {
 	for range count * stepsPerTick {
 		s.step++
+		s.leases.advanceClocks(s)
 		s.deliverPackets()
 		for _, process := range s.processes {
 			if process.isRunning() && s.step%stepsPerTick == process.tickPhase {
@@ -149,6 +157,7 @@ func (s *simulation) runTicks(count int) {
 				process.handleError(process.core.flush())
 			}
 			process.checkLeadership()
+			s.leases.checkLeases(s)
 		}
 	}
 }
@@ -238,6 +247,7 @@ func (p *simulatedProcess) start() {
 	p.core, err = newCore(coreOptions{
 		self: p.Member, seeds: seeds, maxLogBytes: 16 * entryOverheadBytes, storage: p, network: p,
 		random: p.simulation.random, logger: p.simulation.logger.With("member", p.Name),
+		leaseOptions: p.simulation.leases.newOptions(p), grantDuration: maxGrantDuration,
 	}, p.disk.durableState)
 	p.handleError(err)
 }
@@ -319,6 +329,7 @@ func (p *simulatedProcess) receivePacket(next packet) {
 
 func (p *simulatedProcess) sendEnvelope(address string, outgoing *envelope) {
 	s := p.simulation
+	s.leases.checkOutgoing(p, outgoing)
 	next := packet{dueAt: s.step + 1, from: p, address: address, envelope: outgoing}
 	if s.random.Float64() < s.lossRate { // a duplicate that may arrive much later
 		duplicate := next

@@ -136,6 +136,8 @@ type TableReadResponse struct {
 	HasMore bool `cbor:"HasMore,omitempty"`
 	// DeletedID, unless empty, is among the several ObjectIDs of a key's row, and is deleted in the member's site.
 	DeletedID string `cbor:"DeletedID,omitempty"`
+	// LeaderAddress is set by a follower from cluster version 6 on, when its leader reads without a round trip.
+	LeaderAddress string `cbor:"LeaderAddress,omitempty"`
 }
 
 // ConditionKind selects the test of a TableCondition.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/sitestream"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -59,12 +58,11 @@ func (m *member) confirmRead(ctx context.Context, recent protocol.RecentRead) (e
 		_, err = l.awaitConfirmation(ctx, recent)
 		return err
 	}
-	status := m.group.GetStatus()
-	index := slices.IndexFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Name == status.Leader })
-	if index < 0 {
+	address := getLeaderAddress(m.group.GetStatus())
+	if address == "" {
 		return errNoLeader
 	}
-	_, err = rpc.Call(ctx, m.options.Client, cluster.Endpoint{Site: m.options.Endpoint.Site, Address: status.Members[index].Address}, protocol.AwaitTableConfirmation, recent)
+	_, err = rpc.Call(ctx, m.options.Client, cluster.Endpoint{Site: m.options.Endpoint.Site, Address: address}, protocol.AwaitTableConfirmation, recent)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/witness"
 	"github.com/mipic/haystore/internal/protocol"
@@ -58,6 +59,7 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 		Config: options.Consensus, FS: isolated.fs, HandleFatalError: isolated.handleFatalError, DataDirectory: t.dataDirectory, StateMachine: &m.machine,
 		Self: consensus.Member{Name: name, Address: options.Endpoint.Address}, Seeds: t.listDirectoryAddresses(),
 		Router: t.router, Client: options.Client, Logger: options.Logger, HandleCorruption: func() { stop(consensus.ErrCorrupt) },
+		Lease: &consensus.LeaseOptions{Clock: options.Clock, IsEnabled: t.hasLeases},
 	}
 	err = isolated.runStep(func() (err error) {
 		m.group, err = consensus.Open(groupOptions)
@@ -86,6 +88,19 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 		t.member.CompareAndSwap(m, nil)
 		return m.group.Close()
 	}))
+}
+
+// hasLeases reports whether no member can run a build that would forget its grants and vote at once.
+func (t *Table) hasLeases() bool { return t.options.Directory.GetClusterVersion() >= cluster.Version6 }
+
+// getLeaderAddress returns "" if no leader is known.
+func getLeaderAddress(status consensus.Status) string {
+	for _, member := range status.Members {
+		if member.Name == status.Leader {
+			return member.Address
+		}
+	}
+	return ""
 }
 
 // listDirectoryAddresses returns the addresses at which other members may be.

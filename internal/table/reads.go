@@ -57,6 +57,9 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	if err == nil {
 		response.DeletedID, err = m.findDeletedPart(ctx, request.Keys, response.Rows)
 	}
+	if status := m.group.GetStatus(); !status.IsLeader && t.hasLeases() {
+		response.LeaderAddress = getLeaderAddress(status)
+	}
 	return response, err
 }
 
@@ -125,7 +128,7 @@ func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRea
 		return errOverloaded
 	}
 	defer pending.Release(1)
-	if err := m.group.AwaitReadBarrier(ctx); err != nil {
+	if err := m.group.AwaitLeaseOrBarrier(ctx); err != nil {
 		return err
 	}
 	if request.Scan != nil && request.Scan.OmitTakenDown { // the directory's member may lag behind an acknowledged takedown

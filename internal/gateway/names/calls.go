@@ -31,7 +31,7 @@ const (
 // group locates the members of one Raft group.
 type group struct {
 	members *rpc.DirectoryClient
-	// leaderIndex and readerIndex select the members that last served a write and a read.
+	// leaderIndex and readerIndex select the members that last served a write, and a read that has no lookupRoute.
 	leaderIndex, readerIndex atomic.Int64
 	// leaderAnsweredAt is when a write last got its answer, or nil.
 	leaderAnsweredAt atomic.Pointer[time.Time]
@@ -54,6 +54,8 @@ type callPlan struct {
 	group, fallback *group
 	policy          *hedge.Policy
 	retriesLinkDown bool
+	// route, unless nil, selects the first member of group.
+	route *lookupRoute
 }
 
 // isRetryable reports whether another member, or a later attempt, may answer better than with code.
@@ -64,17 +66,24 @@ func (p callPlan) isRetryable(code errcode.Code) bool {
 // memberRotation yields the members of a group in turn, from the preferred one on.
 type memberRotation struct {
 	members          *rpc.DirectoryClient
-	preferredIndex   *atomic.Int64
 	firstIndex, turn int
+	// recordAnswer takes the index of the member that has answered.
+	recordAnswer func(index int)
+}
+
+func (p callPlan) newRotation(flags protocol.Flags) *memberRotation {
+	if p.route != nil {
+		return p.route.newRotation()
+	}
+	return p.group.newRotation(flags)
 }
 
 func (g *group) newRotation(flags protocol.Flags) *memberRotation {
-	rotation := &memberRotation{members: g.members, preferredIndex: &g.readerIndex}
+	preferredIndex := &g.readerIndex
 	if flags&protocol.LeaderOnly != 0 {
-		rotation.preferredIndex = &g.leaderIndex
+		preferredIndex = &g.leaderIndex
 	}
-	rotation.firstIndex = int(rotation.preferredIndex.Load())
-	return rotation
+	return &memberRotation{members: g.members, firstIndex: int(preferredIndex.Load()), recordAnswer: func(index int) { preferredIndex.Store(int64(index)) }}
 }
 
 func (r *memberRotation) takeMember() (_ cluster.Endpoint, index int) {
@@ -124,7 +133,7 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 		go func() {
 			startedAt := time.Now()
 			result := outcome{endpoint: endpoint, recordSuccess: func() {
-				rotation.preferredIndex.Store(int64(index))
+				rotation.recordAnswer(index)
 				if plan.policy != nil {
 					plan.policy.RecordLatency(time.Since(startedAt))
 				} else {
@@ -140,7 +149,7 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 		return true
 	}
 
-	startedAt, rotation, hedgeDelay := time.Now(), plan.group.newRotation(method.Flags), maxHedgeDelay
+	startedAt, rotation, hedgeDelay := time.Now(), plan.newRotation(method.Flags), maxHedgeDelay
 	if plan.policy != nil {
 		hedgeDelay = min(plan.policy.GetDelay(), maxHedgeDelay)
 	}

@@ -69,6 +69,7 @@ type pairClient struct {
 	// bases has the latest protocol.WriteBase of each group.
 	bases                    [2]atomic.Pointer[protocol.WriteBase]
 	lookupPolicy, scanPolicy hedge.Policy
+	route                    *lookupRoute
 	witness                  *Witness
 }
 
@@ -93,6 +94,7 @@ func NewClientForPairs(site cluster.Site, pairs []Pair) *Client {
 		client := &pairClient{
 			ranges:       pair.Ranges,
 			witness:      &Witness{},
+			route:        newLookupRoute(pair.Members[site]),
 			lookupPolicy: hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 10 * time.Millisecond, Percent: 5, Burst: 20},
 			scanPolicy:   hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 100 * time.Millisecond, Percent: 5, Burst: 5},
 		}
@@ -113,16 +115,19 @@ func (c *Client) findPair(hash protocol.TableHash) *pairClient {
 func (c *Client) readPair(ctx context.Context, pair *pairClient, request protocol.TableRead) (protocol.TableReadResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	permits, policy := c.lookups, &pair.lookupPolicy
+	permits, plan := c.lookups, callPlan{group: &pair.groups[c.site], fallback: &pair.groups[c.site.GetPeer()], policy: &pair.lookupPolicy, route: pair.route}
 	if request.Scan != nil {
-		permits, policy = c.scans, &pair.scanPolicy
+		permits, plan.policy, plan.route = c.scans, &pair.scanPolicy, nil
 	}
 	if err := permits.Acquire(ctx, 1); err != nil {
 		return protocol.TableReadResponse{}, fmt.Errorf("wait to read the name table: %w", err)
 	}
 	defer permits.Release(1)
 	request.Ranges, request.RequiredVersion = pair.ranges, pair.witness.getRecord().Version
-	response, _, err := callGroup(ctx, callPlan{group: &pair.groups[c.site], fallback: &pair.groups[c.site.GetPeer()], policy: policy}, protocol.ReadTable, request)
+	response, _, err := callGroup(ctx, plan, protocol.ReadTable, request)
+	if err == nil && plan.route != nil {
+		plan.route.recordLeader(response.LeaderAddress)
+	}
 	return response, err
 }
 

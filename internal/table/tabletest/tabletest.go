@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -32,12 +33,14 @@ type Pair struct {
 	Members [2][]*Member
 	// Config applies to the members that start later.
 	Config table.Config
-	// Clock does so too.
-	Clock clock.Clock
+	// Clock does so too. Its instants follow virtual time, plus the time.Duration in SuspendedTime.
+	Clock         clock.Clock
+	SuspendedTime atomic.Int64
 
-	t       testing.TB
-	network *rpctest.Cluster
-	ranges  protocol.HashRanges
+	t          testing.TB
+	network    *rpctest.Cluster
+	ranges     protocol.HashRanges
+	maxVersion cluster.Version
 }
 
 // Member is one process.
@@ -71,7 +74,15 @@ func Start(t testing.TB) [2]*names.Client {
 
 // StartPair returns once both groups serve. network must be in memory.
 func StartPair(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int) *Pair {
-	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges}
+	return StartPairAtVersion(t, network, ranges, memberCount, cluster.NewestVersion)
+}
+
+// StartPairAtVersion is StartPair for directories that commit at most maxVersion.
+func StartPairAtVersion(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int, maxVersion cluster.Version) *Pair {
+	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges, maxVersion: maxVersion}
+	p.Clock.ReadInstant = func() clock.Instant {
+		return clock.Instant(time.Now().UnixNano()) + clock.Instant(p.SuspendedTime.Load())
+	}
 	for site := range cluster.Site(2) {
 		for range memberCount {
 			p.AddMember(site)
@@ -170,6 +181,7 @@ func (p *Pair) AwaitService() {
 
 func (m *Member) newOptions() directory.Options {
 	config := directory.DefaultConfig()
+	config.MaxClusterVersion = int(m.pair.maxVersion)
 	for _, other := range m.pair.Members[m.site] {
 		config.MemberNames = append(config.MemberNames, other.Name)
 	}
