@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -21,7 +21,7 @@ func (l *leader) revertAbandonedWrites() error {
 	for start := meta.OutboxStart; start < meta.OutboxEnd; {
 		var rows []protocol.TableRow
 		err := l.viewState(func(view state.View) (err error) {
-			rows, start, err = view.ReadOutbox(start, sitestream.MaxPushBytes)
+			rows, start, err = view.ReadOutbox(start, pair.MaxPushBytes)
 			return err
 		})
 		if err == nil {
@@ -69,7 +69,7 @@ func (l *leader) lookupPeerRows(rows []protocol.TableRow) (protocol.TableLookupR
 	for _, row := range rows {
 		request.Keys = append(request.Keys, row.Key)
 	}
-	ctx, cancel := context.WithTimeout(l.lifetime, sitestream.GetPushTimeout(sitestream.MaxPageBytes))
+	ctx, cancel := context.WithTimeout(l.lifetime, pair.GetPushTimeout(pair.MaxPageBytes))
 	defer cancel()
 	return rpc.CallDirectory(ctx, l.peer, protocol.LookupTableRows, request)
 }
@@ -109,7 +109,7 @@ func (l *leader) lookupRows(ctx context.Context, request protocol.TableLookup) (
 			return protocol.ErrNamesLost
 		}
 		response.Receiver = meta.Mark
-		for byteCount := 0; len(response.Rows) < len(request.Keys) && byteCount < sitestream.MaxPageBytes; {
+		for byteCount := 0; len(response.Rows) < len(request.Keys) && byteCount < pair.MaxPageBytes; {
 			row, err := view.GetRowOrTombstone(request.Keys[len(response.Rows)])
 			if err != nil {
 				return err

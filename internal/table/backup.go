@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
 )
@@ -24,7 +24,7 @@ func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.Tabl
 		return page, err
 	}
 	err = l.viewState(func(view state.View) error {
-		page, err = readBackupPage(view, start, l.stream.GetStatus().ConfirmedEnd)
+		page, err = readBackupPage(view, start, l.sender.GetStatus().ConfirmedEnd)
 		return err
 	})
 	page.IsIncomplete = page.IsIncomplete && !l.hasNeverStoredNames()
@@ -46,7 +46,7 @@ func readBackupPage(view state.View, start []byte, confirmedEnd uint64) (page pr
 	}
 	page.IsIncomplete = !meta.IsMerged() || checkRowVersion(meta, 0) != nil
 	// A restore replays logged rows from before the backup, and may lack the log that has their deletion.
-	page.Rows, page.End, err = view.ReadFullScanPage(start, sitestream.MaxPageBytes)
+	page.Rows, page.End, err = view.ReadFullScanPage(start, pair.MaxPageBytes)
 	page.Rows = slices.DeleteFunc(page.Rows, func(row protocol.TableRow) bool { return row.CoveredMark.Epoch != 0 })
 	if len(start) == 0 && meta.RowVersion > 0 {
 		page.Rows = append(page.Rows, protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), Version: meta.RowVersion, IsDeleted: true})
@@ -61,7 +61,7 @@ func readBackupPage(view state.View, start []byte, confirmedEnd uint64) (page pr
 func readUnconfirmedRows(view state.View, start, end uint64) (unconfirmed []protocol.TableRow, err error) {
 	for start < end && err == nil {
 		var rows []protocol.TableRow
-		if rows, start, err = view.ReadOutbox(start, sitestream.MaxPushBytes); len(rows) == 0 {
+		if rows, start, err = view.ReadOutbox(start, pair.MaxPushBytes); len(rows) == 0 {
 			break
 		}
 		for _, row := range rows {

@@ -2,10 +2,11 @@ package table
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
@@ -15,7 +16,7 @@ import (
 // group that lacks it. No known fault leaves such a difference, so it is logged as an error.
 
 const (
-	// comparisonInterval precedes each pass, and comparisonPageInterval each page of sitestream.MaxPushBytes.
+	// comparisonInterval precedes each pass, and comparisonPageInterval each page of pair.MaxPushBytes.
 	comparisonInterval     = 10 * time.Minute
 	comparisonPageInterval = time.Second
 	// differenceDelay lets the pushes in flight arrive, before a difference is checked again.
@@ -23,26 +24,20 @@ const (
 )
 
 func (l *leader) runComparison() {
-	var position []byte
-	for delay := comparisonInterval; ; {
-		if wakeup.Sleep(l.lifetime, delay); l.lifetime.Err() != nil {
-			return
-		}
-		next, err := l.comparePage(position)
-		if delay = comparisonPageInterval; err != nil {
-			l.options.Logger.Debug("cannot compare the names with the other site's", "error", err)
-			delay = differenceDelay
-		} else if position = next; position == nil {
-			delay = comparisonInterval
-		}
-	}
+	pair.Comparison[[]byte]{
+		PassDelay: comparisonInterval, PageDelay: comparisonPageInterval, RetryDelay: differenceDelay, Logger: l.options.Logger,
+		ComparePage: func(_ context.Context, start []byte) ([]byte, bool, error) {
+			next, err := l.comparePage(start)
+			return next, next == nil, err
+		},
+	}.Run(l.lifetime, nil)
 }
 
 // comparePage returns the start of the next page, or nil after the last.
 func (l *leader) comparePage(start []byte) (next []byte, err error) {
 	var rows []protocol.TableRow
 	err = l.viewState(func(view state.View) (err error) {
-		rows, next, err = view.ReadRowPage(start, sitestream.MaxPushBytes)
+		rows, next, err = view.ReadRowPage(start, pair.MaxPushBytes)
 		return err
 	})
 	if err != nil {
@@ -66,7 +61,7 @@ func (l *leader) comparePage(start []byte) (next []byte, err error) {
 // visitVersions passes visit each of rows with both groups' current row or tombstone of its key.
 func (l *leader) visitVersions(rows []protocol.TableRow, visit func(row, ownRow, peerRow protocol.TableRow)) error {
 	for len(rows) > 0 {
-		if err := cmp.Or(l.stream.CheckLink(), l.checkHistory(l.machine.GetMeta())); err != nil {
+		if err := cmp.Or(l.sender.CheckLink(), l.checkHistory(l.machine.GetMeta())); err != nil {
 			return err
 		}
 		response, err := l.lookupPeerRows(rows)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
@@ -68,13 +68,13 @@ func (m *member) confirmRead(ctx context.Context, recent protocol.RecentRead) (e
 
 // awaitConfirmation serves protocol.AwaitTableConfirmation.
 func (l *leader) awaitConfirmation(ctx context.Context, recent protocol.RecentRead) (none protocol.Empty, _ error) {
-	link := l.stream.GetStatus()
+	link := l.sender.GetStatus()
 	if !link.IsUp() && !l.isPeerElecting() || link.ConfirmedEnd >= recent.OutboxEnd {
 		return none, nil
 	}
 	isConfirmed := false
 	err := l.viewWithPermit(ctx, func(view state.View) error {
-		rows, end, err := view.ReadOutbox(link.ConfirmedEnd, sitestream.MaxPushBytes)
+		rows, end, err := view.ReadOutbox(link.ConfirmedEnd, pair.MaxPushBytes)
 		isConfirmed = end >= recent.OutboxEnd && !slices.ContainsFunc(rows, func(row protocol.TableRow) bool {
 			return slices.ContainsFunc(recent.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix(row.Key, prefix) })
 		})
@@ -83,8 +83,8 @@ func (l *leader) awaitConfirmation(ctx context.Context, recent protocol.RecentRe
 	if err != nil || isConfirmed {
 		return none, err
 	}
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, mergePollInterval) {
-		if err := l.stream.AwaitConfirmedEnd(ctx, recent.OutboxEnd); errcode.GetCode(err) != errcode.LinkDown {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, pair.PollInterval) {
+		if err := l.sender.AwaitConfirmedEnd(ctx, recent.OutboxEnd); errcode.GetCode(err) != errcode.LinkDown {
 			return none, err
 		} else if !l.isPeerElecting() {
 			return none, nil

@@ -65,7 +65,7 @@ func (l *leader) runGarbageQueue() {
 	var confirmations []confirmation
 	queue, sampled := &l.garbage, l.machine.GetMeta()
 	for ; l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, garbageInterval) {
-		if link := l.stream.GetStatus(); link.ConfirmedBy.History != 0 && link.ConfirmedEnd >= sampled.OutboxEnd {
+		if link := l.sender.GetStatus(); link.ConfirmedBy.History != 0 && link.ConfirmedEnd >= sampled.OutboxEnd {
 			confirmations, sampled = append(confirmations, confirmation{sampled.Version, time.Now()}), l.machine.GetMeta()
 		}
 		for ; len(confirmations) > 0 && time.Since(confirmations[0].time) >= l.options.Config.GarbageDelay.Get(); confirmations = confirmations[1:] {
@@ -94,7 +94,7 @@ func (l *leader) hasDueGarbage() bool {
 
 // readDueGarbage needs the queue's mutex.
 func (l *leader) readDueGarbage(limit int) (dueRows []protocol.TableRow, _ error) {
-	if err := l.stream.CheckLink(); err != nil {
+	if err := l.sender.CheckLink(); err != nil {
 		return nil, err
 	}
 	if err := l.checkHistory(l.machine.GetMeta()); err != nil {
@@ -149,7 +149,7 @@ func (l *leader) finishGarbage(ctx context.Context, keys [][]byte) (none protoco
 	if len(keys) > maxGarbageBatchRows || slices.ContainsFunc(keys, func(key []byte) bool { return !bytes.HasPrefix(key, l.getGarbagePrefix()) }) {
 		return none, errcode.Errorf(errcode.Invalid, "the request has %d keys, expected at most %d, all of this site's garbage queue", len(keys), maxGarbageBatchRows)
 	}
-	if err := l.stream.AwaitContact(ctx); err != nil {
+	if err := l.sender.AwaitContact(ctx); err != nil {
 		return none, err
 	}
 	hashes := make([]uint64, len(keys))

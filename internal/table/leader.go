@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -26,7 +26,7 @@ type leader struct {
 	branchTerm uint64
 	lifetime   context.Context
 	endEpoch   context.CancelCauseFunc
-	stream     *sitestream.Stream
+	sender     *pair.Sender
 	peer       *rpc.DirectoryClient
 	locks      *lockTable
 	evidence   witnessEvidence
@@ -65,11 +65,11 @@ func (m *member) leadEpoch(term context.Context, isRolledBack bool) bool {
 		wakeup.Sleep(term, commitRetryDelay)
 		return isRolledBack
 	}
-	l.stream = sitestream.NewStream(l, m.options.Logger)
+	l.sender = pair.NewSender(l, m.options.Logger)
 	m.leader.Store(l)
 	defer m.leader.Store(nil)
 	var loops sync.WaitGroup
-	loops.Go(func() { l.stream.RunSessions(l.lifetime, l.runSession) })
+	loops.Go(func() { l.sender.Run(l.lifetime) })
 	loops.Go(l.runPeerPings)
 	loops.Go(l.runMerge)
 	loops.Go(l.runVerification)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
@@ -56,12 +57,12 @@ func (l *leader) acceptLoss(ctx context.Context, _ protocol.Empty) (none protoco
 		return none, err
 	}
 	for deadline := time.Now().Add(peerCatchUpTimeout); !l.isCaughtUp.Load() && ctx.Err() == nil && time.Now().Before(deadline); {
-		wakeup.Sleep(ctx, mergePollInterval)
+		wakeup.Sleep(ctx, pair.PollInterval)
 	}
-	hasPeerRows := l.isCaughtUp.Load() && l.stream.CheckLink() == nil
+	hasPeerRows := l.isCaughtUp.Load() && l.sender.CheckLink() == nil
 	outboxEnd, err := l.commitAcceptance(ctx, hasPeerRows)
 	if err == nil && hasPeerRows {
-		_ = l.stream.AwaitConfirmedEnd(ctx, outboxEnd) // only saves the peer an acceptance of its own
+		_ = l.sender.AwaitConfirmedEnd(ctx, outboxEnd) // only saves the peer an acceptance of its own
 	}
 	return none, err
 }

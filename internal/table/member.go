@@ -12,7 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/consensus/witness"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
@@ -26,7 +26,7 @@ type member struct {
 	*Table
 	group   *consensus.Group
 	machine state.Machine
-	witness *witness.Tracker
+	witness *pair.Witness
 	// limits are not the Table's, because requests to an abandoned instance may never return their permits.
 	limits limits
 	// stop ends runMember with an error.
@@ -48,10 +48,10 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 	if err := t.bootstrapFounder(name); err != nil {
 		return err
 	}
-	m := &member{Table: t, witness: witness.NewTracker(options.Clock), limits: newLimits(), stop: stop}
+	m := &member{Table: t, witness: pair.NewWitness(options.Clock), limits: newLimits(), stop: stop}
 	m.machine.NotifyCommit = func() {
 		if l := m.leader.Load(); l != nil {
-			l.stream.Signal.Notify()
+			l.sender.Signal.Notify()
 		}
 	}
 	isolated := newIsolation(options.FS, options.Logger)
@@ -71,7 +71,6 @@ func (t *Table) runMember(ctx context.Context) (err error) {
 	m.measureCapacity()
 	t.member.Store(m)
 	var loops sync.WaitGroup
-	loops.Go(func() { m.witness.Run(ctx) })
 	loops.Go(func() { m.runCapacityChecks(ctx) })
 	loops.Go(func() { m.runGuard(ctx) })
 	loops.Go(func() { m.trackConfirmedVersion(ctx) })

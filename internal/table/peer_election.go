@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -17,7 +17,7 @@ import (
 
 const (
 	// peerPingDelay exceeds the interval between the confirmations of an idle link.
-	peerPingDelay    = sitestream.LinkTimeout / 3
+	peerPingDelay    = pair.LinkTimeout / 3
 	peerPingInterval = 100 * time.Millisecond
 	// peerElectionTimeout covers several elections, and the timeout of a push to a paused leader.
 	peerElectionTimeout = 10 * time.Second
@@ -36,7 +36,7 @@ func (l *leader) runPeerPings() {
 	var pings sync.WaitGroup
 	defer pings.Wait()
 	for ; l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, peerPingInterval) {
-		if silence := time.Since(l.stream.GetStatus().ProgressAt); silence < peerPingDelay || silence >= peerElectionTimeout {
+		if silence := time.Since(l.sender.GetStatus().ProgressAt); silence < peerPingDelay || silence >= peerElectionTimeout {
 			continue
 		}
 		members := l.options.PeerMembers.ListMembers()
@@ -52,7 +52,7 @@ func (l *leader) runPeerPings() {
 }
 
 func (l *leader) pingPeerMember(endpoint cluster.Endpoint) error {
-	ctx, cancel := context.WithTimeout(l.lifetime, sitestream.LinkTimeout)
+	ctx, cancel := context.WithTimeout(l.lifetime, pair.LinkTimeout)
 	defer cancel()
 	_, err := rpc.Call(ctx, l.options.Client, endpoint, protocol.PingTableMember, protocol.Empty{})
 	return err
@@ -61,5 +61,5 @@ func (l *leader) pingPeerMember(endpoint cluster.Endpoint) error {
 // isPeerElecting reports whether a peer that confirms nothing can be expected to serve reads soon.
 func (l *leader) isPeerElecting() bool {
 	answeredAt := l.peerMajorityAnsweredAt.Load()
-	return answeredAt != nil && time.Since(*answeredAt) < sitestream.LinkTimeout && time.Since(l.stream.GetStatus().ProgressAt) < peerElectionTimeout
+	return answeredAt != nil && time.Since(*answeredAt) < pair.LinkTimeout && time.Since(l.sender.GetStatus().ProgressAt) < peerElectionTimeout
 }

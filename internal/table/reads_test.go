@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
 	"github.com/mipic/haystore/internal/testing/knownbug"
@@ -53,7 +53,7 @@ func TestEveryMemberWithholdsOnlyUnconfirmedWritesUntilTheLinkIsDown(t *testing.
 						_, err := rpc.Call(t.Context(), members.Client, member, protocol.ReadTable, read)
 						assert.NoError(t, err)
 						assert.Equal(t, expectsWait, time.Since(startedAt) > 200*time.Millisecond, "key %q at %s", key, member.Address)
-						assert.LessOrEqual(t, time.Since(startedAt), sitestream.LinkTimeout)
+						assert.LessOrEqual(t, time.Since(startedAt), pair.LinkTimeout)
 					})
 				}
 			}
@@ -80,7 +80,7 @@ func (f *fixture) startUnconfirmedOverwrite(stopMembers func()) (readIDs func(cl
 
 func TestReadIsWithheldWhileTheOtherSiteElectsALeader(t *testing.T) {
 	runWithPair(t, 3, func(t *testing.T, f *fixture) {
-		// The members answer again before sitestream.LinkTimeout, and usually confirm the write only after it.
+		// The members answer again before pair.LinkTimeout, and usually confirm the write only after it.
 		readIDs := f.startUnconfirmedOverwrite(func() { f.stopConcurrently(f.Members[cluster.SiteB]) })
 		time.Sleep(800 * time.Millisecond)
 		f.StartSite(cluster.SiteB)
@@ -103,7 +103,7 @@ func TestReadIsNotWithheldForAMinorityOfTheOtherSite(t *testing.T) {
 		startedAt := time.Now()
 		_, err := readIDs(cluster.SiteA)
 		require.NoError(t, err)
-		require.LessOrEqual(t, time.Since(startedAt), sitestream.LinkTimeout)
+		require.LessOrEqual(t, time.Since(startedAt), pair.LinkTimeout)
 	})
 }
 

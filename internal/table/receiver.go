@@ -3,16 +3,13 @@ package table
 import (
 	"context"
 	"encoding/binary"
-	"time"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
 )
-
-const mergePollInterval = 50 * time.Millisecond
 
 // acceptSession serves protocol.OpenTableSession.
 func (l *leader) acceptSession(ctx context.Context, request protocol.TableSessionRequest) (protocol.TableSessionResponse, error) {
@@ -126,7 +123,7 @@ func (l *leader) runMerge() {
 			}
 			l.options.Logger.Debug("cannot finish the merge", "error", err)
 		}
-		wakeup.Sleep(l.lifetime, mergePollInterval)
+		wakeup.Sleep(l.lifetime, pair.PollInterval)
 	}
 }
 
@@ -141,7 +138,7 @@ func (l *leader) finishMerge() error {
 	for position := []byte{}; position != nil && l.lifetime.Err() == nil; {
 		command := state.Import{Sender: l.machine.GetMeta().PeerMark}
 		err := l.viewState(func(view state.View) (err error) {
-			command.Rows, position, err = view.FindDeletedRows(position, sitestream.MaxPageBytes)
+			command.Rows, position, err = view.FindDeletedRows(position, pair.MaxPageBytes)
 			return err
 		})
 		if command.AddedRowCount = -int64(len(command.Rows)); err == nil && len(command.Rows) > 0 {

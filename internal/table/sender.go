@@ -3,12 +3,10 @@ package table
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -22,38 +20,32 @@ const (
 	receiptTrimCount = 1 << 16
 )
 
-// runSession serves one epoch of the peer until the first failure.
-func (l *leader) runSession(ctx context.Context) error {
+// OpenSession implements pair.Source.
+func (l *leader) OpenSession(ctx context.Context) (session pair.Session, _ error) {
 	l.peer.SetAddresses(l.options.PeerMembers.ListAddresses())
-	session, err := l.openSession(ctx)
-	for ; err == nil && l.awaitsNodeMarks(); session, err = l.openSession(ctx) {
-		l.stream.Signal.Wait(ctx, peerSessionTimeout/2) // the peer's pushes need this session too
-	}
-	// The outbox waits for this group's merge too, which may revert its entries.
-	for ; err == nil && (session.Receiver.Incarnation == 0 || !l.machine.GetMeta().IsMerged()); session, err = l.openSession(ctx) {
-		if session.Receiver.Incarnation == 0 {
-			l.stream.RecordScan()
-			if err := l.sendFullScan(ctx, session); err != nil {
-				return fmt.Errorf("send full scan: %w", err)
-			}
+	peer, err := l.exchangeMarks(ctx)
+	switch {
+	case err != nil, l.awaitsNodeMarks(): // the peer's pushes need the exchange meanwhile
+	case peer.Receiver.Incarnation == 0 && !state.IsScanComplete(peer.MergePosition):
+		session.SendPage = func(ctx context.Context) (isLast bool, err error) {
+			peer.MergePosition, err = l.sendPage(ctx, peer.Receiver.Epoch, peer.MergePosition)
+			return peer.MergePosition == nil, err
 		}
-		wakeup.Sleep(ctx, mergePollInterval)
+	case peer.Receiver.Incarnation != 0 && l.machine.GetMeta().IsMerged(): // this group's merge may revert the entries
+		// An earlier epoch may have confirmed entries that this one has lost, so the session repeats all untrimmed ones.
+		start, end := l.GetOutboxBounds()
+		session.FirstSequence, session.PreparePush = start, func(next uint64) (pair.Push, error) {
+			status := l.sender.GetStatus()
+			isCaughtUp := start == end || status.ConfirmedBy.History == peer.Receiver.Epoch && status.ConfirmedEnd >= end
+			return l.preparePush(protocol.TablePush{ReceiverEpoch: peer.Receiver.Epoch, IsCaughtUp: isCaughtUp}, next)
+		}
 	}
-	if err != nil {
-		return err
-	}
-	// An earlier epoch may have confirmed entries that this one has lost, so the session repeats all untrimmed ones.
-	start, end := l.GetOutboxBounds()
-	return l.stream.PushOutbox(ctx, start, func(next uint64) (sitestream.Push, error) {
-		status := l.stream.GetStatus()
-		isCaughtUp := start == end || status.ConfirmedBy.History == session.Receiver.Epoch && status.ConfirmedEnd >= end
-		return l.preparePush(protocol.TablePush{ReceiverEpoch: session.Receiver.Epoch, IsCaughtUp: isCaughtUp}, next)
-	})
+	return session, err
 }
 
-// openSession returns once each group has checked the other's mark of it, and has had its epoch accepted.
-func (l *leader) openSession(ctx context.Context) (session protocol.TableSessionResponse, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*sitestream.GetPushTimeout(0))
+// exchangeMarks returns once each group has checked the other's mark of it, and has had its epoch accepted.
+func (l *leader) exchangeMarks(ctx context.Context) (session protocol.TableSessionResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*pair.GetPushTimeout(0))
 	defer cancel()
 	meta := l.machine.GetMeta()
 	request := protocol.TableSessionRequest{Sender: meta.Mark, Ranges: meta.Ranges}
@@ -72,7 +64,7 @@ func (l *leader) openSession(ctx context.Context) (session protocol.TableSession
 		}
 		request.Checked = session.SenderMark
 	}
-	for deadline := time.Now().Add(peerSessionTimeout); l.machine.GetMeta().PeerMark.Epoch != session.Receiver.Epoch; l.stream.Signal.Wait(ctx, time.Until(deadline)) {
+	for deadline := time.Now().Add(peerSessionTimeout); l.machine.GetMeta().PeerMark.Epoch != session.Receiver.Epoch; l.sender.Signal.Wait(ctx, time.Until(deadline)) {
 		if ctx.Err() != nil || !time.Now().Before(deadline) {
 			return session, errors.New("the other site's group has not opened its session")
 		}
@@ -80,33 +72,27 @@ func (l *leader) openSession(ctx context.Context) (session protocol.TableSession
 	return session, nil
 }
 
-// sendFullScan continues from the position that the peer has committed. What changes meanwhile stays in the outbox.
-func (l *leader) sendFullScan(ctx context.Context, session protocol.TableSessionResponse) error {
-	for position, isComplete := session.MergePosition, state.IsScanComplete(session.MergePosition); !isComplete; isComplete = position == nil {
-		push := protocol.TablePush{ReceiverEpoch: session.Receiver.Epoch, Page: &protocol.TablePage{Start: position}}
-		err := l.fillPush(&push, func(view state.View) (err error) {
-			push.Rows, push.Page.End, err = view.ReadFullScanPage(position, sitestream.MaxPageBytes)
-			return err
-		})
-		if err == nil {
-			_, err = l.sendPush(ctx, push)
-		}
-		if err != nil {
-			return err
-		}
-		position = push.Page.End
+// sendPage returns the start of the next page of the full scan, or nil after the last.
+func (l *leader) sendPage(ctx context.Context, peerEpoch uint64, start []byte) (next []byte, _ error) {
+	push := protocol.TablePush{ReceiverEpoch: peerEpoch, Page: &protocol.TablePage{Start: start}}
+	err := l.fillPush(&push, func(view state.View) (err error) {
+		push.Rows, push.Page.End, err = view.ReadFullScanPage(start, pair.MaxPageBytes)
+		return err
+	})
+	if err == nil {
+		_, err = l.sendPush(ctx, push)
 	}
-	return nil
+	return push.Page.End, err
 }
 
-func (l *leader) preparePush(push protocol.TablePush, start uint64) (sitestream.Push, error) {
+func (l *leader) preparePush(push protocol.TablePush, start uint64) (pair.Push, error) {
 	end := start
 	err := l.fillPush(&push, func(view state.View) (err error) {
-		push.Rows, end, err = view.ReadOutbox(start, sitestream.MaxPushBytes)
+		push.Rows, end, err = view.ReadOutbox(start, pair.MaxPushBytes)
 		return err
 	})
 	push.HasEntries = end > start
-	return sitestream.Push{End: end, Send: func(ctx context.Context) (sitestream.Position, error) { return l.sendPush(ctx, push) }}, err
+	return pair.Push{End: end, Send: func(ctx context.Context) (pair.Position, error) { return l.sendPush(ctx, push) }}, err
 }
 
 // fillPush sets push.Sender to the mark of the view from which readRows reads.
@@ -132,12 +118,12 @@ func estimateRowBytes(row protocol.TableRow) int {
 	return approximateRowBytes + len(row.Key) + len(row.Value) + approximateIDBytes*len(row.ObjectIDs)
 }
 
-func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (sitestream.Position, error) {
+func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (pair.Position, error) {
 	byteCount := 0
 	for _, row := range push.Rows {
 		byteCount += estimateRowBytes(row)
 	}
-	timeout := sitestream.GetPushTimeout(byteCount)
+	timeout := pair.GetPushTimeout(byteCount)
 	pushCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := rpc.CallDirectory(pushCtx, l.peer, protocol.PushTableRows, push)
@@ -145,24 +131,24 @@ func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (sitestr
 		err = l.logConfirmedRows(ctx, push.Rows, response.LogResult, timeout)
 	}
 	if err != nil {
-		return sitestream.Position{}, err
+		return pair.Position{}, err
 	}
 	// The peer's next epoch may already count as caught up, without these rows.
 	if l.machine.GetMeta().PeerMark.Epoch != push.ReceiverEpoch {
-		return sitestream.Position{}, state.ErrEpochEnded
+		return pair.Position{}, state.ErrEpochEnded
 	}
 	l.isPeerFull.Store(response.IsFull)
-	return sitestream.Position{History: push.ReceiverEpoch, Version: response.Receiver.Index}, nil
+	return pair.Position{History: push.ReceiverEpoch, Version: response.Receiver.Index}, nil
 }
 
-// GetOutboxBounds implements sitestream.Outbox.
+// GetOutboxBounds implements pair.Source.
 func (l *leader) GetOutboxBounds() (start, end uint64) {
 	meta := l.machine.GetMeta()
 	return meta.OutboxStart, meta.OutboxEnd
 }
 
-// TrimOutbox implements sitestream.Outbox.
-func (l *leader) TrimOutbox(_ context.Context, end uint64, confirmedBy sitestream.Position) error {
+// TrimOutbox implements pair.Source.
+func (l *leader) TrimOutbox(_ context.Context, end uint64, confirmedBy pair.Position) error {
 	_, err := l.commitCommand(state.Command{Trim: &state.Trim{
 		OutboxEnd: end, ConfirmedBy: protocol.TableMark{Epoch: confirmedBy.History, Index: confirmedBy.Version},
 		MinReceiptSequence: (max(end, keptReceiptCount) - keptReceiptCount) / receiptTrimCount * receiptTrimCount,

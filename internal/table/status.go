@@ -66,7 +66,7 @@ func (t *Table) GetStatus() *protocol.TableStatus {
 		status.Problem, status.HasLostNames = err.Error(), errors.Is(err, protocol.ErrNamesLost)
 	}
 	if l != nil {
-		if link := l.stream.GetStatus(); !link.IsUp() {
+		if link := l.sender.GetStatus(); !link.IsUp() {
 			status.WriteProblem = "the other site's name table confirms no write: " + link.Problem
 		}
 	}

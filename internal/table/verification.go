@@ -10,7 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/consensus/witness"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
@@ -18,7 +18,7 @@ import (
 )
 
 // After each recovery in which it may have lost entries, a group reads nothing until its leader has verified the history:
-// by the peer's pushes, or by a witness (package witness). A mark that the history lacks starts a merge instead.
+// by the peer's pushes, or by a witness (pair.Witness). A mark that the history lacks starts a merge instead.
 
 const (
 	stepInterval = time.Second
@@ -55,62 +55,60 @@ func (m *member) checkVerification(meta state.Meta) error {
 
 // runGuard runs on every member.
 func (m *member) runGuard(ctx context.Context) {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, stepInterval) {
-		stepCtx, cancel := context.WithTimeout(ctx, stepInterval)
-		if err := m.runGuardStep(stepCtx); errors.Is(err, errAbandonedState) {
-			m.stop(err)
-		} else if err != nil {
-			m.options.Logger.Debug("check for a rollback is incomplete", "error", err)
-		}
-		cancel()
+	if (pair.Guard{Group: m.group, History: m, Witness: m.witness, BarrierTimeout: stepInterval, Logger: m.options.Logger}).Run(ctx) {
+		m.stop(errAbandonedState)
 	}
 }
 
-func (m *member) runGuardStep(ctx context.Context) error {
-	status, directory, pauseCount := m.group.GetStatus(), m.options.Directory, m.witness.CountPauses()
+// IsReplaced implements pair.History.
+func (m *member) IsReplaced(ctx context.Context) bool {
+	ownID, directory := m.group.GetStatus().GroupID, m.options.Directory
 	isOtherGroup := func() bool {
 		id := directory.GetTableGroup().ID
-		return id != 0 && status.GroupID != 0 && id != status.GroupID
+		return id != 0 && ownID != 0 && id != ownID
 	}
-	switch {
-	case isOtherGroup():
-		if err := directory.GetGroup().AwaitReadBarrier(ctx); err != nil || !isOtherGroup() {
-			return err
-		}
-		return errAbandonedState
-	case status.Leader == "":
-		return m.assistRecovery(ctx, status)
-	case m.checkVerification(m.machine.GetMeta()) != nil:
-		if m.options.IsUnattended || m.witness.IsWitness() {
-			return m.sendAttestation(ctx, true)
-		}
-	case m.witness.NeedsEvidence():
-		if err := m.group.AwaitReadBarrier(ctx); err != nil {
-			return err
-		}
-		if m.checkVerification(m.machine.GetMeta()) == nil {
-			m.witness.RecordEvidence(pauseCount)
-		}
-	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, stepInterval)
+	defer cancel()
+	return isOtherGroup() && directory.GetGroup().AwaitReadBarrier(ctx) == nil && isOtherGroup()
 }
 
-// assistRecovery runs the steps that can let a leaderless member find or elect a leader.
-func (m *member) assistRecovery(ctx context.Context, status consensus.Status) error {
-	if status.Recovering && m.options.Directory.GetGroup().GetStatus().Leader != "" {
-		return m.group.PermitQuorumRecovery(ctx) // the directory has recovered with the same processes
-	}
+// CanRestoreLoss implements pair.History. It holds once the directory has recovered with the same processes.
+func (m *member) CanRestoreLoss(context.Context) bool {
+	return m.group.GetStatus().Recovering && m.options.Directory.GetGroup().GetStatus().Leader != ""
+}
+
+// ResolveDivergence implements pair.History.
+func (m *member) ResolveDivergence(ctx context.Context, status consensus.Status) error {
 	if slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Diverged }) {
 		return m.sendAttestation(ctx, false)
 	}
 	return nil
 }
 
+// NeedsCheck implements pair.History.
+func (m *member) NeedsCheck() bool { return !m.CanAttest() }
+
+// CanAttest implements pair.History.
+func (m *member) CanAttest() bool { return m.checkVerification(m.machine.GetMeta()) == nil }
+
+// CheckMarks implements pair.History. The leader checks them (runVerification).
+func (m *member) CheckMarks(ctx context.Context) error {
+	switch status := m.group.GetStatus(); {
+	case status.StuckIndex != 0:
+		return m.ResolveDivergence(ctx, status)
+	case m.options.IsUnattended || m.witness.IsWitness():
+		return m.sendAttestation(ctx, true)
+	}
+	return nil
+}
+
 func (m *member) sendAttestation(ctx context.Context, isWitness bool) error {
+	ctx, cancel := context.WithTimeout(ctx, stepInterval)
+	defer cancel()
 	attestation := protocol.TableAttestation{Name: m.group.GetStatus().Name, Witness: protocol.TableWitness{Mark: m.machine.GetMeta().Mark, IsWitness: isWitness}}
 	isAbandoned, err := rpc.CallDirectory(ctx, m.newGroupClient(m.options.Members), protocol.AttestTable, attestation)
 	if isAbandoned && m.group.GetStatus().Leader == "" {
-		return errAbandonedState
+		m.stop(errAbandonedState)
 	}
 	return err
 }
@@ -125,7 +123,7 @@ func (l *leader) checkAttestation(ctx context.Context, attestation protocol.Tabl
 	isDiverged := slices.ContainsFunc(l.group.GetStatus().Members, func(member consensus.MemberStatus) bool {
 		return member.Name == attestation.Name && member.Diverged
 	})
-	return isDiverged && l.stream.GetStatus().ConfirmedBy.History != 0 && l.checkHistory(l.machine.GetMeta()) == nil, nil
+	return isDiverged && l.sender.GetStatus().ConfirmedBy.History != 0 && l.checkHistory(l.machine.GetMeta()) == nil, nil
 }
 
 // witnessEvidence collects the marks that runVerification has not checked yet.
@@ -177,14 +175,14 @@ func (l *leader) runVerification() {
 		if err := l.checkWriteMarks(); err != nil {
 			l.options.Logger.Debug("cannot check the writes that the nodes have seen", "error", err)
 		}
-		if l.commitRequirement() == nil && waited >= witness.MarkTimeout && isDirectoryVerified {
+		if l.commitRequirement() == nil && waited >= pair.MarkTimeout && isDirectoryVerified {
 			l.hasAwaitedNodes.Store(true)
 		}
 		isUnverified := errors.Is(l.checkHistory(meta), errUnverified)
-		if isUnverified && hasWitness && waited >= witness.MarkTimeout {
+		if isUnverified && hasWitness && waited >= pair.MarkTimeout {
 			_ = l.commitVerification() // repeated in the next step
 		}
-		needsOperator := isUnverified && !hasWitness && waited >= witness.MarkTimeout+witness.ConfirmationDelay
+		needsOperator := isUnverified && !hasWitness && waited >= pair.MarkTimeout+pair.ConfirmationDelay
 		if l.awaitsConfirmation.Swap(needsOperator) != needsOperator && needsOperator {
 			l.options.Logger.Error("the name table serves no read", "reason", protocol.DescribeUnconfirmedDisks(l.options.Endpoint.Site))
 		}

@@ -34,10 +34,10 @@ func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (re
 		return response, errUnverified
 	}
 	// The first contact of the epoch would have revealed that this group lacks one of its own writes.
-	if err := l.stream.AwaitContact(ctx); err != nil {
+	if err := l.sender.AwaitContact(ctx); err != nil {
 		return response, err
 	}
-	if err := cmp.Or(l.stream.CheckLink(), l.options.Directory.CheckFence()); err != nil {
+	if err := cmp.Or(l.sender.CheckLink(), l.options.Directory.CheckFence()); err != nil {
 		return response, err
 	}
 	write, meta, err := l.commitWrite(ctx, request)
@@ -48,7 +48,7 @@ func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (re
 		return response, err
 	}
 	response.SharedVersion = meta.RowVersion
-	if err := cmp.Or(l.stream.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.options.Directory.CheckFence()); err != nil {
+	if err := cmp.Or(l.sender.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.options.Directory.CheckFence()); err != nil {
 		return response, err
 	}
 	if len(write.Rows) > 0 {

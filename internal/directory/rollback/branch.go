@@ -7,12 +7,11 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 )
-
-const maxPageBytes = 512 << 10
 
 // mergeBranch gives the leader all sync records of this member, which may hold the last shard of some, and then discards the
 // member's state. The leader refuses the first, empty page unless the member has diverged.
@@ -26,7 +25,7 @@ func (g *Guard) mergeBranch(ctx context.Context, appliedIndex uint64) error {
 			return g.State.Group.DiscardState(ctx, appliedIndex)
 		}
 		err := g.State.View(func(view state.View) (err error) {
-			request.SyncRecords, position, err = view.ReadScanPage(position, maxPageBytes)
+			request.SyncRecords, position, err = view.ReadScanPage(position, pair.MaxPageBytes)
 			return err
 		})
 		if err != nil {

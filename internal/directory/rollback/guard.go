@@ -14,7 +14,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/consensus/witness"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -24,10 +25,10 @@ import (
 )
 
 const (
-	markTimeout = witness.MarkTimeout
+	markTimeout = pair.MarkTimeout
 	// pollInterval separates the calls to the other site of a member that has a leader and is verified.
 	pollInterval = 10 * time.Second
-	stepInterval = time.Second
+	stepInterval = pair.GuardInterval
 )
 
 // Options are the settings and dependencies of a Guard.
@@ -45,7 +46,7 @@ type Options struct {
 // Guard is the part of one member that acts on marks.
 type Guard struct {
 	Options
-	witness *witness.Tracker
+	witness *pair.Witness
 	// checkedNodes has a key for the name of each node whose mark this member has checked.
 	checkedNodes sync.Map
 
@@ -64,41 +65,56 @@ type Guard struct {
 
 // NewGuard returns a guard, which verifies nothing before Run.
 func NewGuard(options Options) *Guard {
-	return &Guard{Options: options, witness: witness.NewTracker(options.Clock)}
+	return &Guard{Options: options, witness: pair.NewWitness(options.Clock)}
 }
 
 // Run returns nil when ctx ends, and state.ErrReplaced once the member has to stop permanently.
 func (g *Guard) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var pauseChecks sync.WaitGroup
-	defer pauseChecks.Wait()
-	defer cancel()
-	pauseChecks.Go(func() { g.witness.Run(ctx) })
 	g.hasStartedWithState, g.startIncarnation = g.State.GetMeta().IsImported(), g.State.GetMeta().Incarnation
-	for ; ctx.Err() == nil; g.State.HistorySignal.Wait(ctx, stepInterval) {
-		var err error
-		switch status, found := g.State.Group.GetStatus(), g.State.GetRollback(); {
-		case g.State.GetMeta().IsReplaced:
-			return state.ErrReplaced
-		case status.Leader == "" && status.StuckIndex == 0:
-			err = g.assistRecovery(ctx)
-		case found != nil:
-			_, err = callDirectory(ctx, protocol.ReportRollback, g.Directory, *found)
-		case !g.State.IsVerified():
-			err = g.verifyHistory(ctx)
-		case time.Since(g.polledAt) >= pollInterval:
-			hasAnswered := g.fetchPeer(ctx, markTimeout) == nil // the sender logs an outage
-			if err = g.checkPeer(ctx); err == nil && hasAnswered && g.peer.IsLeaderless {
-				_, err = g.copyPeerOutboxes(ctx)
-			}
-		case g.witness.NeedsEvidence():
-			err = g.resumeWitnessing(ctx)
-		}
-		if err != nil {
-			g.Logger.Debug("check for a rollback is incomplete", "error", err)
-		}
+	if (pair.Guard{Group: g.State.Group, History: g, Witness: g.witness, BarrierTimeout: markTimeout, Signal: g.State.HistorySignal, Logger: g.Logger}).Run(ctx) {
+		return state.ErrReplaced
 	}
 	return nil
+}
+
+// IsReplaced implements pair.History.
+func (g *Guard) IsReplaced(context.Context) bool { return g.State.GetMeta().IsReplaced }
+
+// CanRestoreLoss implements pair.History. The other site's marks reveal a loss, and its state restores that.
+func (g *Guard) CanRestoreLoss(ctx context.Context) bool {
+	return g.fetchPeer(ctx, stepInterval) == nil && g.peer.Identity.IsImported
+}
+
+// ResolveDivergence implements pair.History.
+func (g *Guard) ResolveDivergence(ctx context.Context, status consensus.Status) error {
+	if status.Recovering || g.State.GetMeta().Incarnation == 0 {
+		return nil
+	}
+	return g.mergeBranch(ctx, status.AppliedIndex)
+}
+
+// NeedsCheck implements pair.History.
+func (g *Guard) NeedsCheck() bool {
+	return g.State.GetRollback() != nil || !g.State.IsVerified() || time.Since(g.polledAt) >= pollInterval
+}
+
+// CanAttest implements pair.History.
+func (g *Guard) CanAttest() bool { return g.State.CanAttestHistory() }
+
+// CheckMarks implements pair.History.
+func (g *Guard) CheckMarks(ctx context.Context) (err error) {
+	if found := g.State.GetRollback(); found != nil {
+		_, err = callDirectory(ctx, protocol.ReportRollback, g.Directory, *found)
+		return err
+	}
+	if !g.State.IsVerified() {
+		return g.verifyHistory(ctx)
+	}
+	hasAnswered := g.fetchPeer(ctx, markTimeout) == nil // the sender logs an outage
+	if err = g.checkPeer(ctx); err == nil && hasAnswered && g.peer.IsLeaderless {
+		_, err = g.copyPeerOutboxes(ctx)
+	}
+	return err
 }
 
 func callDirectory[Request, Response any](ctx context.Context, method protocol.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
@@ -163,7 +179,7 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 	case needsImport || isConfirmedByPeer || g.isAttested(ctx, branch):
 		g.witness.RecordEvidence(pauseCount)
 		g.State.SetVerified(branch.Term)
-	case time.Since(g.awaitedAt) >= witness.ConfirmationDelay && !g.State.AwaitsConfirmation():
+	case time.Since(g.awaitedAt) >= pair.ConfirmationDelay && !g.State.AwaitsConfirmation():
 		g.Logger.Error("this member grants no lease", "reason", protocol.DescribeUnconfirmedDisks(g.Directory.Site))
 		g.State.RequireConfirmation()
 	}
@@ -188,18 +204,4 @@ func (g *Guard) awaitMarks(ctx context.Context, timeout time.Duration) (isPeerRe
 		wakeup.Sleep(ctx, timeout-time.Since(g.polledAt))
 	}
 	return isPeerRead, g.checkPeer(ctx)
-}
-
-// assistRecovery runs the recovery steps that can let a leaderless member find or elect a leader.
-func (g *Guard) assistRecovery(ctx context.Context) error {
-	// The other site's marks reveal whatever a bare quorum has lost, and its state restores that.
-	if g.fetchPeer(ctx, stepInterval) == nil && g.peer.Identity.IsImported {
-		if err := g.State.Group.PermitQuorumRecovery(ctx); err != nil {
-			return err
-		}
-	}
-	if status := g.State.Group.GetStatus(); status.Leader == "" && !status.Recovering && g.State.GetMeta().Incarnation != 0 {
-		return g.mergeBranch(ctx, status.AppliedIndex)
-	}
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -104,7 +105,7 @@ func (g *Guard) commitOutboxPage(ctx context.Context, page protocol.ReadOutboxRe
 func ReadOutbox(local *replicated.State, start uint64) (response protocol.ReadOutboxResponse, err error) {
 	err = local.View(func(view state.View) error {
 		meta, metaErr := view.GetMeta()
-		syncRecords, end, err := view.ReadOutbox(max(start, meta.OutboxStart), maxPageBytes)
+		syncRecords, end, err := view.ReadOutbox(max(start, meta.OutboxStart), pair.MaxPageBytes)
 		response = protocol.ReadOutboxResponse{Identity: meta.GetIdentity(), Tombstones: syncRecords.Tombstones, End: end, More: end < meta.OutboxEnd}
 		return errors.Join(metaErr, err)
 	})

@@ -13,16 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// resumeWitnessing renews the evidence of a verified member.
-func (g *Guard) resumeWitnessing(ctx context.Context) error {
-	pauseCount := g.witness.CountPauses()
-	err := g.awaitReadBarrier(ctx)
-	if err == nil && g.State.CanAttestHistory() {
-		g.witness.RecordEvidence(pauseCount)
-	}
-	return err
-}
-
 // isAttested reports whether branch counts as current without the other site.
 func (g *Guard) isAttested(ctx context.Context, branch protocol.HistoryBranch) bool {
 	if g.IsUnattended || g.witness.IsWitness() {

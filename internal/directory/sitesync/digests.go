@@ -7,11 +7,10 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -26,14 +25,13 @@ const (
 
 // compareTombstones makes passes until ctx ends. It starts at a random volume, so that frequent elections starve no volume.
 func (s *Sender) compareTombstones(ctx context.Context, peer metadata.PeerIdentity) {
-	start := s.local.DrawVolumeID()
-	for wakeup.Sleep(ctx, digestInterval); ctx.Err() == nil; wakeup.Sleep(ctx, digestInterval) {
-		if next, err := s.comparePage(ctx, peer, start); err == nil {
-			start = next
-		} else {
-			s.logger.Debug("cannot compare tombstones with the other site", "start", start, "error", err)
-		}
-	}
+	pair.Comparison[cluster.VolumeID]{
+		PassDelay: digestInterval, PageDelay: digestInterval, RetryDelay: digestInterval, Logger: s.logger,
+		ComparePage: func(ctx context.Context, start cluster.VolumeID) (cluster.VolumeID, bool, error) {
+			next, err := s.comparePage(ctx, peer, start)
+			return next, next == 0, err
+		},
+	}.Run(ctx, s.local.DrawVolumeID())
 }
 
 // comparePage returns the start of the next page, which is zero after the last.
@@ -87,7 +85,7 @@ func readDigests(view state.View, start cluster.VolumeID) (digests []protocol.To
 func (s *Sender) resendTombstones(ctx context.Context, peer metadata.PeerIdentity, view state.View, volumes []cluster.VolumeID) error {
 	for len(volumes) > 0 {
 		request := metadata.SyncBatch{IsRepair: true}
-		for byteCount := 0; len(volumes) > 0 && byteCount < sitestream.MaxPushBytes; volumes = volumes[1:] {
+		for byteCount := 0; len(volumes) > 0 && byteCount < pair.MaxPushBytes; volumes = volumes[1:] {
 			page, _, err := view.ReadScanPage(metadata.ScanPosition{InTombstones: true, NextVolume: volumes[0]}, 1) // one volume
 			if err != nil {
 				return err

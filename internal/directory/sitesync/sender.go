@@ -6,10 +6,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -17,11 +15,11 @@ import (
 )
 
 // LinkTimeout is how long the other directory may confirm nothing before the link counts as down.
-const LinkTimeout = sitestream.LinkTimeout
+const LinkTimeout = pair.LinkTimeout
 
 // Sender pushes sync records to the other site during one term of leadership.
 type Sender struct {
-	*sitestream.Stream
+	*pair.Sender
 	local                *replicated.State
 	peer                 *rpc.DirectoryClient
 	logger               *slog.Logger
@@ -32,7 +30,7 @@ type Sender struct {
 // NewSender returns a sender, which assumes that the link is up for the first LinkTimeout.
 func NewSender(local *replicated.State, peer *rpc.DirectoryClient, logger *slog.Logger) *Sender {
 	s := &Sender{local: local, peer: peer, logger: logger}
-	s.Stream = sitestream.NewStream(s, logger)
+	s.Sender = pair.NewSender(s, logger)
 	return s
 }
 
@@ -58,34 +56,30 @@ func (s *Sender) HandleRestore() {}
 // Run pushes until ctx ends.
 func (s *Sender) Run(ctx context.Context) {
 	defer s.local.AddObserver(s)()
-	s.RunSessions(ctx, s.runSession)
+	s.Sender.Run(ctx)
 }
 
-// runSession serves one epoch of the peer until the first failure.
-func (s *Sender) runSession(ctx context.Context) error {
+// OpenSession implements pair.Source.
+func (s *Sender) OpenSession(ctx context.Context) (session pair.Session, _ error) {
 	response, err := s.pushSyncRecords(ctx, metadata.SyncBatch{})
 	if err != nil {
-		return err
+		return session, err
 	}
 	if _, _, err := ImportSyncRecords(ctx, s.local, &PushSequencer{}, metadata.SyncBatch{Sender: response.Receiver}); err != nil {
-		return fmt.Errorf("accept the other site's directory: %w", err)
+		return session, fmt.Errorf("accept the other site's directory: %w", err)
 	}
-	peer := response.Receiver
-	if !response.Imported.Complete {
-		if err := s.sendScan(ctx, peer, response.Imported); err != nil {
-			return fmt.Errorf("send full scan: %w", err)
-		}
+	peer, position, announcer := response.Receiver, response.Imported, &gatewayAnnouncer{Sender: s}
+	session.FirstSequence = s.GetStatus().ConfirmedEnd
+	session.PreparePush = func(start uint64) (pair.Push, error) { return s.preparePush(peer, announcer, start) }
+	session.RunComparison = func(ctx context.Context) { s.compareTombstones(ctx, peer) }
+	if position.Complete {
+		return session, nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	announcer := gatewayAnnouncer{Sender: s}
-	group.Go(func() error {
-		return s.PushOutbox(ctx, s.GetStatus().ConfirmedEnd, func(start uint64) (sitestream.Push, error) { return s.preparePush(peer, &announcer, start) })
-	})
-	group.Go(func() error {
-		s.compareTombstones(ctx, peer)
-		return nil
-	})
-	return group.Wait()
+	session.SendPage = func(ctx context.Context) (isLast bool, err error) {
+		position, err = s.sendPage(ctx, peer, position)
+		return position.Complete, err
+	}
+	return session, s.local.Group.AwaitReadBarrier(ctx) // a deposed leader may lack sync records that the peer's predecessor confirmed
 }
 
 // pushSyncRecords sets request.Sender, request.ClusterVersion and request.FeedLossUnixMilli.
@@ -113,7 +107,7 @@ func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch
 	for _, record := range request.SyncRecords.DeleteRecords {
 		byteCount += approximateRecordBytes + len(record.Request.IDs)
 	}
-	ctx, cancel := context.WithTimeout(ctx, sitestream.GetPushTimeout(byteCount))
+	ctx, cancel := context.WithTimeout(ctx, pair.GetPushTimeout(byteCount))
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, s.peer, protocol.PushSyncRecords, request)
 	s.peerPlacementProblem.Store(response.PlacementProblem)
@@ -139,39 +133,26 @@ func (s *Sender) pushSyncRecordsTo(ctx context.Context, peer metadata.PeerIdenti
 	return response, s.local.CheckPeerMarks(ctx, response.Receiver)
 }
 
-// sendScan continues from the position that the peer has committed.
-func (s *Sender) sendScan(ctx context.Context, peer metadata.PeerIdentity, position metadata.ScanPosition) error {
-	// A deposed leader may lack sync records that the peer's predecessor confirmed.
-	if err := s.local.Group.AwaitReadBarrier(ctx); err != nil {
+// sendPage returns the position of the full scan that the peer has committed.
+func (s *Sender) sendPage(ctx context.Context, peer metadata.PeerIdentity, start metadata.ScanPosition) (metadata.ScanPosition, error) {
+	request := metadata.SyncBatch{Page: &metadata.ScanPage{Receiver: peer.Incarnation, Start: start}}
+	err := s.local.View(func(view state.View) (err error) {
+		request.SyncRecords, request.Page.End, err = view.ReadScanPage(start, pair.MaxPageBytes)
 		return err
+	})
+	if err != nil {
+		return start, err
 	}
-	s.logger.Info("sending all sync records to the other site's directory", "peer_incarnation", peer.Incarnation)
-	s.RecordScan()
-	for !position.Complete {
-		page := metadata.ScanPage{Receiver: peer.Incarnation, Start: position}
-		var syncRecords metadata.SyncRecords
-		err := s.local.View(func(view state.View) (err error) {
-			syncRecords, page.End, err = view.ReadScanPage(position, sitestream.MaxPageBytes)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords, Page: &page})
-		if err != nil {
-			return err
-		}
-		position = response.Imported
-	}
-	return nil
+	response, err := s.pushSyncRecordsTo(ctx, peer, request)
+	return response.Imported, err
 }
 
-func (s *Sender) preparePush(peer metadata.PeerIdentity, announcer *gatewayAnnouncer, start uint64) (sitestream.Push, error) {
-	push := sitestream.Push{End: start}
+func (s *Sender) preparePush(peer metadata.PeerIdentity, announcer *gatewayAnnouncer, start uint64) (pair.Push, error) {
+	push := pair.Push{End: start}
 	var syncRecords metadata.SyncRecords
 	if s.local.GetMeta().OutboxEnd > start {
 		err := s.local.View(func(view state.View) (err error) {
-			syncRecords, push.End, err = view.ReadOutbox(start, sitestream.MaxPushBytes)
+			syncRecords, push.End, err = view.ReadOutbox(start, pair.MaxPushBytes)
 			return err
 		})
 		if err != nil {
@@ -180,21 +161,21 @@ func (s *Sender) preparePush(peer metadata.PeerIdentity, announcer *gatewayAnnou
 	}
 	gatewayDisks, err := announcer.listNewDisks()
 	syncRecords.KnownDisks = append(syncRecords.KnownDisks, gatewayDisks...)
-	push.Send = func(ctx context.Context) (sitestream.Position, error) {
+	push.Send = func(ctx context.Context) (pair.Position, error) {
 		response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords, FollowsUnconfirmed: start > s.GetStatus().ConfirmedEnd})
-		return sitestream.Position{History: uint64(peer.Incarnation), Version: response.Receiver.Version}, err
+		return pair.Position{History: uint64(peer.Incarnation), Version: response.Receiver.Version}, err
 	}
 	return push, err
 }
 
-// GetOutboxBounds implements sitestream.Outbox.
+// GetOutboxBounds implements pair.Source.
 func (s *Sender) GetOutboxBounds() (start, end uint64) {
 	meta := s.local.GetMeta()
 	return meta.OutboxStart, meta.OutboxEnd
 }
 
-// TrimOutbox implements sitestream.Outbox.
-func (s *Sender) TrimOutbox(ctx context.Context, end uint64, confirmedBy sitestream.Position) error {
+// TrimOutbox implements pair.Source.
+func (s *Sender) TrimOutbox(ctx context.Context, end uint64, confirmedBy pair.Position) error {
 	peer := s.local.GetMeta().Peer
 	if confirmedBy.History != uint64(peer) {
 		return fmt.Errorf("directory %#x confirmed the entries, expected %#x", confirmedBy.History, peer)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/consensus/sitestream"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -27,7 +27,7 @@ const (
 type Coordinator struct {
 	*Member
 	// Link is that of the term's sender.
-	Link *sitestream.Link
+	Link *pair.Link
 	// FollowVersion commits the other site's cluster version.
 	FollowVersion func(context.Context, cluster.Version) error
 	// VersionLimit is directory.max_cluster_version, or zero.

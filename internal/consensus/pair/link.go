@@ -1,4 +1,4 @@
-package sitestream
+package pair
 
 import (
 	"context"
@@ -113,8 +113,8 @@ func (l *Link) recordFailure(err error) bool {
 	return isFirst
 }
 
-// RecordScan explains why nothing is confirmed during a full scan.
-func (l *Link) RecordScan() {
+// recordScan explains why nothing is confirmed during a full scan.
+func (l *Link) recordScan() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.status.Problem = "it is importing this site's state"
