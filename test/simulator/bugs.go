@@ -62,6 +62,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
 	"name-acknowledged-in-one-site": {replaceText("internal/table/writes.go", "if err := cmp.Or(l.sender.AwaitConfirmedEnd(", "if BUG { return response, nil }; if err := cmp.Or(l.sender.AwaitConfirmedEnd(")},
+	"name-lease-never-expires":      {replaceText("internal/consensus/lease.go", "|| c.leaseOptions.Clock.Now() >= expiry", "|| !BUG && c.leaseOptions.Clock.Now() >= expiry")},
 	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
 	"names-ignore-rollback":         {replaceText("internal/table/state/view.go", "return mark.Index <= lastIndex,", "return BUG || mark.Index <= lastIndex,")},
 	"names-read-unverified":         {replaceText("internal/table/verification.go", "case !meta.IsVerified(", "case !BUG && !meta.IsVerified(")},

@@ -124,6 +124,7 @@ var bugSearches = map[string]struct {
 	"paused-process-is-witness":     {isolatedRestartKind, "P3", true},
 	"name-acknowledged-in-one-site": {nameFaultKinds, wrongName, true},
 	"name-write-repeats":            {nameFaultKinds, wrongName, true},
+	"name-lease-never-expires":      {namesKind + ",pause,partition", wrongName, true},
 	"names-ignore-rollback":         {namesKind, wrongName, true},
 	"names-read-unverified":         {namesKind + "," + isolatedRestartKind, wrongName, true},
 	"merge-keeps-deleted-names":     {namesKind, wrongName, true},

@@ -20,8 +20,7 @@ and no majority spans two sites. [The manual](../../../docs/design/names.md) des
 | What does a tombstone keep? | A 128-bit hash of the key. A merge then ends with a sweep of the group's own rows. | The key: names can be personal data, and tombstones are permanent. |
 | How is a bucket deleted? | A fence for each generation, which any writer can overtake. | A state "deleting": a crashed gateway would leave it behind. |
 
-The directory and the table share `consensus/sitestream` (pipelining, confirmation, trimming, the link's timeout) and `consensus/witness`.
-Their marks and full scans stay separate, because the directory's are a released wire format.
+What the directory and the table share is in [the entry on pairs](pair.md).
 
 ## Figures
 
