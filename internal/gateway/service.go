@@ -183,7 +183,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 // Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, run := range []func(context.Context){s.Routes.Run, s.Link.Run, s.reader.Run, s.runWriter, s.deletion.Run, s.Objects.UploadReconciler.Run, s.Objects.Ledger.Run, s.readiness.Run} {
+	for _, run := range []func(context.Context){s.Routes.Run, s.Link.Run, s.reader.Run, s.runWriter, s.deletion.Run, s.Objects.UploadReconciler.Run, s.Objects.Ledger.Run, s.readiness.Run, s.snapshotGuard.Run} {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Go(func() { s.Link.PersistPeers(ctx, s.FS, s.DataDirectory) })

@@ -71,6 +71,7 @@ func (s *Service) newLedger() *ledger.Ledger {
 // newResumptionGuard precedes s.Objects, which the guard uses only once the gateway runs.
 func (s *Service) newResumptionGuard() *snapshotguard.Guard {
 	return snapshotguard.NewGuard(snapshotguard.Options{
+		Clock:                s.Clock,
 		GetOwnCount:          func() sitetime.Count { return s.Objects.ExpiryClock.PeekCount() },
 		ListUnsettledNeedles: func() []cluster.NeedleKey { return s.Objects.Ledger.ListUnsettledNeedles() },
 		FetchLeaderCount: func(ctx context.Context) (sitetime.Count, error) {

@@ -129,7 +129,9 @@ func losePower(f *faultInjector, target clusterfile.Process) func() {
 
 func pauseProcess(f *faultInjector, target clusterfile.Process) func() {
 	require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGSTOP))
+	endPause := f.BeginFault(history.Pause, target)
 	return func() {
+		defer endPause()
 		if f.isSoak { // the reads wait in the sockets, and are served the moment the gateway resumes
 			f.startProbe(target, func() bool { return true })
 			time.Sleep(300 * time.Millisecond)

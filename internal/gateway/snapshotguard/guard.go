@@ -1,6 +1,6 @@
 // Package snapshotguard protects the needles of a gateway that may have resumed from a snapshot of its memory. Such a gateway
-// sees uploads fail that it has acknowledged since the snapshot. Its monotonic clock omits the time from the snapshot to the
-// resumption, so its elapsed time lags behind that of other processes.
+// sees uploads fail that it has acknowledged since the snapshot. If its clock counts the time from the snapshot to the
+// resumption, it looks like any paused process. Otherwise its elapsed time lags behind that of other processes.
 package snapshotguard
 
 import (
@@ -13,13 +13,18 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/sitetime"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
-// maxLag exceeds the age of the reading in a heartbeat's response.
+// maxLag exceeds the age of the reading in a heartbeat's response. It is also the longest pause that may go unnoticed.
 const maxLag = 3 * time.Second
+
+const pauseCheckInterval = 500 * time.Millisecond
 
 // Options are the dependencies of a Guard.
 type Options struct {
+	Clock clock.Clock
 	// GetOwnCount returns the elapsed time as this process has continued it.
 	GetOwnCount func() sitetime.Count
 	// ListUnsettledNeedles returns the attempts of the uploads in progress, and of the unreported failed ones.
@@ -34,6 +39,8 @@ type Guard struct {
 	options Options
 
 	mutex sync.Mutex
+	// checkedAt is the time of the last detectPauseLocked, or nil.
+	checkedAt *clock.Instant
 	// knownLag has been detected, and no heartbeat has corrected it yet.
 	knownLag time.Duration
 	isKept   map[cluster.NeedleKey]bool
@@ -44,6 +51,34 @@ func NewGuard(options Options) *Guard {
 	return &Guard{options: options, isKept: map[cluster.NeedleKey]bool{}}
 }
 
+// Run detects pauses until ctx ends. Without it, none is detected.
+func (g *Guard) Run(ctx context.Context) {
+	g.setCheckedAt(new(g.options.Clock.Now()))
+	defer g.setCheckedAt(nil)
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, pauseCheckInterval) {
+		g.mutex.Lock()
+		g.detectPauseLocked()
+		g.mutex.Unlock()
+	}
+}
+
+func (g *Guard) setCheckedAt(instant *clock.Instant) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.checkedAt = instant
+}
+
+func (g *Guard) detectPauseLocked() {
+	if g.checkedAt == nil {
+		return
+	}
+	now := g.options.Clock.Now()
+	if pause := now.Sub(*g.checkedAt); pause > maxLag {
+		g.keepUnsettledLocked("the process was paused", pause)
+	}
+	*g.checkedAt = now
+}
+
 // IsKept reports whether the needle may be acknowledged. A negative answer holds only after a check that began after the
 // decision to discard it.
 func (g *Guard) IsKept(key cluster.NeedleKey) bool {
@@ -52,6 +87,7 @@ func (g *Guard) IsKept(key cluster.NeedleKey) bool {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.detectPauseLocked() // the caller may be scheduled before Run
 	return g.isKept[key]
 }
 
@@ -121,10 +157,13 @@ func (g *Guard) compareCountLocked(other sitetime.Count) {
 		return
 	}
 	g.knownLag = lag
+	g.keepUnsettledLocked("the monotonic clock has omitted time", lag)
+}
+
+func (g *Guard) keepUnsettledLocked(cause string, duration time.Duration) {
 	needles := g.options.ListUnsettledNeedles()
 	for _, key := range needles {
 		g.isKept[key] = true
 	}
-	g.options.Logger.Warn("the monotonic clock has omitted time, as after a snapshot of the memory; the needles of uploads in progress are kept",
-		"lag", lag, "needle_count", len(needles))
+	g.options.Logger.Warn(cause+", as after a snapshot of the memory; the needles of uploads in progress are kept", "duration", duration, "needle_count", len(needles))
 }

@@ -2,6 +2,8 @@ package snapshotguard_test
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,4 +50,24 @@ func TestOtherDifferencesOfTheCountsKeepNoNeedle(t *testing.T) {
 		require.NoError(t, machine.CheckWithLeader(t.Context()), name)
 		require.False(t, machine.IsKept(firstKey), name)
 	}
+}
+
+func TestPauseKeepsOnlyTheNeedlesThatWereUnsettledThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := snapshotguardtest.NewMachine()
+		go machine.Run(t.Context())
+		pauseProcess := func(duration time.Duration, unsettled cluster.NeedleKey) {
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			machine.UpdateSite(func(site *snapshotguardtest.Site) {
+				site.Paused, site.Unsettled, site.Own.Certainty = site.Paused+duration, []cluster.NeedleKey{unsettled}, sitetime.Interrupted
+			})
+		}
+		pauseProcess(2*time.Second, firstKey)
+		require.False(t, machine.IsKept(firstKey))
+		pauseProcess(4*time.Second, firstKey)
+		require.True(t, machine.IsKept(firstKey))
+		pauseProcess(0, secondKey)
+		require.False(t, machine.IsKept(secondKey))
+	})
 }

@@ -51,6 +51,8 @@ const (
 	DataLoss Kind = "data_loss"
 	// ClockStep is an interval in which the wall clock of the gateway at URL was wrong.
 	ClockStep Kind = "clock_step"
+	// Pause is an interval in which the gateway at URL did not run.
+	Pause Kind = "pause"
 )
 
 func (k Kind) isExit() bool { return k == Shutdown || k == Crash || k == DataLoss }

@@ -45,7 +45,7 @@ func CheckListing(events []Event, listed []ListedObject) (orphans []ListedObject
 	objects, _ := indexObjects(events)
 	c, isListed := checker{}, map[string]bool{}
 	for _, event := range events {
-		if event.Kind.isExit() {
+		if event.Kind.isExit() || event.Kind == Pause && event.End.Sub(event.Start) >= minOrphaningPause {
 			c.exits = append(c.exits, event)
 		} else if event.Kind == ClockStep {
 			c.intervals = append(c.intervals, event)
@@ -72,7 +72,10 @@ func CheckListing(events []Event, listed []ListedObject) (orphans []ListedObject
 
 // orphanWindows is the time after an upload within which each kind of exit may discard the queued tombstone of a
 // duplicate. The queue is written to a file at once, but no tombstone commits during an outage.
-var orphanWindows = map[Kind]time.Duration{Crash: time.Second, DataLoss: 2 * time.Minute}
+var orphanWindows = map[Kind]time.Duration{Crash: time.Second, Pause: time.Second, DataLoss: 2 * time.Minute}
+
+// minOrphaningPause is the shortest pause that a gateway may take for a snapshot of its memory.
+const minOrphaningPause = 2500 * time.Millisecond
 
 func (c *checker) mayHaveLeftOrphan(upload Event, orphan ListedObject) bool {
 	if upload.Kind != Upload || upload.Content.Size != orphan.Size {

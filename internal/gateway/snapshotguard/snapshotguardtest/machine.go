@@ -5,16 +5,20 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/snapshotguard"
 	"github.com/mipic/haystore/internal/sitetime"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 // Site is what the guard's dependencies answer.
 type Site struct {
 	Own, Other sitetime.Count
 	Unsettled  []cluster.NeedleKey
+	// Paused is added to the clock.
+	Paused time.Duration
 	// FetchErr fails each call to another process.
 	FetchErr error
 }
@@ -31,7 +35,9 @@ func NewMachine() *Machine {
 	count := sitetime.Count{UnixMilli: 1, Certainty: sitetime.Exact}
 	m := &Machine{site: Site{Own: count, Other: count}}
 	fetchCount := func(context.Context) (sitetime.Count, error) { site := m.getSite(); return site.Other, site.FetchErr }
+	start := time.Now()
 	m.Guard = snapshotguard.NewGuard(snapshotguard.Options{
+		Clock:                clock.Clock{ReadInstant: func() clock.Instant { return clock.Instant(time.Since(start) + m.getSite().Paused) }},
 		GetOwnCount:          func() sitetime.Count { return m.getSite().Own },
 		ListUnsettledNeedles: func() []cluster.NeedleKey { return m.getSite().Unsettled },
 		FetchLeaderCount:     fetchCount,
