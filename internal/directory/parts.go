@@ -121,7 +121,12 @@ func (s collectedSite) GetVolume(_ context.Context, id cluster.VolumeID) (found 
 		if volume, err = view.GetVolume(id); err != nil {
 			return err
 		}
-		found.Tombstones, err = view.GetTombstones(id, 0)
+		if found.Tombstones, err = view.GetTombstones(id, 0); err != nil || volume == nil {
+			return err
+		}
+		if found.Purgeable, err = s.leader.ListPurgeableNeedles(view, volume); err == nil {
+			found.Purgeable.Or(state.ListEraseMarks(found.Tombstones))
+		}
 		return err
 	})
 	if err != nil || volume == nil {

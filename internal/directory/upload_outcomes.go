@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/outcomes"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -11,6 +12,7 @@ import (
 func newOutcomeRecorder(l *leader) *outcomes.Recorder {
 	return outcomes.NewRecorder(outcomes.Options{
 		State: l.state, Client: l.options.Client, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
+		HasSweptWriter:  func(writer cluster.ProcessID) bool { return l.collector.HasSweptWriter(writer) },
 		HasWriterExited: l.HasWriterExited, DiscardNeedles: l.discardNeedles, LocateDeleted: l.locateDeleted,
 	})
 }

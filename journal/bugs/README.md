@@ -48,7 +48,6 @@ Models found, fixed and checked all of these.
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
-- [The search for abandoned parts discarded those of a recoverable object whose holders were down](deletes/collector-discards-parts-of-unreachable-trash.md)
 
 ## Only in unsupported configurations
 
@@ -63,6 +62,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [The search for abandoned parts discarded those of a recoverable object whose holders were down](deletes/collector-discards-parts-of-unreachable-trash.md)
 - [The elapsed time could gain 75 s when a member moved to another time namespace](directory/boot-id-ignores-time-namespaces.md)
 - [The backup of a cleanly stopped member could be reported as incomplete](restore/log-trailer-after-padding.md)
 - [An empty list of IDs looked like a completed takedown or erasure](operations/empty-id-list-exits-zero.md)

@@ -42,6 +42,8 @@ type Volume struct {
 	// ManifestEnd, unless nil, exceeds the sequence number of every acknowledged manifest.
 	ManifestEnd *cluster.Sequence
 	Tombstones  *roaring.Bitmap
+	// Purgeable has the deleted needles that trash_retention no longer protects.
+	Purgeable *roaring.Bitmap
 	// Lost has the needles that no shard holds, and that were never acknowledged or have been given up.
 	Lost    *roaring.Bitmap
 	Holders []cluster.Endpoint
@@ -83,6 +85,8 @@ type Collector struct {
 	forcedPass uint64
 	// failingSince has the first of the consecutive failures of each writer's sweep.
 	failingSince map[cluster.ProcessID]time.Time
+	// isSwept has the writers whose sweep has succeeded once.
+	isSwept map[cluster.ProcessID]bool
 	// inheritedFailingSince, unless zero, comes from earlier leaders. It dates the failures of the first pass that lists the volumes.
 	inheritedFailingSince time.Time
 }
@@ -92,7 +96,7 @@ func New(site Site, logger *slog.Logger) *Collector {
 	first := 1 + rand.Uint64N(1<<63)
 	c := &Collector{
 		site: site, logger: logger, isRequested: wakeup.NewSignal(), firstPass: first, nextPass: first, unfinishedPass: first,
-		failingSince: map[cluster.ProcessID]time.Time{},
+		failingSince: map[cluster.ProcessID]time.Time{}, isSwept: map[cluster.ProcessID]bool{},
 	}
 	if duration := site.GetBlockedDuration(); duration > 0 {
 		c.inheritedFailingSince = time.Now().Add(-duration)
@@ -139,6 +143,16 @@ func (c *Collector) PollPass(previous protocol.CollectionPass) protocol.Collecti
 	return pass
 }
 
+// HasSweptWriter reports whether a pass of this term has deleted the abandoned parts of writer. It starts the first pass.
+func (c *Collector) HasSweptWriter(writer cluster.ProcessID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.nextPass == c.firstPass {
+		c.isRequested.Notify()
+	}
+	return c.isSwept[writer]
+}
+
 // runPass sweeps the volumes of every writer, and returns the first error.
 func (c *Collector) runPass(ctx context.Context, isForced bool) error {
 	volumesByWriter, next, err := c.site.ListVolumes(ctx, 0)
@@ -155,7 +169,7 @@ func (c *Collector) runPass(ctx context.Context, isForced bool) error {
 	sweeps.SetLimit(maxConcurrentWriters)
 	for _, writers := range groups {
 		sweeps.Go(func() (err error) {
-			defer func() { c.recordSweep(writers[0], err) }()
+			defer func() { c.recordSweep(writers, err) }()
 			defer panics.Recover("collection", &err)
 			s := sweep{site: c.site, writers: writers, nextVolume: next, isForced: isForced}
 			s.addVolumes(volumesByWriter)
@@ -189,10 +203,13 @@ func (c *Collector) pruneFailures(groups [][]cluster.ProcessID) {
 	c.failingSince = remaining
 }
 
-func (c *Collector) recordSweep(writer cluster.ProcessID, err error) {
+func (c *Collector) recordSweep(writers []cluster.ProcessID, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil {
+	if writer := writers[0]; err == nil {
+		for _, swept := range writers {
+			c.isSwept[swept] = true
+		}
 		delete(c.failingSince, writer)
 	} else if c.failingSince[writer].IsZero() {
 		c.failingSince[writer] = cmp.Or(c.inheritedFailingSince, time.Now())

@@ -97,7 +97,7 @@ func (s *fakeSite) ListVolumes(_ context.Context, start cluster.VolumeID) (map[c
 
 func (s *fakeSite) GetVolume(_ context.Context, id cluster.VolumeID) (Volume, error) {
 	defer s.beginCall()()
-	volume := Volume{Volume: cluster.Volume{ID: id, WriterProcess: s.volumes[id-1].writer}, Tombstones: roaring.New(), Lost: roaring.BitmapOf(s.volumes[id-1].lost...),
+	volume := Volume{Volume: cluster.Volume{ID: id, WriterProcess: s.volumes[id-1].writer}, Tombstones: roaring.New(), Purgeable: roaring.New(), Lost: roaring.BitmapOf(s.volumes[id-1].lost...),
 		Holders: make([]cluster.Endpoint, 1)}
 	for key := range s.deletedAt {
 		if key.Volume == id {

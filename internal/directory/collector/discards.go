@@ -10,19 +10,19 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// deleteParts discards parts, except that those of a recoverable manifest become trash. A gateway leaves such parts if it
+// deleteParts discards parts, except that those which a recoverable manifest may name become trash. A gateway leaves such parts if it
 // cannot read the manifest during the delete.
 func (s *sweep) deleteParts(ctx context.Context, parts []cluster.NeedleKey) error {
 	if len(parts) == 0 {
 		return nil
 	}
-	isRecoverable, err := s.findRecoverableParts(ctx)
+	isRecoverable, hasUnreadTrash, err := s.findRecoverableParts(ctx)
 	if err != nil {
 		return err
 	}
 	var trash, discards []cluster.NeedleKey
 	for _, part := range parts {
-		if isRecoverable[part] {
+		if isRecoverable[part] || hasUnreadTrash {
 			trash = append(trash, part)
 		} else {
 			discards = append(discards, part)
@@ -35,13 +35,14 @@ func (s *sweep) deleteParts(ctx context.Context, parts []cluster.NeedleKey) erro
 }
 
 // findRecoverableParts returns the parts of the readable manifests that have a tombstone and no discard mark.
+// hasUnreadTrash means that a needle within trash_retention was unreadable, so that an absent disk may have a further one.
 // It fails if the search for a deleted needle is incomplete in both sites.
-func (s *sweep) findRecoverableParts(ctx context.Context) (map[cluster.NeedleKey]bool, error) {
-	isRecoverable := map[cluster.NeedleKey]bool{}
+func (s *sweep) findRecoverableParts(ctx context.Context) (isRecoverable map[cluster.NeedleKey]bool, hasUnreadTrash bool, _ error) {
+	isRecoverable = map[cluster.NeedleKey]bool{}
 	for _, id := range s.volumes {
 		volume, err := s.site.GetVolume(ctx, id)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		trash := roaring.AndNot(volume.Tombstones, roaring.AddOffset64(volume.Tombstones, -int64(cluster.DiscardMark)))
 		volume.Tombstones = roaring.Flip(trash, 0, uint64(cluster.SequenceLimit)) // scanHolders skips these
@@ -54,8 +55,9 @@ func (s *sweep) findRecoverableParts(ctx context.Context) (map[cluster.NeedleKey
 		remaining, _, failure := s.scanHolders(ctx, volume, markRecoverable)
 		needsPeer := s.needsPeer || volume.HasAbsentHolder || failure != nil
 		if err := s.scanPeerHolders(ctx, volume, remaining, markRecoverable); err != nil && needsPeer && !remaining.IsEmpty() {
-			return nil, fmt.Errorf("search the trash of volume %s in the other site: %w", id, err)
+			return nil, false, fmt.Errorf("search the trash of volume %s in the other site: %w", id, err)
 		}
+		hasUnreadTrash = hasUnreadTrash || !roaring.AndNot(remaining, volume.Purgeable).IsEmpty()
 	}
-	return isRecoverable, ctx.Err()
+	return isRecoverable, hasUnreadTrash, ctx.Err()
 }

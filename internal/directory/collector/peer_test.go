@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestOtherSiteSuppliesTheManifestsOfALostFragment(t *testing.T) {
@@ -64,6 +63,7 @@ func TestPurgedTrashNeedsNoAnswerFromTheOtherSite(t *testing.T) {
 	site := newFakeSite()
 	abandonedPart, purged := site.appendNeedle(1), site.appendNeedle(1)
 	site.deletedAt[purged], site.volumes[0].needles[1].isUnreadable = time.Now(), true
+	site.volumes[0].editRecord = func(volume *Volume) { volume.Purgeable = volume.Tombstones }
 	site.failPeerScan = func(*roaring.Bitmap) error { return errors.New("injected failure") }
 	require.NoError(t, site.runPass(t.Context()))
 	require.Equal(t, []cluster.NeedleKey{abandonedPart}, site.discards)
@@ -79,6 +79,7 @@ func TestTrashThatOnlyAnAbsentHolderHasKeepsItsParts(t *testing.T) {
 		volume.Length, volume.IsLengthConfirmed, volume.IsExact = 1, true, true
 		volume.Holders, volume.HasAbsentHolder = nil, true
 	}
-	_ = site.runPass(t.Context()) // a search that waits is right too
-	knownbug.ExpectFailure(t, "collector-discards-parts-of-unreachable-trash", func(t require.TestingT) { require.NotContains(t, site.discards, trashPart) })
+	require.NoError(t, site.runPass(t.Context()))
+	require.True(t, site.isDeleted(trashPart))
+	require.Empty(t, site.discards)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
@@ -38,13 +37,11 @@ func TestDuplicateWhoseRegisterIsLostFollowsItsWinner(t *testing.T) {
 	knownbug.ExpectFailure(t, "substitution-keeps-duplicate", func(t require.TestingT) { require.True(t, tombstones.Contains(0)) })
 }
 
-func TestLastPartsOfAVersion3WriterAreRecorded(t *testing.T) {
+func TestNeedleFarBelowTheEndOfAVersion3VolumeIsRecorded(t *testing.T) {
 	f := newVersion3Fixture(t)
-	f.kind = needle.KindPart
-	f.addSealedVolume(2)
+	f.addSealedVolume(maxRestoredTail + 1)
 	f.commitVersion5()
 	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
-	links, _, err := f.local.ListContentLinks(nil, pageSize)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "erased-despite-crash-before-upgrade", func(t require.TestingT) { require.NotEmpty(t, links) })
+	recorded := f.listRecordedSequences()
+	knownbug.ExpectFailure(t, "erased-despite-crash-before-upgrade", func(t require.TestingT) { require.Zero(t, recorded[0]) })
 }

@@ -48,6 +48,8 @@ type Options struct {
 	Client          *rpc.Client
 	Peer            *rpc.DirectoryClient
 	HasWriterExited func(cluster.Volume) bool
+	// HasSweptWriter is that of collector.Collector.
+	HasSweptWriter func(cluster.ProcessID) bool
 	// DiscardNeedles returns nil once both sites have committed the tombstones.
 	DiscardNeedles func(context.Context, []cluster.NeedleKey) error
 	// LocateDeleted serves protocol.LocateDeleted.

@@ -3,6 +3,7 @@ package outcomes
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -36,18 +37,24 @@ func (r *Recorder) recordUntrackedVolumes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return settleConcurrently(ctx, volumes, func(ctx context.Context, id cluster.VolumeID) error {
-		if err := r.recordLastNeedles(ctx, id); err != nil {
-			return err
+	var isRecorded sync.Map
+	err = settleConcurrently(ctx, volumes, func(ctx context.Context, id cluster.VolumeID) error {
+		err := r.recordLastNeedles(ctx, id)
+		if err == nil {
+			isRecorded.Store(id, true)
 		}
-		r.untracked.mutex.Lock()
-		defer r.untracked.mutex.Unlock()
-		r.untracked.volumes = slices.DeleteFunc(r.untracked.volumes, func(volume state.UnsettledVolume) bool { return volume.ID == id })
-		return nil
+		return err
 	})
+	r.untracked.mutex.Lock()
+	defer r.untracked.mutex.Unlock()
+	r.untracked.volumes = slices.DeleteFunc(r.untracked.volumes, func(volume state.UnsettledVolume) bool {
+		_, isFound := isRecorded.Load(volume.ID)
+		return isFound
+	})
+	return err
 }
 
-// listUntrackedVolumes scans the volumes once in a term. No volume becomes untracked after the commit of cluster version 4.
+// listUntrackedVolumes returns the first page, and scans the volumes once in a term. No volume becomes untracked after the commit of cluster version 4.
 func (r *Recorder) listUntrackedVolumes() (_ []state.UnsettledVolume, err error) {
 	r.untracked.mutex.Lock()
 	defer r.untracked.mutex.Unlock()
@@ -55,10 +62,11 @@ func (r *Recorder) listUntrackedVolumes() (_ []state.UnsettledVolume, err error)
 		r.untracked.volumes, err = r.scanUntrackedVolumes(meta)
 		r.untracked.isScanned = err == nil
 	}
-	return slices.Clone(r.untracked.volumes), err
+	return slices.Clone(r.untracked.volumes[:min(len(r.untracked.volumes), volumeScanPageSize)]), err
 }
 
-// scanUntrackedVolumes selects those of this site that were open when their writers created their last volumes.
+// scanUntrackedVolumes selects those of this site that were open when their writers created their last volumes, and
+// all whose writer is unknown.
 func (r *Recorder) scanUntrackedVolumes(meta state.Meta) (selected []state.UnsettledVolume, _ error) {
 	type candidate struct {
 		state.UnsettledVolume
@@ -80,7 +88,7 @@ func (r *Recorder) scanUntrackedVolumes(meta state.Meta) (selected []state.Unset
 				}
 				writer := volume.Volume.WriterProcess
 				lastCreatedUnix[writer] = max(lastCreatedUnix[writer], volume.Volume.CreatedUnix)
-				if writer != 0 && volume.Sealed && !volume.TracksOutcomes && volume.FinalLength > 0 {
+				if volume.Sealed && !volume.TracksOutcomes && volume.FinalLength > 0 {
 					candidates[writer] = append(candidates[writer], candidate{
 						UnsettledVolume: state.UnsettledVolume{ID: id, WriterNode: volume.Volume.WriterNode, WriterProcess: writer},
 						createdUnix:     volume.Volume.CreatedUnix, sealedUnix: meta.CorrectBackdating(volume.SealedUnix), isRecorded: volume.RecordedTailEnd >= volume.FinalLength,
@@ -93,11 +101,15 @@ func (r *Recorder) scanUntrackedVolumes(meta state.Meta) (selected []state.Unset
 		}
 	}
 	for _, writer := range slices.Sorted(maps.Keys(candidates)) {
-		final := slices.DeleteFunc(candidates[writer], func(c candidate) bool { return c.sealedUnix+clockMarginSeconds < lastCreatedUnix[writer] })
-		slices.SortFunc(final, func(left, right candidate) int {
-			return cmp.Or(cmp.Compare(right.createdUnix, left.createdUnix), cmp.Compare(right.ID, left.ID))
-		})
-		for _, volume := range final[:min(len(final), maxFinalVolumes)] {
+		final := candidates[writer]
+		if writer != 0 {
+			final = slices.DeleteFunc(final, func(c candidate) bool { return c.sealedUnix+clockMarginSeconds < lastCreatedUnix[writer] })
+			slices.SortFunc(final, func(left, right candidate) int {
+				return cmp.Or(cmp.Compare(right.createdUnix, left.createdUnix), cmp.Compare(right.ID, left.ID))
+			})
+			final = final[:min(len(final), maxFinalVolumes)]
+		}
+		for _, volume := range final {
 			if !volume.isRecorded {
 				selected = append(selected, volume.UnsettledVolume)
 			}
@@ -106,7 +118,7 @@ func (r *Recorder) scanUntrackedVolumes(meta state.Meta) (selected []state.Unset
 	return selected, nil
 }
 
-// recordLastNeedles omits parts: these name no declared size, so each would delay the erasure of every large object.
+// recordLastNeedles omits the parts of live manifests. A part names no declared size, so it delays the erasure of every large object.
 func (r *Recorder) recordLastNeedles(ctx context.Context, id cluster.VolumeID) error {
 	volume, request, err := r.newHeaderRequest(id)
 	if err != nil || volume == nil || volume.Empty || volume.IsSummary || volume.IsExpired() {
@@ -115,18 +127,46 @@ func (r *Recorder) recordLastNeedles(ctx context.Context, id cluster.VolumeID) e
 	request.IncludesAttributes, request.Holders = false, append(r.listLocalHolders(volume.Shards...), r.listRemoteHolders(ctx, volume)...)
 	request.Start = max(volume.FinalLength-min(volume.FinalLength, maxRestoredTail), volume.MinLength-min(volume.MinLength, responseLagNeedleCount))
 	report := protocol.OutcomeReport{Writer: volume.Volume.WriterProcess, Counts: []metadata.SettledCount{{Volume: id, NeedleCount: volume.FinalLength, IsTail: true}}}
+	var parts []objectid.ID
 	for hasMore := true; hasMore; {
 		response, err := r.readHeaders(ctx, request)
 		if err != nil {
 			return err
 		}
 		for _, header := range response.Headers {
-			if header.Kind != needle.KindPart {
+			if header.Kind == needle.KindPart {
+				parts = append(parts, objectid.FromHeader(header))
+			} else {
 				report.Needles = append(report.Needles, metadata.UnacknowledgedNeedle{ID: objectid.FromHeader(header).FormatUnsigned()})
 			}
 		}
 		request.Start, hasMore = response.Next, response.More
 	}
+	deletedParts, err := r.listDeletedParts(volume.Volume, parts)
+	if report.Needles = append(report.Needles, deletedParts...); err != nil {
+		return err
+	}
 	_, err = r.State.Propose(ctx, state.SettleNeedles(report)) // unlike settleNeedles, it adds no uncertainty: a recount covers these volumes
 	return err
+}
+
+// listDeletedParts fails until the search for abandoned parts has deleted those that no live manifest names.
+func (r *Recorder) listDeletedParts(volume cluster.Volume, parts []objectid.ID) (deleted []metadata.UnacknowledgedNeedle, _ error) {
+	if len(parts) == 0 {
+		return nil, nil
+	} else if !r.HasSweptWriter(volume.WriterProcess) {
+		return nil, fmt.Errorf("volume %s awaits the search for abandoned parts", volume.ID)
+	}
+	err := r.State.View(func(view state.View) error {
+		garbage, origin := garbageCache{}, metadata.UploadOrigin{PartGroup: metadata.HashPartGroup(metadata.UnknownObjectSize)}
+		for _, part := range parts {
+			if isDeleted, err := garbage.isGarbage(view, part.Needle); err != nil {
+				return err
+			} else if isDeleted {
+				deleted = append(deleted, metadata.UnacknowledgedNeedle{ID: part.FormatUnsigned(), Origin: origin})
+			}
+		}
+		return nil
+	})
+	return deleted, err
 }

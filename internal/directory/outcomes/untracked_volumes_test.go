@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/format/needle"
 )
 
 func newVersion3Fixture(t *testing.T) *fixture {
@@ -53,4 +55,35 @@ func TestOnlyTheFinalVolumesOfAVersion3WriterAreRecorded(t *testing.T) {
 	recorded := f.listRecordedSequences()
 	require.Len(t, recorded, maxRestoredTail)
 	require.EqualValues(t, 10, recorded[0])
+}
+
+func TestAbandonedPartsOfAVersion3WriterAreRecorded(t *testing.T) {
+	f, isSwept := newVersion3Fixture(t), false
+	f.kind, f.recorder.HasSweptWriter = needle.KindPart, func(cluster.ProcessID) bool { return isSwept }
+	f.addSealedVolume(2)
+	f.commitVersion5()
+	require.ErrorContains(t, f.recorder.recordUntrackedVolumes(t.Context()), "awaits the search")
+	require.NotEmpty(t, f.listUnsettled().Blocker)
+
+	f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
+	isSwept = true
+	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
+	links, _, err := f.local.ListContentLinks(nil, pageSize)
+	require.NoError(t, err)
+	require.Len(t, links, 1)
+	require.Equal(t, metadata.NewGroupKey(metadata.ContentGroupVolume, metadata.HashPartGroup(metadata.UnknownObjectSize)), links[0].Object)
+	require.Zero(t, f.listUnsettled())
+}
+
+func TestEveryVersion3VolumeOfAnUnknownWriterIsRecorded(t *testing.T) {
+	f := newVersion3Fixture(t)
+	for range maxFinalVolumes + 1 {
+		f.local.Now = f.local.Now.Add(time.Hour)
+		f.volume = f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{CreatedUnix: f.local.Now.Unix()}}).Volume
+		f.sealVolume(1, 0)
+	}
+	f.commitVersion5()
+	volumes, err := f.recorder.listUntrackedVolumes()
+	require.NoError(t, err)
+	require.Len(t, volumes, maxFinalVolumes+1)
 }
