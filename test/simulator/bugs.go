@@ -70,7 +70,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"merge-covers-whole-epochs":     {replaceText("internal/table/state/view.go", "	end := protocol.GetPrefixEnd(makeNumericKey(prefixCoverage,", "if BUG { mark.Index = 0 }; end := protocol.GetPrefixEnd(makeNumericKey(prefixCoverage,")},
 	"merge-keeps-deleted-names":     {replaceText("internal/table/state/view.go", "else if version > row.Version", "else if !BUG && version > row.Version")},
 
-	"site-time-follows-steps": {replaceText("internal/sitetime/keeper.go", "case k.count.Certainty == Interrupted && least", "case BUG && least > Tolerance || k.count.Certainty == Interrupted && least")},
+	"site-time-follows-steps": {replaceText("internal/sitetime/tracker.go", "case t.count.Certainty == Interrupted && least", "case BUG && least > Tolerance || t.count.Certainty == Interrupted && least")},
 
 	"read-url-never-expires":   {replaceText("internal/api/native/signedurl.go", "case remaining <= 0:", "case !BUG && remaining <= 0:")},
 	"upload-url-never-expires": {replaceText("internal/api/native/upload_url.go", "case remaining <= 0:", "case !BUG && remaining <= 0:")},
