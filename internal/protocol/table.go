@@ -187,7 +187,7 @@ type TableWrite struct {
 	DeletePrefix []byte     `cbor:"DeletePrefix,omitempty"`
 	Rows         []TableRow `cbor:"Rows"`
 	// GuardKey names the only row that could bind the replaced IDs, if a rollback loses this write and a disk later brings
-	// it back. The IDs that this row has are not collected.
+	// it back: by a completion, or by an update that keeps them. The IDs that this row has are not collected.
 	GuardKey []byte `cbor:"GuardKey,omitempty"`
 	// GarbageTag, unless empty, queues a row of garbage with that Tag, which names further work for the collector.
 	GarbageTag string `cbor:"GarbageTag,omitempty"`

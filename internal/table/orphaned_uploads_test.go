@@ -26,7 +26,7 @@ func TestCollectorAbortsTheUploadsOfAnInterruptedDeleteBucket(t *testing.T) {
 		}
 		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: findLocalName("b")})
 		require.NoError(t, err)
-		_, err = client.CreateUpload(t.Context(), bucket, findLocalName("o"+bucket.Name+"\x00"), nil)
+		_, err = client.CreateUpload(t.Context(), bucket, findLocalName("o"+bucket.Name+"\x00"), nil, names.Properties{})
 		require.NoError(t, err)
 		scan := protocol.TableRead{Ranges: protocol.AllHashRanges, Scan: &protocol.TableScan{Prefix: []byte("u"), Limit: 1}}
 		uploadRows, err := rpc.CallDirectory(t.Context(), f.directories[cluster.SiteA], protocol.ReadTable, scan)

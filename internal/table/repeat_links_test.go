@@ -73,7 +73,7 @@ func (f *fixture) putID(client *names.Client, id objectid.ID, condition names.Co
 // uploadParts sends each of attempts in order as the part with its Checksum, and completes the upload.
 func (f *fixture) uploadParts(attempts ...objectid.ID) {
 	ctx, client := f.t.Context(), f.clients[0]
-	upload, err := client.CreateUpload(ctx, f.bucket, "key", nil)
+	upload, err := client.CreateUpload(ctx, f.bucket, "key", nil, names.Properties{})
 	require.NoError(f.t, err)
 	for _, id := range attempts {
 		require.NoError(f.t, client.PutPart(ctx, f.bucket, "key", upload.ID, names.Part{Number: int(id.Checksum), ID: id}))
@@ -169,7 +169,7 @@ func (f *fixture) listContentGroup(checksum uint32) (ids []string) {
 
 // startUpload returns the ID of an upload of "key" that has ids as its parts.
 func (f *fixture) startUpload(ids ...objectid.ID) string {
-	upload, err := f.clients[0].CreateUpload(f.t.Context(), f.bucket, "key", nil)
+	upload, err := f.clients[0].CreateUpload(f.t.Context(), f.bucket, "key", nil, names.Properties{})
 	require.NoError(f.t, err)
 	for index, id := range ids {
 		require.NoError(f.t, f.clients[0].PutPart(f.t.Context(), f.bucket, "key", upload.ID, names.Part{Number: index + 1, ID: id}))
@@ -226,7 +226,7 @@ func TestAbortedUploadIsFoundFromARepeatWithOtherPartSizes(t *testing.T) {
 	for _, steps := range []string{"start abort put", "start abort other put", "start put abort", "put start abort", "start put", "put start", "start abort complete", "start complete"} {
 		t.Run(steps, func(t *testing.T) {
 			runWithPair(t, 1, func(t *testing.T, f *fixture) {
-				_, err := f.clients[0].CreateUpload(t.Context(), f.bucket, "key2", nil)
+				_, err := f.clients[0].CreateUpload(t.Context(), f.bucket, "key2", nil, names.Properties{})
 				require.NoError(t, err)
 				var expectedUploadID string
 				var expectedPartIDs []string

@@ -111,7 +111,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		return write, err
 	}
 	var replacedIDs, partIDs []string
-	isBound := map[string]bool{}
+	isBound, hasLargerRow := map[string]bool{}, false
 	replaceRow := func(previous, next protocol.TableRow) {
 		if previous.Version != 0 || !next.IsDeleted {
 			next.HashRange = request.Hash.GetRange()
@@ -136,6 +136,11 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		if err != nil {
 			return write, err
 		}
+		if len(row.ObjectIDs) > 0 && slices.Equal(row.ObjectIDs, previous.ObjectIDs) { // an update, which queues and links nothing
+			previous.ObjectIDs, hasLargerRow = nil, hasLargerRow || len(row.Value) > len(previous.Value)
+			replaceRow(previous, row)
+			continue
+		}
 		replaceRow(previous, row)
 		repeatLinks := listRepeatLinks(row.ObjectIDs, previous.ObjectIDs)
 		if len(repeatLinks) > 0 && row.Key[0] != protocol.ObjectRowPrefix { // an abort finds only the last attempt of a part
@@ -153,7 +158,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		return write, err
 	}
 	// An overwrite adds to the garbage queue. An exclusive write is part of the deletion of a bucket.
-	isGrowing := write.AddedRowCount > 0 || write.AddedRowCount == 0 && len(isBound) > 0
+	isGrowing := write.AddedRowCount > 0 || write.AddedRowCount == 0 && (len(isBound) > 0 || hasLargerRow)
 	if isGrowing && !request.IsExclusive && (l.isFull() || l.isPeerFull.Load()) {
 		return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{IsTableFull: true}}, nil
 	}

@@ -125,6 +125,8 @@ var bugSearches = map[string]struct {
 	"name-acknowledged-in-one-site": {nameFaultKinds, wrongName, true},
 	"name-write-repeats":            {nameFaultKinds, wrongName, true},
 	"name-lease-never-expires":      {namesKind + ",pause,partition", wrongName, true},
+	"name-update-ignores-version":   {namesKind, wrongName, true},
+	"name-update-queues-its-id":     {namesKind, wrongName, true},
 	"names-ignore-rollback":         {namesKind, wrongName, true},
 	"names-read-unverified":         {namesKind + "," + isolatedRestartKind, wrongName, true},
 	"merge-keeps-deleted-names":     {namesKind, wrongName, true},

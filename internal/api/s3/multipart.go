@@ -32,7 +32,7 @@ func (r *request) createUpload() error {
 	if err := r.loadBucketForNewObject(); err != nil {
 		return err
 	}
-	upload, err := r.named.CreateUpload(r.ctx, r.bucket, r.key, stored)
+	upload, err := r.named.CreateUpload(r.ctx, r.bucket, r.key, stored, names.Properties{})
 	if err != nil {
 		return err
 	}

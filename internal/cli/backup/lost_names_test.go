@@ -118,7 +118,7 @@ func TestRestoreKeepsTheWritesOfNamesSinceTheBackup(t *testing.T) {
 			putObject(bucket, name, "old")
 		}
 		require.NoError(t, client.DeleteObject(ctx, bucket, "deleted before", names.Condition{}))
-		upload, err := client.CreateUpload(ctx, bucket, "completed", nil)
+		upload, err := client.CreateUpload(ctx, bucket, "completed", nil, names.Properties{})
 		require.NoError(t, err)
 		file := p.saveBackup()
 

@@ -8,7 +8,14 @@ import (
 )
 
 // BucketSet keeps the latest row or tombstone of each bucket during a restore. The zero value is empty.
-type BucketSet struct{ rowByName map[string]protocol.TableRow }
+type BucketSet struct {
+	rowByName map[string]protocol.TableRow
+	// publishingNames has the buckets for which HasPublicObjects is true.
+	publishingNames map[string]bool
+}
+
+// HasPublicObjects reports whether ResolveRows has returned a row of the bucket with PublicACL, which may be outdated.
+func (s *BucketSet) HasPublicObjects(bucketName string) bool { return s.publishingNames[bucketName] }
 
 // isBucketRow is false for a tombstone of a backup, which has only the digest of its key.
 func isBucketRow(row protocol.TableRow) bool { return len(row.Key) > 0 && row.Key[0] == prefixBucket }
@@ -16,7 +23,7 @@ func isBucketRow(row protocol.TableRow) bool { return len(row.Key) > 0 && row.Ke
 // AddRows takes rows of any kind, in any order.
 func (s *BucketSet) AddRows(rows []protocol.TableRow) error {
 	if s.rowByName == nil {
-		s.rowByName = map[string]protocol.TableRow{}
+		s.rowByName, s.publishingNames = map[string]protocol.TableRow{}, map[string]bool{}
 	}
 	for _, row := range rows {
 		if isBucketRow(row) && row.Version > s.rowByName[string(row.Key[1:])].Version {
@@ -42,13 +49,20 @@ func (s *BucketSet) ResolveRows(rows []protocol.TableRow, backupVersion uint64) 
 			continue
 		}
 		if !row.IsDeleted && row.Key[0] == prefixObject {
-			bucketRow := s.rowByName[string(row.Key[1:slices.Index(row.Key, 0)])]
-			isOrphan, err := isOrphanObject(row, bucketRow)
+			bucketName := string(row.Key[1:slices.Index(row.Key, 0)])
+			object, err := decodeValue(row)
 			if err != nil {
+				return nil, false, err
+			}
+			bucketRow := s.rowByName[bucketName]
+			if isOrphan, err := isOrphanObject(object, bucketRow); err != nil {
 				return nil, false, err
 			} else if isOrphan {
 				lacksBucket = lacksBucket || row.Version > max(bucketRow.Version, backupVersion)
 				continue
+			}
+			if object.ACL == PublicACL {
+				s.publishingNames[bucketName] = true
 			}
 		}
 		resolved = append(resolved, row)
@@ -56,13 +70,9 @@ func (s *BucketSet) ResolveRows(rows []protocol.TableRow, backupVersion uint64) 
 	return resolved, lacksBucket, nil
 }
 
-func isOrphanObject(objectRow, bucketRow protocol.TableRow) (bool, error) {
+func isOrphanObject(object rowValue, bucketRow protocol.TableRow) (bool, error) {
 	if bucketRow.Version == 0 || bucketRow.IsDeleted {
 		return true, nil
-	}
-	object, err := decodeValue(objectRow)
-	if err != nil {
-		return false, err
 	}
 	bucket, err := decodeValue(bucketRow)
 	return object.BucketID != bucket.BucketID, err

@@ -52,7 +52,7 @@ func (c *Client) mergeScans(ctx context.Context, pairs []*pairClient, scan proto
 			if err != nil {
 				return nil, false, err
 			}
-			value.Attributes = nil
+			value.Attributes, value.Tags = nil, nil
 			least.Value = encodeValue(value)
 		}
 		rows = append(rows, *least)
@@ -130,7 +130,7 @@ func listPage[Item any](ctx context.Context, c *Client, keyPrefix []byte, hasUpl
 	return page, nil
 }
 
-// ListObjects implements Table. The objects lack Attributes.
+// ListObjects implements Table. The objects lack Attributes and Tags.
 func (c *Client) ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (Page[Object], error) {
 	return listPage(ctx, c, makeObjectKey(bucket.Name, ""), false, query, func(name, _ string, row protocol.TableRow) (Object, error) {
 		object, bucketID, err := decodeObject(name, row)
@@ -151,5 +151,5 @@ func decodeUpload(name, uploadID string, row protocol.TableRow) (Upload, error) 
 		return Upload{}, ErrUploadNotFound
 	}
 	value, err := decodeValue(row)
-	return Upload{Name: name, ID: uploadID, Attributes: value.Attributes, CreatedAt: time.UnixMilli(value.UnixMilli)}, err
+	return Upload{Name: name, ID: uploadID, Attributes: value.Attributes, Properties: value.getProperties(), CreatedAt: time.UnixMilli(value.UnixMilli)}, err
 }

@@ -4,12 +4,13 @@
 // once both sites have committed it. After one of this package's errors, it has had no effect and never will. After any
 // other error its outcome is unknown, so the caller must not delete the objects that it tried to bind.
 //
-// An object ID is bound at most once. The table queues the IDs that a write replaces or deletes.
+// An object ID is bound to one name only. The table queues the IDs that a write replaces or deletes.
 package names
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -21,6 +22,7 @@ const (
 	MaxNameBytes       = 1024
 	MaxETagBytes       = 128
 	MaxAttributeBytes  = 16 << 10
+	MaxTagBytes        = 12 << 10
 	MaxSettingsBytes   = 128 << 10
 	MaxPartNumber      = 10000
 	MaxPageSize        = 1000
@@ -50,6 +52,40 @@ type Bucket struct {
 	CreatedAt      time.Time
 }
 
+// ACL is an object's own permission for reads. The values are stored.
+type ACL uint8
+
+// The ACLs.
+const (
+	// InheritedACL leaves the decision to the bucket.
+	InheritedACL ACL = iota
+	PrivateACL
+	PublicACL
+)
+
+// Tag is a key and a value that classify an object.
+type Tag struct {
+	Key   string `cbor:"1,keyasint"`
+	Value string `cbor:"2,keyasint,omitempty"`
+}
+
+// Properties must be zero until cluster version 6 is committed, since older gateways would ignore them.
+type Properties struct {
+	ACL ACL
+	// StorageClass is empty for the default one.
+	StorageClass string
+	// Tags are sorted by key. ListObjects omits them.
+	Tags []Tag
+}
+
+// IsZero reports whether every property has its default.
+func (p Properties) IsZero() bool { return p.HasProperties(Properties{}) }
+
+// HasProperties reports whether p equals other.
+func (p Properties) HasProperties(other Properties) bool {
+	return p.ACL == other.ACL && p.StorageClass == other.StorageClass && slices.Equal(p.Tags, other.Tags)
+}
+
 // Object is the row of a name.
 type Object struct {
 	Name string
@@ -59,12 +95,14 @@ type Object struct {
 	ETag string
 	// Attributes are opaque to the table: headers, user metadata and checksums.
 	Attributes []byte
+	Properties
 	// ModifiedAt is stored in milliseconds. It orders nothing.
 	ModifiedAt time.Time
 	// GetObject sets DeletedID if one of several IDs is deleted, or EmptyID is taken down.
 	DeletedID objectid.ID
-	// GetObject sets Version and EmptyID, a protocol.NewEmptyObjectID, if there are no IDs.
+	// GetObject sets Version, which changes with every write of the row.
 	Version uint64
+	// GetObject sets EmptyID, a protocol.NewEmptyObjectID, if there are no IDs.
 	EmptyID objectid.ID
 }
 
@@ -88,7 +126,8 @@ type Upload struct {
 	// ID is URL-safe, and ascends with CreatedAt.
 	ID         string
 	Attributes []byte
-	CreatedAt  time.Time
+	Properties
+	CreatedAt time.Time
 }
 
 // Part is one part of an Upload.
@@ -142,11 +181,15 @@ type Table interface {
 	// GetObject reads the bucket and the name in one round trip. With ErrObjectNotFound it returns the bucket too.
 	GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error)
 	PutObject(ctx context.Context, bucket Bucket, object Object, condition Condition) error
+	// UpdateObject writes a result of GetObject back with other Attributes, Properties or ModifiedAt. It keeps the content,
+	// and gives ErrPreconditionFailed or ErrObjectNotFound if the row has changed since. It needs cluster version 6, from
+	// which on every gateway guards the IDs that it queues.
+	UpdateObject(ctx context.Context, bucket Bucket, object Object) error
 	// DeleteObject succeeds for an absent name, unless condition requires it.
 	DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) error
 	ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (Page[Object], error)
 
-	CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte) (Upload, error)
+	CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte, properties Properties) (Upload, error)
 	GetUpload(ctx context.Context, bucket Bucket, name, uploadID string) (Upload, error)
 	ListUploads(ctx context.Context, bucket Bucket, query ListQuery) (Page[Upload], error)
 	// PutPart adds or replaces the part with part.Number.

@@ -82,6 +82,8 @@ func TestWritesAreVisibleInBothSitesAndQueueTheReplacedIDs(t *testing.T) {
 				bucket, actual, err := reader.GetObject(t.Context(), f.bucket.Name, name)
 				require.NoError(t, err)
 				require.Equal(t, f.bucket, bucket)
+				require.NotZero(t, actual.Version)
+				object.Version = actual.Version
 				require.Equal(t, object, actual)
 				replacedIDs = append(replacedIDs, object.IDs[0].String())
 			}
@@ -180,7 +182,7 @@ func TestListingsMatchASortedModel(t *testing.T) {
 func TestCompletionBindsTheListedPartsAndQueuesTheOthers(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f fixture) {
 		ctx, client, other := t.Context(), f.clients[0], f.clients[1]
-		upload, err := client.CreateUpload(ctx, f.bucket, "clip", []byte("headers"))
+		upload, err := client.CreateUpload(ctx, f.bucket, "clip", []byte("headers"), names.Properties{})
 		require.NoError(t, err)
 		putPart := func(number, sequence int) error {
 			return client.PutPart(ctx, f.bucket, "clip", upload.ID, names.Part{Number: number, ID: newID(sequence), ETag: fmt.Sprint(sequence)})
@@ -216,7 +218,7 @@ func TestUploadsAreListedInOrderAndAbortedWithTheirBucket(t *testing.T) {
 		var partIDs []string
 		for sequence, name := range []string{"a", "a", "a/b", "b"} {
 			time.Sleep(time.Millisecond)
-			upload, err := client.CreateUpload(ctx, f.bucket, name, nil)
+			upload, err := client.CreateUpload(ctx, f.bucket, name, nil, names.Properties{})
 			require.NoError(t, err)
 			require.NoError(t, client.PutPart(ctx, f.bucket, name, upload.ID, names.Part{Number: 1, ID: newID(sequence)}))
 			expected, partIDs = append(expected, upload), append(partIDs, newID(sequence).String())

@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -33,14 +34,13 @@ func (t *transaction) addCondition(condition protocol.TableCondition, failure er
 	t.Conditions, t.failures = append(t.Conditions, condition), append(t.failures, failure)
 }
 
-// NewUnchangedCondition holds while the name has object. An overwrite with the same content has its ETag, but other IDs.
-// An empty object has only its Version.
+// NewUnchangedCondition holds while the name has the content of object. An overwrite with equal bytes has its ETag, but
+// other IDs. An empty object has only its Version.
 func NewUnchangedCondition(object Object) Condition {
-	condition := Condition{IfETag: object.ETag, IfVersion: object.Version}
 	if len(object.IDs) > 0 {
-		condition.IfID = object.IDs[0]
+		return Condition{IfETag: object.ETag, IfID: object.IDs[0]}
 	}
-	return condition
+	return Condition{IfETag: object.ETag, IfVersion: object.Version}
 }
 
 // RequiresObject reports whether the condition gives ErrObjectNotFound for an absent name.
@@ -98,9 +98,9 @@ func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket
 	if err == nil && bucketID != bucket.ID {
 		return Bucket{}, Object{}, errBucketReplaced
 	}
-	if len(object.IDs) == 0 {
+	if object.Version = rows[1].Version; len(object.IDs) == 0 {
 		rows[1].Key = makeObjectKey(bucketName, name) // a stored row lacks it
-		object.Version, object.EmptyID = rows[1].Version, protocol.NewEmptyObjectID(rows[1])
+		object.EmptyID = protocol.NewEmptyObjectID(rows[1])
 		if response.DeletedID == object.EmptyID.FormatUnsigned() {
 			object.DeletedID = object.EmptyID
 		}
@@ -129,7 +129,8 @@ func (c *Client) readTwoRows(ctx context.Context, first, second []byte) (protoco
 }
 
 func checkObject(object Object) error {
-	return cmp.Or(checkName(object.Name, MaxNameBytes), checkMetadata(object.ETag, object.Attributes), checkRange("the number of IDs", len(object.IDs), 0, MaxPartNumber))
+	return cmp.Or(checkName(object.Name, MaxNameBytes), checkMetadata(object.ETag, object.Attributes), checkTags(object.Tags),
+		checkRange("the number of IDs", len(object.IDs), 0, MaxPartNumber))
 }
 
 // PutObject implements Table.
@@ -138,6 +139,22 @@ func (c *Client) PutObject(ctx context.Context, bucket Bucket, object Object, co
 		return err
 	}
 	return c.writeObjectRow(ctx, bucket, object.Name, encodeObject(bucket, object), condition)
+}
+
+// UpdateObject implements Table.
+func (c *Client) UpdateObject(ctx context.Context, bucket Bucket, object Object) error {
+	if err := checkObject(object); err != nil {
+		return err
+	} else if object.Version == 0 {
+		return fmt.Errorf("%w: the object has no Version, expected a result of GetObject", ErrInvalidArgument)
+	}
+	// The version alone would not do, because it may be issued again after a loss in both sites.
+	condition := NewUnchangedCondition(object)
+	condition.IfVersion = object.Version
+	row := encodeObject(bucket, object)
+	t := newTransaction(bucket, object.Name, row)
+	t.addObjectCondition(row.Key, condition)
+	return c.commitTransaction(ctx, bucket, t)
 }
 
 // DeleteObject implements Table.
@@ -150,6 +167,7 @@ func (c *Client) DeleteObject(ctx context.Context, bucket Bucket, name string, c
 
 func (c *Client) writeObjectRow(ctx context.Context, bucket Bucket, name string, row protocol.TableRow, condition Condition) error {
 	t := newTransaction(bucket, name, row)
+	t.GuardKey = row.Key // if a rollback loses this write, UpdateObject may keep the IDs that it has queued
 	if len(row.ObjectIDs) > 0 {
 		t.UploadGroup = newUploadGroup(bucket, name)
 	}

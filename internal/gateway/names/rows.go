@@ -41,6 +41,19 @@ type rowValue struct {
 	Tenant     string `cbor:"6,keyasint,omitempty"`
 	// ETag is set only in a part.
 	ETag string `cbor:"7,keyasint,omitempty"`
+	// These are the Properties of an object or an upload.
+	ACL          ACL    `cbor:"8,keyasint,omitempty" since:"6"`
+	StorageClass string `cbor:"9,keyasint,omitempty" since:"6"`
+	Tags         []Tag  `cbor:"10,keyasint,omitempty" since:"6"`
+}
+
+// newRowValue returns the fields that an object and an upload share.
+func newRowValue(writtenAt time.Time, attributes []byte, properties Properties) rowValue {
+	return rowValue{UnixMilli: writtenAt.UnixMilli(), Attributes: attributes, ACL: properties.ACL, StorageClass: properties.StorageClass, Tags: properties.Tags}
+}
+
+func (v rowValue) getProperties() Properties {
+	return Properties{ACL: v.ACL, StorageClass: v.StorageClass, Tags: v.Tags}
 }
 
 func encodeValue(value rowValue) []byte {
@@ -105,9 +118,18 @@ func checkMetadata(etag string, attributes []byte) error {
 	return checkRange("the size of the attributes", len(attributes), 0, MaxAttributeBytes)
 }
 
+func checkTags(tags []Tag) error {
+	byteCount := 0
+	for _, tag := range tags {
+		byteCount += len(tag.Key) + len(tag.Value)
+	}
+	return checkRange("the size of the tags", byteCount, 0, MaxTagBytes)
+}
+
 func encodeObject(bucket Bucket, object Object) protocol.TableRow {
-	row := protocol.TableRow{Key: makeObjectKey(bucket.Name, object.Name), Tag: object.ETag}
-	row.Value = encodeValue(rowValue{UnixMilli: object.ModifiedAt.UnixMilli(), Attributes: object.Attributes, Size: object.Size, BucketID: bucket.ID})
+	value := newRowValue(object.ModifiedAt, object.Attributes, object.Properties)
+	value.Size, value.BucketID = object.Size, bucket.ID
+	row := protocol.TableRow{Key: makeObjectKey(bucket.Name, object.Name), Tag: object.ETag, Value: encodeValue(value)}
 	for _, id := range object.IDs {
 		row.ObjectIDs = append(row.ObjectIDs, id.String())
 	}
@@ -120,7 +142,9 @@ func decodeObject(name string, row protocol.TableRow) (_ Object, bucketID uint64
 		return Object{}, 0, err
 	}
 	ids, err := parseObjectIDs(row)
-	return Object{Name: name, IDs: ids, Size: value.Size, ETag: row.Tag, Attributes: value.Attributes, ModifiedAt: time.UnixMilli(value.UnixMilli)}, value.BucketID, err
+	return Object{
+		Name: name, IDs: ids, Size: value.Size, ETag: row.Tag, Attributes: value.Attributes, Properties: value.getProperties(), ModifiedAt: time.UnixMilli(value.UnixMilli),
+	}, value.BucketID, err
 }
 
 func parseObjectIDs(row protocol.TableRow) (ids []objectid.ID, _ error) {

@@ -19,13 +19,13 @@ import (
 const maxConcurrentAborts = 32
 
 // CreateUpload implements Table.
-func (c *Client) CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte) (Upload, error) {
-	if err := cmp.Or(checkName(name, MaxNameBytes), checkMetadata("", attributes)); err != nil {
+func (c *Client) CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte, properties Properties) (Upload, error) {
+	if err := cmp.Or(checkName(name, MaxNameBytes), checkMetadata("", attributes), checkTags(properties.Tags)); err != nil {
 		return Upload{}, err
 	}
 	now := time.Now()
-	upload := Upload{Name: name, ID: fmt.Sprintf("%016x%016x", uint64(now.UnixNano()), rand.Uint64()), Attributes: attributes, CreatedAt: time.UnixMilli(now.UnixMilli())}
-	row := protocol.TableRow{Key: makeUploadKey(bucket, name, upload.ID), Value: encodeValue(rowValue{UnixMilli: now.UnixMilli(), Attributes: attributes})}
+	upload := Upload{Name: name, ID: fmt.Sprintf("%016x%016x", uint64(now.UnixNano()), rand.Uint64()), Attributes: attributes, Properties: properties, CreatedAt: time.UnixMilli(now.UnixMilli())}
+	row := protocol.TableRow{Key: makeUploadKey(bucket, name, upload.ID), Value: encodeValue(newRowValue(now, attributes, properties))}
 	t := newTransaction(bucket, name, row)
 	t.UploadGroup = newUploadGroup(bucket, name)
 	return upload, c.commitTransaction(ctx, bucket, t)

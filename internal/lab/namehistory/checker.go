@@ -1,4 +1,4 @@
-// Package namehistory runs overwrites, conditional writes, deletes and reads of names, and checks their history.
+// Package namehistory runs overwrites, conditional writes, updates, deletes and reads of names, and checks their history.
 package namehistory
 
 import (
@@ -30,8 +30,13 @@ type Operation struct {
 	IsWrite   bool
 	Condition names.Condition
 	// ETag is what was written or read. It is unique to one write, and empty for a delete or an absent name.
-	ETag    string
-	Outcome Outcome
+	ETag string
+	// Revision is what was written or read besides the content. It is unique to one update, and otherwise zero.
+	Revision int64
+	// IsUpdate marks a write of only the row, which had ETag and BaseRevision when it was read.
+	IsUpdate     bool
+	BaseRevision int64
+	Outcome      Outcome
 	// Start and End count from any common origin.
 	Start, End time.Duration
 	// Session groups the reads that must be linearizable together. A read with none is checked against the writes alone.
@@ -49,18 +54,31 @@ func predictOutcome(condition names.Condition, etag string) Outcome {
 	return Succeeded
 }
 
+// nameState is zero for an absent name.
+type nameState struct {
+	etag     string
+	revision int64
+}
+
 var registerModel = porcupine.Model{
-	Init: func() any { return "" },
+	Init: func() any { return nameState{} },
 	Step: func(state, input, _ any) (bool, any) {
-		etag, operation := state.(string), input.(Operation)
-		if !operation.IsWrite {
-			return operation.ETag == etag, etag
+		current, operation := state.(nameState), input.(Operation)
+		next, expected := nameState{operation.ETag, operation.Revision}, predictOutcome(operation.Condition, current.etag)
+		switch {
+		case !operation.IsWrite:
+			return next == current, current
+		case !operation.IsUpdate:
+		case current.etag == "":
+			expected = NotFound
+		// The reversion of an abandoned write gives an unchanged row a new version, so any update may fail.
+		case current != nameState{operation.ETag, operation.BaseRevision}, operation.Outcome == PreconditionFailed:
+			expected = PreconditionFailed
 		}
-		expected := predictOutcome(operation.Condition, etag)
-		if expected == Succeeded {
-			etag = operation.ETag
+		if expected != Succeeded {
+			next = current
 		}
-		return operation.Outcome == expected || operation.Outcome == Unknown, etag
+		return operation.Outcome == expected || operation.Outcome == Unknown, next
 	},
 }
 

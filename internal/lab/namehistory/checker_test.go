@@ -19,6 +19,9 @@ func TestCheckerAcceptsOnlyThePromisedHistories(t *testing.T) {
 	newRead := func(etag, session string) Operation {
 		return Operation{ETag: etag, Outcome: Succeeded, Session: session}
 	}
+	newUpdate := func(etag string, baseRevision, revision int64, outcome Outcome) Operation {
+		return Operation{IsWrite: true, IsUpdate: true, ETag: etag, BaseRevision: baseRevision, Revision: revision, Outcome: outcome}
+	}
 	for description, example := range map[string]struct {
 		operations []Operation
 		isValid    bool
@@ -31,6 +34,11 @@ func TestCheckerAcceptsOnlyThePromisedHistories(t *testing.T) {
 		"refused write takes effect":        {[]Operation{newSwap("0", "2", PreconditionFailed), newRead("2", "a")}, false},
 		"one site returns to the old value": {[]Operation{newWrite("2", Unknown), newRead("2", "a"), newRead("1", "a")}, false},
 		"unacknowledged write in one site":  {[]Operation{newWrite("2", Unknown), newRead("2", "a"), newRead("1", "b")}, true},
+		"update undoes an overwrite":        {[]Operation{newWrite("2", Succeeded), newUpdate("1", 0, 1, Succeeded)}, false},
+		"update undoes a delete":            {[]Operation{newWrite("", Succeeded), newUpdate("1", 0, 1, Unknown), {ETag: "1", Revision: 1, Outcome: Succeeded}}, false},
+		"two updates of one revision":       {[]Operation{newUpdate("1", 0, 1, Succeeded), newUpdate("1", 0, 2, Succeeded)}, false},
+		"stale read after an update":        {[]Operation{newUpdate("1", 0, 1, Succeeded), newRead("1", "")}, false},
+		"update keeps the ETag":             {[]Operation{newUpdate("1", 0, 1, Succeeded), newUpdate("1", 1, 2, Succeeded), newSwap("1", "2", Succeeded)}, true},
 		"unacknowledged write is delayed":   {[]Operation{newWrite("2", Unknown), newWrite("3", Succeeded), newRead("2", "a")}, true},
 	} {
 		operations := append([]Operation{newWrite("1", Succeeded)}, example.operations...)
