@@ -152,7 +152,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 	skipped := flags.StringSlice("skip-store", nil, "`[SITE=]NAME` of a node that is down, has moved or lacks a disk")
 	omitsKeyless := flags.Bool("skip-keyless-volumes", false, "give up the volumes whose key neither the backup nor a gateway has")
 	acceptsIncomplete := flags.Bool("accept-incomplete", false, "restore although the backup or the gateways' name logs may lack names or other records")
-	keepsPublicBuckets := flags.Bool("keep-public-buckets", false, "restore the S3 buckets' public ACLs and policies; pass it only if none was withdrawn since the backup")
+	keepsPublicBuckets := flags.Bool("keep-public-buckets", false, "restore the public ACLs and policies of S3 buckets and objects; pass it only if none was withdrawn since the backup")
 	_, _ = command.MarkFlagRequired("input"), command.MarkFlagRequired("deleted")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		file, err := os.Open(*path)
@@ -184,7 +184,7 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 				printTableRowCount(command.OutOrStdout(), totals)
 				printNameLogResult(command.OutOrStdout(), totals)
 				for _, name := range totals.FormerlyPublicBuckets {
-					fmt.Fprintf(command.OutOrStdout(), "Bucket %s was public, and is restored as private. Put its policy or ACL again if it is to be public.\n", name)
+					fmt.Fprintf(command.OutOrStdout(), "Bucket %s was public, and is restored as private. If it is to be public, put its policy or ACL again, and for the ACLs of its objects delete its public access block.\n", name)
 				}
 				for gateway, problem := range totals.LogProblems {
 					fmt.Fprintf(command.OutOrStdout(), "Warning: gateway %s: %s. Once both directories run, repeat the deletes and takedowns since the backup.\n", gateway, problem)

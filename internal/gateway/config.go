@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/url"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 
 // MaxMaxAge, the lease and the gateway cache's validity add up to less than the 60 s in which a delete takes effect.
 const MaxMaxAge = units.Duration(15 * time.Second)
+
+var domainPattern = regexp.MustCompile(`^([a-z0-9_-]+\.)*[a-z][a-z0-9-]*$`)
 
 // Config holds the gateway's settings.
 type Config struct {
@@ -60,6 +63,8 @@ type Config struct {
 	TLSKeyFile         string `toml:"tls_key_file"`
 	// CORSOrigins lists the origins, such as "https://app.example", whose scripts may call the API. "*" allows all.
 	CORSOrigins []string `toml:"cors_origins"`
+	// S3Domains lists the domains, such as "s3.example.com", whose subdomains name buckets.
+	S3Domains []string `toml:"s3_domains"`
 
 	Reader reader.Config `toml:"reader"`
 	Writer writer.Config `toml:"writer"`
@@ -112,6 +117,9 @@ func (c Config) Validate() error {
 		parsed, err := url.Parse(origin)
 		isOrigin := err == nil && parsed.Host != "" && origin == parsed.Scheme+"://"+parsed.Host
 		errs = append(errs, validation.Check(isOrigin || origin == "*", "cors_origins entry", strconv.Quote(origin), `"*" or SCHEME://HOST[:PORT]`))
+	}
+	for _, domain := range c.S3Domains {
+		errs = append(errs, validation.Check(domainPattern.MatchString(domain), "s3_domains entry", strconv.Quote(domain), "a lowercase domain name, without a scheme, wildcard or port"))
 	}
 	return errors.Join(errs...)
 }

@@ -25,13 +25,13 @@ import (
 func checkS3Refusals(t *testing.T, f *s3Fixture) {
 	f.putText("key", "original")
 	for _, name := range []string{
-		"X-Amz-Server-Side-Encryption", "X-Amz-Server-Side-Encryption-Customer-Key", "X-Amz-Object-Lock-Mode", "X-Amz-Tagging", "X-Amz-Grant-Read",
+		"X-Amz-Server-Side-Encryption", "X-Amz-Server-Side-Encryption-Customer-Key", "X-Amz-Object-Lock-Mode", "X-Amz-Grant-Read",
 		"X-Amz-Write-Offset-Bytes", "X-Amz-Checksum-Xxhash64", "X-Amz-Acl", "If-Unmodified-Since", "If-None-Match", "Content-Digest", "X-Amz-If-Match-Size",
 	} {
 		f.sendSigned("PUT", "/key", "refused", name, "1").requireResult(501, "NotImplemented")
 		f.sendSigned("DELETE", "/key", "", name, "1").requireResult(501, "NotImplemented")
 	}
-	for _, path := range []string{"/key?tagging", "/key?acl", "/key?retention", "/key?partNumber=1", "?versioning", "?lifecycle", "?encryption"} {
+	for _, path := range []string{"/key?retention", "/key?partNumber=1", "?versioning", "?lifecycle", "?encryption"} {
 		f.sendSigned("PUT", path, "refused").requireResult(501, "NotImplemented")
 		f.sendSigned("DELETE", path, "").requireResult(501, "NotImplemented")
 	}
@@ -40,7 +40,7 @@ func checkS3Refusals(t *testing.T, f *s3Fixture) {
 		f.sendSigned("PUT", "/key", body, "X-Amz-Checksum-Crc32", "AAAAAQ==").requireResult(400, "BadDigest")
 		f.sendSigned("PUT", "/key", body, "X-Amz-Content-Sha256", strings.Repeat("0", 64)).requireResult(400, "XAmzContentSHA256Mismatch")
 	}
-	f.sendSigned("PUT", "/key", "refused", "X-Amz-Acl", "public-read").requireResult(501, "NotImplemented")
+	f.sendSigned("PUT", "/key", "refused", "X-Amz-Acl", "public-read-write").requireResult(501, "NotImplemented")
 	f.sendSigned("PUT", "/key", "refused", "X-Amz-Meta-Long", strings.Repeat("m", 2048)).requireResult(400, "MetadataTooLarge")
 	f.sendSigned("PUT", "/key", "refused", "X-Amz-Expected-Bucket-Owner", "other").requireResult(403, "AccessDenied")
 	f.sendSigned("PUT", "/"+strings.Repeat("k", 1025), "").requireResult(400, "KeyTooLongError")
@@ -109,7 +109,8 @@ func checkS3PublicReads(t *testing.T, f *s3Fixture) {
 	f.sendSigned("PUT", "?acl", "", "X-Amz-Acl", "public-read").requireResult(200, "")
 	f.sendAnonymous("PUT", "/private", "refused").requireResult(403, "AccessDenied")
 	f.sendAnonymous("DELETE", "/private", "").requireResult(403, "AccessDenied")
-	f.sendSigned("PUT", "/private", "refused", "X-Amz-Acl", "private").requireResult(501, "NotImplemented")
+	f.sendSigned("PUT", "/own-acl", "private", "X-Amz-Acl", "private").requireResult(200, "")
+	f.sendAnonymous("GET", "/own-acl", "").requireResult(403, "AccessDenied")
 	f.sendAnonymous("GET", "/private", "").requireResult(200, "private")
 	require.Contains(t, f.sendAnonymous("GET", "", "").body, "<Key>private</Key>")
 	f.sendSigned("PUT", "", "").requireResult(409, "BucketAlreadyOwnedByYou")
@@ -131,9 +132,11 @@ func checkS3CORS(t *testing.T, f *s3Fixture) {
 	require.Empty(t, f.sendSigned("GET", "/key", "", "Origin", origin).header.Get("Access-Control-Allow-Origin"))
 }
 
-func checkS3Scopes(t *testing.T, f *s3Fixture) {
+// addKey returns a copy of f whose signed requests to site B use a new key with scopes.
+func (f s3Fixture) addKey(scopes string) *s3Fixture {
+	t := f.t
 	token, path := auth.GenerateToken(), filepath.Join(f.cluster.Directory, "secrets/site-b/node/tokens")
-	require.NoError(t, os.WriteFile(path+".new", fmt.Appendf(harness.ReadFileContent(t, path), "%s scopes=upload\n", token), 0o600))
+	require.NoError(t, os.WriteFile(path+".new", fmt.Appendf(harness.ReadFileContent(t, path), "%s scopes=%s\n", token, scopes), 0o600))
 	require.NoError(t, os.Rename(path+".new", path))
 	f.key = aws.Credentials{AccessKeyID: fmt.Sprintf("%x", sha256.Sum256([]byte(token)))[:20], SecretAccessKey: token}
 	harness.WaitUntil(t, "the gateway has loaded the token", func() error {
@@ -142,11 +145,17 @@ func checkS3Scopes(t *testing.T, f *s3Fixture) {
 		}
 		return nil
 	})
+	return &f
+}
+
+func checkS3Scopes(t *testing.T, f *s3Fixture) {
+	f = f.addKey("upload")
 	for range 2 { // the repeat of a request whose response was lost
 		f.sendSigned("PUT", "/key", "original").requireResult(200, "")
 	}
 	f.sendSigned("PUT", "/key", "replaced").requireResult(403, "AccessDenied")
 	f.sendSigned("PUT", "/key", "original", "X-Amz-Meta-Owner", "other").requireResult(403, "AccessDenied")
+	f.sendSigned("PUT", "/key", "original", "X-Amz-Tagging", "owner=other").requireResult(403, "AccessDenied")
 	f.sendSigned("PUT", "/key", "original", "If-None-Match", "*").requireResult(412, "PreconditionFailed")
 	for _, method := range []string{"GET", "PUT", "DELETE"} {
 		f.sendSigned(method, "/key", "").requireResult(403, "AccessDenied")

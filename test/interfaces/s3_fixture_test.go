@@ -32,10 +32,13 @@ type s3Fixture struct {
 	bucket  *string
 }
 
-const s3MaxObjectSize = 24 << 20
+const (
+	s3MaxObjectSize = 24 << 20
+	s3Domain        = "s3.test"
+)
 
 func TestS3API(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{Settings: []string{fmt.Sprintf("gateway.max_object_size=%dMiB", s3MaxObjectSize>>20)}})
+	c := harness.StartCluster(t, harness.Options{Settings: []string{fmt.Sprintf("gateway.max_object_size=%dMiB", s3MaxObjectSize>>20), "gateway.s3_domains=" + s3Domain}})
 	base := s3Fixture{cluster: c, key: aws.Credentials{AccessKeyID: c.GetDescription().S3AccessKey, SecretAccessKey: c.GetDescription().S3SecretKey}}
 	for site := range base.sites {
 		base.urls[site] = c.Sites[site].Nodes[0].URL
@@ -48,6 +51,8 @@ func TestS3API(t *testing.T) {
 		{"keys", checkS3Keys}, {"headers", checkS3Headers}, {"conditions", checkS3Conditions}, {"listings", checkS3Listings},
 		{"checksums", checkS3Checksums}, {"multipart", checkS3Multipart}, {"refusals", checkS3Refusals}, {"presigned", checkS3PresignedURLs},
 		{"public", checkS3PublicReads}, {"cors", checkS3CORS}, {"scopes", checkS3Scopes}, {"programs", checkS3Programs}, {"hls", checkS3Playlist},
+		{"object-acls", checkS3ObjectACLs}, {"tags", checkS3Tags}, {"self-copy", checkS3SelfCopy}, {"virtual.hosts", checkS3VirtualHosts},
+		{"forms", checkS3Forms}, {"browser-form", checkS3BrowserForm},
 		{"outside-clients", checkS3OutsideClients}, {"haproxy", checkS3Balancer}, {"nginx", checkS3Balancer}, {"native", checkS3ObjectsAreUnlisted},
 		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"deleted-content", checkS3DeletedContent},
 		{"taken-down-bucket", checkS3TakenDownBucket}, {"takedown-batch", checkS3TakedownBatch}, {"takedown-uploads", checkS3TakedownOfOpenUploads},

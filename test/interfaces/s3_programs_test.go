@@ -15,8 +15,14 @@ import (
 func checkS3Programs(t *testing.T, f *s3Fixture) {
 	guidePath, err := filepath.Abs("../../docs/use/s3-api.md")
 	require.NoError(t, err)
-	for name, probe := range map[string]string{"aws": "aws --version", "boto3": "python3 -c 'import boto3'", "rclone": "rclone version", "restic": "restic version"} {
+	for name, probe := range map[string]string{
+		"aws": "aws --version", "boto3": "python3 -c 'import boto3'", "rclone": "rclone version", "restic": "restic version", "s3fs": "s3fs --version",
+		"forms": "python3 -c 'import boto3'", "django": "python3 -c 'import storages'",
+	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "s3fs" && exec.Command("unshare", "--mount", "test", "-w", "/dev/fuse").Run() != nil {
+				t.Skip("s3fs needs FUSE and a mount namespace")
+			}
 			workDirectory := t.TempDir()
 			shell := []string{
 				"--ignore-environment", "--chdir", workDirectory, "PATH=" + os.Getenv("PATH"), "HOME=" + workDirectory, "LC_ALL=C.UTF-8",

@@ -155,7 +155,7 @@ func checkBucketsAreConfined(t *testing.T, f *tenantFixture) {
 			_, err := owner.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &bucket, ACL: "public-read"})
 			return err
 		})
-		_, err := owner.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: key, Body: strings.NewReader(bucket)})
+		_, err := owner.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: key, Body: strings.NewReader(bucket), ACL: "public-read", Tagging: new("owner=7")})
 		require.NoError(t, err)
 	}
 	require.Equal(t, "must-revalidate, max-age=86400", f.requireStatus(http.StatusOK, "", http.MethodGet, "/feed/key", "").header.Get("Cache-Control"))
@@ -173,6 +173,14 @@ func checkBucketsAreConfined(t *testing.T, f *tenantFixture) {
 	requireDenied(feed.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new("feed"), Key: key, CopySource: new("chat/absent")}))
 	requireDenied(chat.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new("feed"), Key: key}))
 	requireDenied(chat.PutObject(ctx, &s3.PutObjectInput{Bucket: new("feed"), Key: key, Body: bytes.NewReader(nil)}))
+	requireDenied(chat.PutObjectAcl(ctx, &s3.PutObjectAclInput{Bucket: new("feed"), Key: key, ACL: "private"}))
+	requireDenied(chat.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: new("feed"), Key: key}))
+	requireDenied(chat.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new("feed"), Key: key, CopySource: new("feed/key"), MetadataDirective: "REPLACE"}))
+	_, err := chat.CopyObject(ctx, &s3.CopyObjectInput{Bucket: new("chat"), Key: new("copy"), CopySource: new("feed/key")})
+	require.NoError(t, err)
+	tags, err := chat.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: new("chat"), Key: new("copy")})
+	require.NoError(t, err)
+	require.Empty(t, tags.TagSet, "the copy reveals another tenant's tags")
 	buckets, err := feed.ListBuckets(ctx, nil)
 	require.NoError(t, err)
 	require.Len(t, buckets.Buckets, 1)

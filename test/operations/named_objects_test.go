@@ -1,12 +1,10 @@
 package operations
 
 import (
-	"context"
 	"net/http"
 	"strings"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
@@ -18,11 +16,7 @@ func TestAdminTokenListsReadsAndTakesDownAnS3ObjectByItsID(t *testing.T) {
 	const content = "the content of a key"
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2})
 	url, bucket := c.Sites[cluster.SiteA].Nodes[0].URL, "photos"
-	key := aws.Credentials{AccessKeyID: c.GetDescription().S3AccessKey, SecretAccessKey: c.GetDescription().S3SecretKey}
-	client := s3.New(s3.Options{
-		BaseEndpoint: &url, Region: "any-region", UsePathStyle: true, RetryMaxAttempts: 1,
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return key, nil }),
-	})
+	client := c.NewS3Client(url, 1)
 	harness.WaitUntil(t, "the key is stored", func() error {
 		_, _ = client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket}) // an earlier attempt may have created it
 		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: new("key"), Body: strings.NewReader(content)})

@@ -63,15 +63,18 @@ func TestRollingUpgradeFromVersion5AndItsRollbackFailNoRequest(t *testing.T) {
 	c.SetExecutable(harness.ReleaseBuild.GetExecutable(t))
 	c.WaitUntilRecovered()
 	firstIndex := len(c.GetEvents())
+	var requireProperties func()
 	c.RestartAllUnderLoad(func() {
 		waitForBlocker(c.Cluster, cluster.SiteB, cluster.Version5, "node b-node-0 runs build")
 		for _, build := range []*harness.Build{released, harness.ReleaseBuild} {
 			c.SetExecutable(build.GetExecutable(t))
 			c.RestartSafely(slices.Concat(c.Sites[0].Directory, c.Sites[0].Nodes[1:], c.Sites[1].Nodes[1:2])...)
 		}
+		requireProperties = checkObjectPropertiesAwaitTheCommit(t, c.NewS3Client(c.Sites[0].Nodes[1].URL, 10))
 	}, func() {
 		waitUntilCommitted(c.Cluster, cluster.NewestVersion)
 		c.WaitForNewestVersion(c.ListNodes()...)
+		requireProperties()
 		c.WaitUntilUploaded(40)
 	}, c.bucket.runLoad)
 	c.RequireNoFailedRequests(firstIndex)

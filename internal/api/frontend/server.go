@@ -94,11 +94,19 @@ func (s *Server) RefuseRequests(cause error) {
 	s.refusal.Store(NewError(ErrUnavailable.Status, ErrUnavailable.Code, cause.Error()))
 }
 
+// CheckRefusal returns the error of RefuseRequests, or nil.
+func (s *Server) CheckRefusal() error {
+	if refusal := s.refusal.Load(); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
 func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
 	start, api := time.Now(), s.SelectAPI(request)
 	s.Link.PollIfOverdue()
 	op := api.GetOperation(request)
-	if refusal := s.refusal.Load(); refusal != nil && string(request.Path()) != "/healthz" && !isOperatorRequest(request.Path()) {
+	if refusal := s.CheckRefusal(); refusal != nil && string(request.Path()) != "/healthz" && !isOperatorRequest(request.Path()) {
 		s.finishRequest(request, api, op, start, refusal)
 		return
 	}

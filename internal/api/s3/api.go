@@ -1,4 +1,4 @@
-// Package s3 speaks the S3 protocol, path-style, on the gateway's listener. docs/use/s3-api.md lists what it supports.
+// Package s3 speaks the S3 protocol on the gateway's listener. docs/use/s3-api.md lists what it supports.
 package s3
 
 import (
@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/gateway"
@@ -21,7 +22,9 @@ import (
 // API is the frontend.API for buckets and names.
 type API struct {
 	server *frontend.Server
-	named  *namedobjects.Service
+	// domains are those of virtual-hosted requests.
+	domains []string
+	named   *namedobjects.Service
 	// fallback answers the unsigned requests whose path names no bucket, which may not be meant for S3.
 	fallback frontend.API
 	// The pools are separate, so that anonymous listings cannot block writes.
@@ -38,15 +41,18 @@ func New(server *frontend.Server, fallback frontend.API) *API {
 		return server.Memory.AddPool(memory.Options{Name: name, Limit: limit, Registerer: server.Registerer})
 	}
 	return &API{
-		server: server, named: server.NewNamedService(), fallback: fallback, corsLookups: semaphore.NewWeighted(maxCORSLookups),
+		server: server, domains: server.Config.S3Domains, named: server.NewNamedService(), fallback: fallback, corsLookups: semaphore.NewWeighted(maxCORSLookups),
 		readMemory: addPool("s3_read_memory", int64(server.Config.ReadMemory/2)), writeMemory: addPool("s3_write_memory", int64(server.Config.UploadMemory/2)),
 		bodyMemory: addPool("s3_body_memory", int64(server.Config.UploadMemory/4)),
 	}
 }
 
-// SelectAPI returns a for a request that has an AWS signature, or that may name a bucket. It returns the fallback for
+// SelectAPI returns a for a request that has an AWS signature, or whose host or path may name a bucket. It returns the fallback for
 // all others. S3 ignores a bearer token, which an application's HTTP client may add to every request.
 func (a *API) SelectAPI(http *fasthttp.RequestCtx) frontend.API {
+	if findHostedBucket(a.domains, http.Request.Header.Host()) != "" {
+		return a
+	}
 	target := http.Request.Header.RequestURI()
 	if bytes.HasPrefix(target, []byte("/v1/")) {
 		return a.fallback
@@ -79,11 +85,15 @@ func (*API) GetOperation(http *fasthttp.RequestCtx) gateway.Operation {
 // AdmitBody implements frontend.API.
 func (a *API) AdmitBody(http *fasthttp.RequestCtx, isClientWaiting bool) error {
 	r, err := a.getRequest(http)
+	if err == nil && r.route == &formRoute { // its credential is in the body
+		r.conn.BeginUpload(a.server.Link.CheckLink)
+		return a.server.AdmitUploadBody(http, auth.Grant{}, -1, false, a.server.CheckLink())
+	}
 	if err != nil || !r.operation.IsWrite() || r.isAnonymous() && !isClientWaiting {
 		return err
 	}
 	if r.isAnonymous() {
-		if err := r.runHandler(deniedRoute.serve); !errors.Is(err, names.ErrBucketNotFound) {
+		if err := r.runHandler(deniedRoute.serve); !r.needsFallback(err) {
 			return err
 		}
 		return nil
@@ -102,9 +112,15 @@ func (a *API) AdmitBody(http *fasthttp.RequestCtx, isClientWaiting bool) error {
 func (a *API) ServeRequest(http *fasthttp.RequestCtx) error {
 	r, err := a.getRequest(http)
 	if err == nil {
+		err = a.server.CheckRefusal() // the server exempts the paths of operators, which a key may have too
+	}
+	if err == nil && r.route == &formRoute {
+		err = r.openForm()
+	}
+	if err == nil {
 		err = r.runHandler(r.route.serve)
 	}
-	if r.isAnonymous() && errors.Is(err, names.ErrBucketNotFound) {
+	if r.needsFallback(err) {
 		err = a.fallback.ServeRequest(http)
 		a.fallback.AddHeaders(http, gateway.OperationOther)
 		if err != nil {
@@ -114,6 +130,10 @@ func (a *API) ServeRequest(http *fasthttp.RequestCtx) error {
 		httpserver.RefuseBody(http, r.body.Size)
 	}
 	return err
+}
+
+func (r *request) needsFallback(err error) bool {
+	return r.isAnonymous() && !r.isVirtualHosted && errors.Is(err, names.ErrBucketNotFound)
 }
 
 // AddHeaders implements frontend.API.

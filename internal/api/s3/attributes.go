@@ -10,14 +10,12 @@ import (
 
 const (
 	metadataPrefix        = "x-amz-meta-"
-	headerStorageClass    = "x-amz-storage-class"
 	headerContentType     = "content-type"
 	headerContentEncoding = "content-encoding"
 	headerCacheControl    = "cache-control"
 	// attributeUploadID lets a repeated CompleteMultipartUpload recognize its object.
 	attributeUploadID = "upload-id"
 
-	storageClass     = "STANDARD"
 	defaultMediaType = "binary/octet-stream"
 	// maxMetadataBytes bounds the names and values of user metadata, and maxStoredHeaderBytes all stored fields.
 	maxMetadataBytes     = 2 << 10
@@ -88,20 +86,20 @@ func isMetadata(name string) bool {
 	return strings.HasPrefix(name, metadataPrefix) || slices.Contains(storedHeaders, name)
 }
 
-func (a attributes) selectMetadata() (selected attributes) {
+// splitMetadata returns the fields that isMetadata selects, and the gateway's own.
+func (a attributes) splitMetadata() (metadata, others attributes) {
 	for name, value := range a.iterateFields {
 		if isMetadata(name) {
-			selected = selected.appendField(name, value)
+			metadata = metadata.appendField(name, value)
+		} else {
+			others = others.appendField(name, value)
 		}
 	}
-	return selected
+	return metadata, others
 }
 
 // parseMetadata returns the stored headers and the user metadata of a new object.
 func (r *request) parseMetadata() (metadata attributes, _ error) {
-	if class := r.header[headerStorageClass]; class != "" && class != storageClass {
-		return nil, newBadRequest("InvalidStorageClass", "%s is %q, expected %s", headerStorageClass, class, storageClass)
-	}
 	userBytes := 0
 	for _, name := range slices.Sorted(maps.Keys(r.header)) {
 		value := r.header[name]

@@ -52,9 +52,13 @@ func (r *request) authenticateClient() (err error) {
 	if isPresigned && !credential.Permits(auth.ScopeSign) {
 		return newAccessDenied("a presigned URL needs a key with the scope sign")
 	}
+	r.setCredential(credential)
+	return r.moveParametersToHeader()
+}
+
+func (r *request) setCredential(credential auth.Credential) {
 	r.credential = credential
 	frontend.AttributeRequest(r.http, credential.Grant)
-	return r.moveParametersToHeader()
 }
 
 // moveParametersToHeader handles the S3 headers that a signer has put into the query.
@@ -93,7 +97,7 @@ func (r *request) findCredential(accessKey string) (auth.Credential, error) {
 // checkCredential repeats the lookup of a signed request's key before a commit, since a body or a copy may take days.
 func (r *request) checkCredential() error {
 	credential, err := r.findCredential(auth.DeriveAccessKey(r.credential.Secret))
-	if err == nil && (credential.TenantID != r.credential.TenantID || !credential.Permits(r.route.scope)) {
+	if err == nil && (credential.TenantID != r.credential.TenantID || !credential.Permits(r.route.scope|r.addedScope)) {
 		return errScopeMissing
 	}
 	return err
@@ -158,16 +162,16 @@ func (r *request) verifyPresignedURL() (credential auth.Credential, err error) {
 		return credential, err
 	}
 	r.removeParameters(parameterAlgorithm, "X-Amz-Credential", "X-Amz-SignedHeaders", "X-Amz-Date", "X-Amz-Expires")
-	return credential, r.checkURLValidity(signedAt, signedAt.Add(lifetime))
+	return credential, r.checkSignatureValidity(signedAt, signedAt.Add(lifetime))
 }
 
-// checkURLValidity accepts or refuses a presigned URL only by a time that other machines confirm.
-func (r *request) checkURLValidity(start, end time.Time) error {
+// checkSignatureValidity accepts or refuses a presigned URL or form only by a time that other machines confirm.
+func (r *request) checkSignatureValidity(start, end time.Time) error {
 	switch now, err := r.server.GetURLTime(); {
 	case err != nil:
 		return err
 	case !now.Before(end):
-		return cmp.Or(r.server.Objects.ExpiryClock.ConfirmExpiry(end.Unix()), newAccessDenied("the presigned URL has expired"))
+		return cmp.Or(r.server.Objects.ExpiryClock.ConfirmExpiry(end.Unix()), newAccessDenied("the presigned URL or form has expired"))
 	case now.Add(maxClockSkew).Before(start):
 		return newAccessDenied("the presigned URL is dated in the future, or expires in more than %s", maxURLLifetime)
 	}

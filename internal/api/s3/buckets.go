@@ -44,6 +44,7 @@ type bucketSettings struct {
 	HasPublicACL bool         `json:"public_acl,omitempty"`
 	Policy       bucketPolicy `json:"policy,omitzero"`
 	CORSRules    []corsRule   `json:"cors,omitempty"`
+	AccessBlock  accessBlock  `json:"access_block,omitzero"`
 }
 
 func decodeSettings(encoded []byte) (settings bucketSettings, err error) {
@@ -60,7 +61,7 @@ func (r *request) authorizeBucket(bucket names.Bucket, isPublic func() bool) (er
 		return fmt.Errorf("decode the settings of bucket %s: %w", bucket.Name, err)
 	}
 	r.bucket = bucket
-	if r.isAnonymous() || r.credential.Tenant != bucket.Tenant {
+	if !r.isBucketTenant() {
 		if !isPublic() {
 			return errAccessDenied
 		}
@@ -77,14 +78,16 @@ func (r *request) authorizeBucket(bucket names.Bucket, isPublic func() bool) (er
 	return nil
 }
 
+func (r *request) isBucketTenant() bool {
+	return !r.isAnonymous() && r.credential.Tenant == r.bucket.Tenant
+}
+
 // loadBucket looks up the request's bucket, and admits only its tenant.
 func (r *request) loadBucket() error { return r.lookUpBucket(func() bool { return false }) }
 
 // loadListableBucket also admits others, if the route and the bucket allow public listings.
 func (r *request) loadListableBucket() error {
-	return r.lookUpBucket(func() bool {
-		return r.route.mayBePublic && (r.settings.HasPublicACL || r.settings.Policy.IsListingPublic)
-	})
+	return r.lookUpBucket(func() bool { return r.route.mayBePublic && r.settings.isListingPublic() })
 }
 
 func (r *request) lookUpBucket(isPublic func() bool) error {
@@ -96,16 +99,18 @@ func (r *request) lookUpBucket(isPublic func() bool) error {
 }
 
 // updateSettings may call edit several times.
-func (r *request) updateSettings(edit func(*bucketSettings)) error {
+func (r *request) updateSettings(edit func(*bucketSettings) error) error {
 	if err := r.loadBucket(); err != nil {
 		return err
 	}
 	return r.named.UpdateBucketSettings(r.ctx, r.bucket, func(encoded []byte) ([]byte, error) {
 		settings, err := decodeSettings(encoded)
+		if err == nil {
+			err = edit(&settings)
+		}
 		if err != nil {
 			return nil, err
 		}
-		edit(&settings)
 		return json.Marshal(settings)
 	})
 }
@@ -115,10 +120,11 @@ func (r *request) createBucket() error {
 	if value := r.header[headerObjectLock]; value != "" && !strings.EqualFold(value, "false") {
 		return newNotImplemented("object lock")
 	}
-	isPublic, err := parseCannedACL(r.header[headerACL])
+	acl, err := parseCannedACL(r.header[headerACL])
 	if err = cmp.Or(err, r.checkBucketConfiguration()); err != nil {
 		return err
 	}
+	isPublic := acl == names.PublicACL
 	settings, _ := json.Marshal(bucketSettings{HasPublicACL: isPublic}) // it holds only strings and numbers
 	bucket, err := r.named.CreateBucket(r.ctx, names.Bucket{Name: r.bucketName, Tenant: r.credential.Tenant, Settings: settings})
 	if errors.Is(err, names.ErrBucketExists) && bucket.Tenant == r.credential.Tenant {

@@ -115,7 +115,7 @@ func (r *request) checkRepeatedWrite() error {
 	}
 	hasSameChecksum := func(first, second objectid.ID) bool { return first.Checksum == second.Checksum }
 	if current.ETag != own.ETag || current.Size != own.Size || !slices.EqualFunc(current.IDs, own.IDs, hasSameChecksum) ||
-		!bytes.Equal(current.Attributes, own.Attributes) || own.ModifiedAt.Sub(current.ModifiedAt) > repeatWindow {
+		!bytes.Equal(current.Attributes, own.Attributes) || !current.HasProperties(own.Properties) || own.ModifiedAt.Sub(current.ModifiedAt) > repeatWindow {
 		return errReplaceDenied
 	}
 	if err = r.named.CheckContent(r.ctx, r.bucketName, current); errors.Is(err, names.ErrObjectNotFound) { // taken down

@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -21,62 +22,145 @@ const (
 	headerCopySource        = "x-amz-copy-source"
 	headerCopyRange         = headerCopySource + "-range"
 	headerMetadataDirective = "x-amz-metadata-directive"
+	headerTaggingDirective  = "x-amz-tagging-directive"
 )
 
-// loadCopySource looks up the source, and checks the access to it and its conditions.
-func (r *request) loadCopySource() (source names.Object, isDestination bool, _ error) {
+// parseCopySource returns the request that reads the source.
+func (r *request) parseCopySource() (*request, error) {
 	encodedPath, query, _ := strings.Cut(r.header[headerCopySource], "?")
 	path, err := url.PathUnescape(encodedPath)
 	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || !isValidBucketName(bucketName) || key == "" || !utf8.ValidString(key) {
-		return source, false, newInvalidArgument("%s must be BUCKET/KEY in percent-encoded UTF-8", headerCopySource)
+		return nil, newInvalidArgument("%s must be BUCKET/KEY in percent-encoded UTF-8", headerCopySource)
 	}
-	if err := cmp.Or(checkKeyLength(key), checkVersionID(strings.TrimPrefix(query, "versionId="))); err != nil {
-		return source, false, err
-	}
-	read := request{API: r.API, ctx: r.ctx, credential: r.credential, bucketName: bucketName, key: key, route: &route{mayBePublic: true}}
-	if source, err = read.loadObject(); err == nil {
-		err = r.named.CheckContent(r.ctx, bucketName, source)
-	}
-	if err == nil && r.evaluateReadConditions(headerCopySource+"-", source) != fasthttp.StatusOK {
-		err = errPreconditionFailed
-	}
-	return source, bucketName == r.bucketName && key == r.key, err
+	read := &request{API: r.API, ctx: r.ctx, credential: r.credential, bucketName: bucketName, key: key, route: &route{mayBePublic: true}}
+	return read, cmp.Or(checkKeyLength(key), checkVersionID(strings.TrimPrefix(query, "versionId=")))
 }
 
-// copyObject copies the bytes, because an ID belongs to only one name.
-func (r *request) copyObject() error {
-	metadata, metadataErr := r.parseMetadata()
-	condition, conditionErr := r.parseWriteCondition()
+// loadCopySource looks up the source, and checks the access to it and its conditions. It omits another tenant's tags.
+func (r *request) loadCopySource() (source names.Object, _ error) {
+	read, err := r.parseCopySource()
+	if err != nil {
+		return source, err
+	}
+	if source, err = read.loadLiveObject(); err != nil {
+		return source, err
+	}
+	if !read.isBucketTenant() {
+		source.Tags = nil
+	}
+	return source, r.checkSourceConditions(source)
+}
+
+func (r *request) checkSourceConditions(source names.Object) error {
+	if r.evaluateReadConditions(headerCopySource+"-", source) != fasthttp.StatusOK {
+		return errPreconditionFailed
+	}
+	return nil
+}
+
+// objectCopy is a parsed CopyObject.
+type objectCopy struct {
+	requested objectWrite
+	// algorithm is nil if the source's is kept.
+	algorithm                                  *checksumAlgorithm
+	isSelfCopy, replacesMetadata, replacesTags bool
+}
+
+func (r *request) parseDirective(name string) (isReplace bool, _ error) {
+	directive := r.header[name]
+	if directive != "" && directive != "COPY" && directive != "REPLACE" {
+		return false, newInvalidArgument("%s is %q, expected COPY or REPLACE", name, directive)
+	}
+	return directive == "REPLACE", nil
+}
+
+func (r *request) parseObjectCopy() (objectCopy, error) {
+	requested, writeErr := r.parseObjectWrite()
 	algorithm, algorithmErr := parseChecksumAlgorithm(r.header[headerChecksumAlgorithm])
-	if err := cmp.Or(metadataErr, conditionErr, algorithmErr); err != nil {
+	replacesMetadata, metadataErr := r.parseDirective(headerMetadataDirective)
+	replacesTags, tagsErr := r.parseDirective(headerTaggingDirective)
+	read, sourceErr := r.parseCopySource()
+	if err := cmp.Or(writeErr, algorithmErr, metadataErr, tagsErr, sourceErr); err != nil {
+		return objectCopy{}, err
+	}
+	isSelfCopy := read.bucketName == r.bucketName && read.key == r.key
+	if isSelfCopy && !replacesMetadata && !replacesTags && algorithm == nil && r.header[headerStorageClass] == "" {
+		return objectCopy{}, newInvalidRequest("a copy of an object to itself needs %s: REPLACE, or new tags, storage class or checksum", headerMetadataDirective)
+	}
+	return objectCopy{requested, algorithm, isSelfCopy, replacesMetadata, replacesTags}, nil
+}
+
+// planWrite applies the directives. As in S3, the ACL and the storage class are those of the request.
+func (c objectCopy) planWrite(source names.Object) (write objectWrite, err error) {
+	if write = c.requested; !c.replacesMetadata {
+		write.metadata, _ = attributes(source.Attributes).splitMetadata()
+	}
+	if !c.replacesTags {
+		write.properties.Tags = source.Tags
+	}
+	if c.isSelfCopy {
+		if source.ACL == names.PrivateACL { // a change of metadata must not let the bucket's ACL publish the object
+			write.properties.ACL = cmp.Or(write.properties.ACL, source.ACL)
+		}
+		write.condition, err = guardSelfCopy(write.condition, source, c.replacesMetadata)
+	}
+	return write, err
+}
+
+func (r *request) copyObject() error {
+	parsed, err := r.parseObjectCopy()
+	if err != nil {
 		return err
 	}
-	source, isDestination, err := r.loadCopySource()
-	switch directive := r.header[headerMetadataDirective]; {
-	case err != nil:
-		return err
-	case directive == "REPLACE":
-	case directive != "" && directive != "COPY":
-		return newInvalidArgument("%s is %q, expected COPY or REPLACE", headerMetadataDirective, directive)
-	case isDestination && algorithm == nil:
-		return newInvalidRequest("a copy of an object to itself needs %s: REPLACE", headerMetadataDirective)
-	default:
-		metadata = attributes(source.Attributes).selectMetadata()
-	}
-	requested := condition
-	if isDestination {
-		if condition, err = guardSelfCopy(requested, source, r.header[headerMetadataDirective] == "REPLACE"); err != nil {
+	if parsed.isSelfCopy {
+		if err := r.copyRow(parsed); !errors.Is(err, errNeedsContent) && !errors.Is(err, errNeedsVersion6) {
 			return r.explainWriteError(err)
 		}
 	}
-	reader := r.server.Objects.NewContentReader(r.ctx, source.IDs...)
-	defer reader.Close()
-	content := newPayload(reader, source.Size, checksum{algorithm: cmp.Or(algorithm, attributes(source.Attributes).getChecksum().algorithm)})
-	if err := r.prepareObject(content, metadata, condition); err != nil {
+	return r.copyContent(parsed)
+}
+
+var errNeedsContent = errors.New("the object has no checksum of the requested algorithm")
+
+// copyRow serves a self-copy, which keeps the object's IDs, ETag and checksum.
+func (r *request) copyRow(parsed objectCopy) error {
+	object, err := r.updateObject(func(object *names.Object) error {
+		write, err := parsed.planWrite(*object)
+		if err = cmp.Or(r.checkSourceConditions(*object), err); err != nil {
+			return err
+		}
+		_, ownFields := attributes(object.Attributes).splitMetadata()
+		if parsed.algorithm != nil && parsed.algorithm != ownFields.getChecksum().algorithm {
+			return errNeedsContent
+		}
+		object.Attributes, object.ModifiedAt = slices.Concat(write.metadata, ownFields), r.server.Objects.ExpiryClock.GetUploadTime()
+		object.Properties, err = r.authorizeProperties(write.properties)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	if err = r.commitCopy("CopyObjectResult"); condition != requested && errors.Is(err, names.ErrPreconditionFailed) {
+	return r.respondCopy("CopyObjectResult", object.ETag, object.ModifiedAt, attributes(object.Attributes).getChecksum())
+}
+
+// copyContent copies the bytes, because an ID belongs to only one name.
+func (r *request) copyContent(parsed objectCopy) error {
+	source, err := r.loadCopySource()
+	if err != nil {
+		return err
+	}
+	write, err := parsed.planWrite(source)
+	if err != nil {
+		return r.explainWriteError(err)
+	}
+	reader := r.server.Objects.NewContentReader(r.ctx, source.IDs...)
+	defer reader.Close()
+	content := newPayload(reader, source.Size, checksum{algorithm: cmp.Or(parsed.algorithm, attributes(source.Attributes).getChecksum().algorithm)})
+	if err := r.prepareObject(content, write); err != nil {
+		return err
+	}
+	if err = r.commitCopy("CopyObjectResult"); write.condition != parsed.requested.condition && errors.Is(err, names.ErrPreconditionFailed) {
 		return newError(fasthttp.StatusConflict, "ConditionalRequestConflict", "the object was replaced during its copy")
 	}
 	return err
@@ -95,7 +179,7 @@ func guardSelfCopy(requested names.Condition, source names.Object, replacesMetad
 }
 
 func (r *request) copyPart() error {
-	source, _, err := r.loadCopySource()
+	source, err := r.loadCopySource()
 	if err != nil {
 		return err
 	}
@@ -138,8 +222,12 @@ func (r *request) commitCopy(rootName string) error {
 	if err := r.commitUpload(); err != nil {
 		return err
 	}
+	return r.respondCopy(rootName, r.upload.content.getETag(), r.upload.storedAt, r.upload.content.checksum)
+}
+
+func (r *request) respondCopy(rootName, etag string, modifiedAt time.Time, stored checksum) error {
 	return r.respondXML(rootName, struct {
 		ETag, LastModified string
 		Checksum           *element
-	}{quoteETag(r.upload.content.getETag()), formatTimestamp(r.upload.storedAt), r.upload.content.checksum.toElement()})
+	}{quoteETag(etag), formatTimestamp(modifiedAt), stored.toElement()})
 }

@@ -149,7 +149,14 @@ func (r *request) putBucketCORS() error {
 			return err
 		}
 	}
-	return r.updateSettings(func(settings *bucketSettings) { settings.CORSRules = configuration.Rules })
+	return r.setCORSRules(configuration.Rules)
+}
+
+func (r *request) setCORSRules(rules []corsRule) error {
+	return r.updateSettings(func(settings *bucketSettings) error {
+		settings.CORSRules = rules
+		return nil
+	})
 }
 
 func (r *request) getBucketCORS() error {
@@ -163,5 +170,5 @@ func (r *request) getBucketCORS() error {
 }
 
 func (r *request) deleteBucketCORS() error {
-	return r.respondNoContent(r.updateSettings(func(settings *bucketSettings) { settings.CORSRules = nil }))
+	return r.respondNoContent(r.setCORSRules(nil))
 }

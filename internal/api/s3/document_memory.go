@@ -17,8 +17,8 @@ import (
 const (
 	// maxUnchargedBytes is comparable to a connection's buffers. It covers the response to any write of one object.
 	maxUnchargedBytes = 16 << 10
-	// These cover one item of a listing, from its row to its XML. Only an upload keeps its attributes.
-	listedObjectBytes, listedUploadBytes, listedPartBytes = 8 << 10, 24 << 10, 1 << 10
+	// These cover one item of a listing, from its row to its XML. Only an upload keeps its attributes and tags.
+	listedObjectBytes, listedUploadBytes, listedPartBytes = 8 << 10, 36 << 10, 1 << 10
 	// decodedElementBytes covers what an element, of at least minElementBytes, adds to a decoded document.
 	decodedElementBytes, minElementBytes = 128, len("<a/>")
 )

@@ -26,16 +26,16 @@ func (r *request) loadObject() (names.Object, error) {
 		return object, err
 	}
 	r.loggedIDs = object.IDs
-	return object, cmp.Or(r.authorizeBucket(bucket, func() bool { return r.route.mayBePublic && r.settings.isKeyPublic(r.key) }), err)
+	return object, cmp.Or(r.authorizeBucket(bucket, func() bool { return r.route.mayBePublic && r.settings.isObjectPublic(r.key, object.ACL) }), err)
 }
 
-// checkObjectExists is loadObject for an answer that has nothing of the row.
-func (r *request) checkObjectExists() error {
+// loadLiveObject is loadObject for a request that reads no content, which would reveal a takedown.
+func (r *request) loadLiveObject() (names.Object, error) {
 	object, err := r.loadObject()
 	if err != nil {
-		return err
+		return object, err
 	}
-	return r.named.CheckContent(r.ctx, r.bucketName, object)
+	return object, r.named.CheckContent(r.ctx, r.bucketName, object)
 }
 
 // getObject serves GetObject and HeadObject.
@@ -89,6 +89,7 @@ func (r *request) sendCurrentObject(startedAt clock.Instant) error {
 		return err
 	}
 	r.setObjectHeader(status, object, metadata)
+	r.addPropertyFields(object.Properties)
 	if status == fasthttp.StatusOK && strings.EqualFold(r.header[headerChecksumMode], "ENABLED") {
 		r.addChecksumFields(attributes(object.Attributes).getChecksum())
 	}
@@ -187,12 +188,4 @@ func listPartRanges(object names.Object) (ranges []objects.Range) {
 		offset += id.Size
 	}
 	return ranges
-}
-
-// getObjectTagging returns no tags, since none can be set. The AWS CLI asks before a multipart copy.
-func (r *request) getObjectTagging() error {
-	if err := r.checkObjectExists(); err != nil {
-		return err
-	}
-	return r.respondXML("Tagging", struct{ TagSet struct{} }{})
 }

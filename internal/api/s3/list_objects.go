@@ -85,7 +85,7 @@ func (r *request) listObjects(after string, withOwner bool) (objectListing, erro
 	page, shared, err := fetchPage(r, query, listedObjectBytes, r.named.ListObjects)
 	result := objectListing{Name: r.bucketName, MaxKeys: query.Limit, listing: shared}
 	for _, object := range page.Items {
-		listed := listedObject{Key: r.encodeKey(object.Name), LastModified: formatTimestamp(object.ModifiedAt), ETag: quoteETag(object.ETag), StorageClass: storageClass, Size: object.Size}
+		listed := listedObject{Key: r.encodeKey(object.Name), LastModified: formatTimestamp(object.ModifiedAt), ETag: quoteETag(object.ETag), StorageClass: formatStorageClass(object.Properties), Size: object.Size}
 		if withOwner {
 			listed.Owner = newOwner(r.bucket.Tenant)
 		}

@@ -18,6 +18,7 @@ func (r *request) parsePartNumber() (int, error) {
 
 func (r *request) createUpload() error {
 	stored, metadataErr := r.parseMetadata()
+	properties, propertiesErr := r.parseProperties()
 	algorithm, err := parseChecksumAlgorithm(r.header[headerChecksumAlgorithm])
 	checksumType := r.header[headerChecksumType]
 	if algorithm != nil {
@@ -26,13 +27,13 @@ func (r *request) createUpload() error {
 	} else if err == nil && checksumType != "" {
 		err = newInvalidRequest("%s needs %s", headerChecksumType, headerChecksumAlgorithm)
 	}
-	if err := cmp.Or(metadataErr, err); err != nil {
+	if err := cmp.Or(metadataErr, propertiesErr, err); err != nil {
 		return err
 	}
-	if err := r.loadBucketForNewObject(); err != nil {
+	if properties, err = r.loadBucketForNewObject(properties); err != nil {
 		return err
 	}
-	upload, err := r.named.CreateUpload(r.ctx, r.bucket, r.key, stored, names.Properties{})
+	upload, err := r.named.CreateUpload(r.ctx, r.bucket, r.key, stored, properties)
 	if err != nil {
 		return err
 	}
@@ -101,7 +102,7 @@ type listedUpload struct {
 func (r *request) describeUpload(upload names.Upload) listedUpload {
 	stored, tenant := attributes(upload.Attributes), newOwner(r.bucket.Tenant)
 	return listedUpload{
-		Key: r.encodeKey(upload.Name), UploadID: upload.ID, Initiator: tenant, Owner: tenant, StorageClass: storageClass, Initiated: formatTimestamp(upload.CreatedAt),
+		Key: r.encodeKey(upload.Name), UploadID: upload.ID, Initiator: tenant, Owner: tenant, StorageClass: formatStorageClass(upload.Properties), Initiated: formatTimestamp(upload.CreatedAt),
 		ChecksumAlgorithm: stored.getValue(headerChecksumAlgorithm), ChecksumType: stored.getValue(headerChecksumType),
 	}
 }

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	headerObjectSize = "x-amz-mp-object-size"
+	headerObjectSize        = "x-amz-mp-object-size"
+	headerForwardedProtocol = "x-forwarded-proto"
 	// minPartBytes applies to every part but the last.
 	minPartBytes = 5 << 20
 	// maxCompletionAttempts bounds a completion whose parts keep being replaced.
@@ -69,7 +70,7 @@ func (r *request) completeUpload() error {
 
 func (r *request) formatObjectURL() string {
 	scheme := "http://"
-	if r.server.Config.UsesTLS() || r.header["x-forwarded-proto"] == "https" {
+	if r.server.Config.UsesTLS() || r.header[headerForwardedProtocol] == "https" {
 		scheme = "https://"
 	}
 	return scheme + r.header["host"] + escapePath(r.path)
@@ -119,8 +120,9 @@ func (r *request) assembleObject(requested []requestedPart, etag string, expecte
 	if err := r.confirmParts(parts); err != nil {
 		return object, err
 	}
-	stored := attributes(upload.Attributes).selectMetadata().appendChecksum(combined).appendField(attributeUploadID, upload.ID)
-	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, ModifiedAt: r.server.Objects.ExpiryClock.GetUploadTime()}
+	metadata, _ := attributes(upload.Attributes).splitMetadata()
+	stored := metadata.appendChecksum(combined).appendField(attributeUploadID, upload.ID)
+	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, Properties: upload.Properties, ModifiedAt: r.server.Objects.ExpiryClock.GetUploadTime()}
 	return object, r.named.CompleteUpload(r.ctx, r.bucket, upload.ID, object, parts, condition)
 }
 

@@ -56,19 +56,28 @@ func checkSize(size, limit int64) error {
 	return nil
 }
 
-// openPayload returns the request's decoded body, which may have up to limit bytes. It reads nothing.
-func (r *request) openPayload(limit int64) (*payload, error) {
+// newVerifiedPayload returns content that must have the request's checksum and Content-MD5.
+func (r *request) newVerifiedPayload(source io.Reader, size int64) (*payload, error) {
 	expected, err := r.parseBodyChecksum()
 	if err != nil {
 		return nil, err
 	}
-	p := newPayload(r.body, r.body.DeclaredSize, expected)
-	r.body.Limit, p.trailerName = limit, strings.ToLower(r.header[headerTrailer])
+	p := newPayload(source, size, expected)
 	if r.hasHeader(headerContentMD5) {
 		if p.expectedMD5, err = base64.StdEncoding.DecodeString(r.header[headerContentMD5]); err != nil || len(p.expectedMD5) != md5.Size {
 			return nil, newBadRequest("InvalidDigest", "Content-MD5 must be %d bytes in base64", md5.Size)
 		}
 	}
+	return p, nil
+}
+
+// openPayload returns the request's decoded body, which may have up to limit bytes. It reads nothing.
+func (r *request) openPayload(limit int64) (*payload, error) {
+	p, err := r.newVerifiedPayload(r.body, r.body.DeclaredSize)
+	if err != nil {
+		return nil, err
+	}
+	r.body.Limit, p.trailerName = limit, strings.ToLower(r.header[headerTrailer])
 	switch payloadHash := r.header[headerContentSHA256]; payloadHash {
 	case "", unsignedPayload:
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":

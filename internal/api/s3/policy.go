@@ -99,7 +99,12 @@ func (r *request) putBucketPolicy() error {
 	if err != nil {
 		return err
 	}
-	return r.respondNoContent(r.updateSettings(func(settings *bucketSettings) { settings.Policy = policy }))
+	return r.respondNoContent(r.updateSettings(func(settings *bucketSettings) error {
+		if settings.Policy = policy; settings.AccessBlock.BlockPublicPolicy {
+			return newAccessDenied("the bucket's BlockPublicPolicy refuses a policy for public reads")
+		}
+		return nil
+	}))
 }
 
 func (r *request) getBucketPolicy() error {
@@ -113,5 +118,8 @@ func (r *request) getBucketPolicy() error {
 }
 
 func (r *request) deleteBucketPolicy() error {
-	return r.respondNoContent(r.updateSettings(func(settings *bucketSettings) { settings.Policy = bucketPolicy{} }))
+	return r.respondNoContent(r.updateSettings(func(settings *bucketSettings) error {
+		settings.Policy = bucketPolicy{}
+		return nil
+	}))
 }

@@ -45,25 +45,53 @@ func (r *request) prepareUpload() error {
 	if r.hasParameter("uploadId") {
 		return r.preparePart(content)
 	}
-	metadata, metadataErr := r.parseMetadata()
-	condition, conditionErr := r.parseWriteCondition()
-	if err := cmp.Or(metadataErr, conditionErr); err != nil {
-		return err
-	}
-	return r.prepareObject(content, metadata, condition)
+	return r.preparePut(content)
 }
 
-func (r *request) prepareObject(content *payload, metadata attributes, condition names.Condition) error {
-	if err := r.loadBucketForNewObject(); err != nil {
+// objectWrite is what a request says about its object, besides the content.
+type objectWrite struct {
+	metadata   attributes
+	properties names.Properties
+	condition  names.Condition
+}
+
+func (r *request) parseObjectWrite() (objectWrite, error) {
+	metadata, metadataErr := r.parseMetadata()
+	properties, propertiesErr := r.parseProperties()
+	condition, conditionErr := r.parseWriteCondition()
+	return objectWrite{metadata, properties, condition}, cmp.Or(metadataErr, propertiesErr, conditionErr)
+}
+
+func (r *request) preparePut(content *payload) error {
+	write, err := r.parseObjectWrite()
+	if err != nil {
+		return err
+	}
+	return r.prepareObject(content, write)
+}
+
+// loadBucketForNewObject returns the result of authorizeProperties.
+func (r *request) loadBucketForNewObject(requested names.Properties) (names.Properties, error) {
+	if err := r.loadBucket(); err != nil {
+		return requested, err
+	}
+	return r.authorizeProperties(requested)
+}
+
+func (r *request) prepareObject(content *payload, write objectWrite) error {
+	properties, err := r.loadBucketForNewObject(write.properties)
+	if err != nil {
 		return err
 	}
 	r.upload = preparedUpload{content: content, size: content.size, bind: func(id objectid.ID) error {
-		object := names.Object{Name: r.key, Size: id.Size, ETag: content.getETag(), Attributes: metadata.appendChecksum(content.checksum), ModifiedAt: r.upload.storedAt}
+		object := names.Object{
+			Name: r.key, Size: id.Size, ETag: content.getETag(), Attributes: write.metadata.appendChecksum(content.checksum), Properties: properties, ModifiedAt: r.upload.storedAt,
+		}
 		if id.Size > 0 {
 			object.IDs = []objectid.ID{id}
 		}
 		r.upload.object = &object
-		return r.named.PutObject(r.ctx, r.bucket, object, condition)
+		return r.named.PutObject(r.ctx, r.bucket, object, write.condition)
 	}}
 	return nil
 }

@@ -32,6 +32,8 @@ type request struct {
 
 	// path is decoded, and not normalized: "a//b" and "a/./b" are different keys.
 	method, path, bucketName, key string
+	// isVirtualHosted means that the host names the bucket, and path only the key.
+	isVirtualHosted bool
 	// header has lowercase names, and joins the values of a repeated field with commas.
 	query, header map[string]string
 	route         *route
@@ -39,6 +41,10 @@ type request struct {
 	// credential is zero for an anonymous request. signer is set if it has a SigV4 signature.
 	credential auth.Credential
 	signer     *signer
+	// addedScope is what the request needs besides the scope of its route.
+	addedScope auth.Scope
+	// form is set in a form upload.
+	form *form
 
 	// bucket and settings are set by the first lookup.
 	bucket   names.Bucket
@@ -70,7 +76,8 @@ func (a *API) getRequest(http *fasthttp.RequestCtx) (*request, error) {
 		operation: a.GetOperation(http), method: string(http.Method()),
 	}
 	http.SetUserValue(requestKey{}, r)
-	if err := cmp.Or(r.parseTarget(string(http.Request.Header.RequestURI())), r.parseHeader(string(http.Request.Header.RawHeaders()))); err != nil {
+	hostedBucket := findHostedBucket(a.domains, http.Request.Header.Host())
+	if err := cmp.Or(r.parseTarget(hostedBucket, string(http.Request.Header.RequestURI())), r.parseHeader(string(http.Request.Header.RawHeaders()))); err != nil {
 		return r, err
 	}
 	if err := r.authenticateClient(); err != nil {
@@ -90,10 +97,16 @@ func splitTarget(target string) (path, query string) {
 	return path, query
 }
 
-func (r *request) parseTarget(target string) error {
+// parseQuery takes a semicolon as text.
+func parseQuery(encoded string) (url.Values, error) {
+	return url.ParseQuery(strings.ReplaceAll(encoded, ";", "%3B"))
+}
+
+// parseTarget takes the result of findHostedBucket.
+func (r *request) parseTarget(hostedBucket, target string) error {
 	encodedPath, encodedQuery := splitTarget(target)
 	path, pathErr := url.PathUnescape(encodedPath)
-	query, queryErr := url.ParseQuery(strings.ReplaceAll(encodedQuery, ";", "%3B"))
+	query, queryErr := parseQuery(encodedQuery)
 	if pathErr != nil || queryErr != nil || !utf8.ValidString(path) {
 		return newBadRequest("InvalidURI", "the request target must be percent-encoded UTF-8")
 	}
@@ -103,8 +116,11 @@ func (r *request) parseTarget(target string) error {
 			return newInvalidArgument("query parameter %q is repeated", name)
 		}
 	}
-	r.bucketName, r.key, _ = strings.Cut(path[1:], "/")
-	if path != "/" && !isValidBucketName(r.bucketName) {
+	r.bucketName, r.key = hostedBucket, path[1:]
+	if r.isVirtualHosted = r.bucketName != ""; !r.isVirtualHosted {
+		r.bucketName, r.key, _ = strings.Cut(path[1:], "/")
+	}
+	if (path != "/" || r.isVirtualHosted) && !isValidBucketName(r.bucketName) {
 		return errInvalidBucketName
 	}
 	return checkKeyLength(r.key)

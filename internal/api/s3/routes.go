@@ -18,8 +18,12 @@ const (
 	resourceObject
 )
 
-// ownerScopes are needed to create, configure or delete a bucket.
-const ownerScopes = auth.DefaultScopes
+const (
+	// ownerScopes are needed to create, configure or delete a bucket, and to change an ACL.
+	ownerScopes = auth.DefaultScopes
+	// replaceScopes are needed to change an existing object.
+	replaceScopes = auth.ScopeUpload | auth.ScopeDelete
+)
 
 // route is one S3 operation.
 type route struct {
@@ -42,13 +46,15 @@ var (
 		headerChecksumMode, headerExpectedOwner, "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", headerCDNRequestID,
 		"x-amz-bypass-governance-retention") // no object has a retention
 	conditionHeaders = []string{"if-match", "if-none-match"}
-	objectHeaders    = []string{metadataPrefix, headerACL, headerStorageClass, headerChecksumAlgorithm, headerChecksumType}
-	sourceHeaders    = []string{
+	// The directives have no effect without a source, and s3fs sends one with its uploads. No object has annotations.
+	objectHeaders = []string{
+		metadataPrefix, headerACL, headerStorageClass, headerTagging, headerChecksumAlgorithm, headerChecksumType,
+		headerMetadataDirective, headerTaggingDirective, "x-amz-object-annotation-directive",
+	}
+	sourceHeaders = []string{
 		headerCopySource, headerCopySource + "-if-match", headerCopySource + "-if-none-match",
 		headerCopySource + "-if-modified-since", headerCopySource + "-if-unmodified-since",
 	}
-	// No object has tags or annotations, so every value of those directives holds.
-	copyDirectives = []string{headerMetadataDirective, "x-amz-tagging-directive", "x-amz-object-annotation-directive"}
 	listParameters = []string{"prefix", "delimiter", "encoding-type"}
 	// unsupportedObjectReads are subresources. A read of an object ignores any other unknown parameter, such as a cache buster.
 	unsupportedObjectReads = []string{"attributes", "legal-hold", "retention", "torrent", "uploads", "annotation"}
@@ -69,10 +75,12 @@ var routes = []route{
 		method: "PUT", resource: resourceObject, subresource: "uploadId", isCopy: true, scope: auth.ScopeUpload | auth.ScopeRead,
 		parameters: []string{"partNumber"}, headers: append([]string{headerCopyRange}, sourceHeaders...), serve: (*request).copyPart,
 	},
+	{method: "PUT", resource: resourceObject, subresource: "acl", scope: ownerScopes, headers: []string{headerACL}, serve: (*request).putObjectACL},
+	{method: "PUT", resource: resourceObject, subresource: "tagging", scope: replaceScopes, serve: (*request).putObjectTagging},
 	{method: "PUT", resource: resourceObject, scope: auth.ScopeUpload, storesBody: true, headers: slices.Concat(objectHeaders, conditionHeaders), serve: (*request).storeBody},
 	{
 		method: "PUT", resource: resourceObject, isCopy: true, scope: auth.ScopeUpload | auth.ScopeRead,
-		headers: slices.Concat(objectHeaders, conditionHeaders, sourceHeaders, copyDirectives), serve: (*request).copyObject,
+		headers: slices.Concat(objectHeaders, conditionHeaders, sourceHeaders), serve: (*request).copyObject,
 	},
 	{method: "POST", resource: resourceObject, subresource: "uploads", scope: auth.ScopeUpload, headers: objectHeaders, serve: (*request).createUpload},
 	{
@@ -80,6 +88,7 @@ var routes = []route{
 		headers: append([]string{headerChecksumAlgorithm, headerChecksumType, headerObjectSize}, conditionHeaders...), serve: (*request).completeUpload,
 	},
 	{method: "DELETE", resource: resourceObject, subresource: "uploadId", scope: auth.ScopeUpload, serve: (*request).abortUpload},
+	{method: "DELETE", resource: resourceObject, subresource: "tagging", scope: replaceScopes, serve: (*request).deleteObjectTagging},
 	{method: "DELETE", resource: resourceObject, scope: auth.ScopeDelete, headers: []string{"if-match"}, serve: (*request).deleteObject},
 
 	{
@@ -99,15 +108,18 @@ var routes = []route{
 	{method: "GET", resource: resourceBucket, subresource: "acl", scope: auth.ScopeRead, serve: (*request).getBucketACL},
 	{method: "GET", resource: resourceBucket, subresource: "policy", scope: auth.ScopeRead, serve: (*request).getBucketPolicy},
 	{method: "GET", resource: resourceBucket, subresource: "cors", scope: auth.ScopeRead, serve: (*request).getBucketCORS},
+	{method: "GET", resource: resourceBucket, subresource: "publicAccessBlock", scope: auth.ScopeRead, serve: (*request).getAccessBlock},
 	{method: "GET", resource: resourceBucket, scope: auth.ScopeRead, mayBePublic: true, parameters: append([]string{"max-keys", "marker"}, listParameters...), serve: (*request).listObjectsV1},
 	{method: "HEAD", resource: resourceBucket, mayBePublic: true, serve: (*request).loadListableBucket},
 	{method: "PUT", resource: resourceBucket, subresource: "acl", scope: ownerScopes, headers: []string{headerACL}, serve: (*request).putBucketACL},
 	{method: "PUT", resource: resourceBucket, subresource: "policy", scope: ownerScopes, serve: (*request).putBucketPolicy},
 	{method: "PUT", resource: resourceBucket, subresource: "cors", scope: ownerScopes, serve: (*request).putBucketCORS},
+	{method: "PUT", resource: resourceBucket, subresource: "publicAccessBlock", scope: ownerScopes, serve: (*request).putAccessBlock},
 	{method: "PUT", resource: resourceBucket, scope: ownerScopes, headers: []string{headerACL, headerObjectLock}, serve: (*request).createBucket},
 	{method: "POST", resource: resourceBucket, subresource: "delete", scope: auth.ScopeDelete, serve: (*request).deleteObjects},
 	{method: "DELETE", resource: resourceBucket, subresource: "policy", scope: ownerScopes, serve: (*request).deleteBucketPolicy},
 	{method: "DELETE", resource: resourceBucket, subresource: "cors", scope: ownerScopes, serve: (*request).deleteBucketCORS},
+	{method: "DELETE", resource: resourceBucket, subresource: "publicAccessBlock", scope: ownerScopes, serve: (*request).deleteAccessBlock},
 	{method: "DELETE", resource: resourceBucket, scope: ownerScopes, serve: (*request).deleteBucket},
 
 	{method: "GET", resource: resourceService, scope: auth.ScopeRead, parameters: []string{"prefix", "max-buckets", "continuation-token"}, serve: (*request).listBuckets},
@@ -123,6 +135,10 @@ var (
 func (r *request) selectRoute() error {
 	if r.method == fasthttp.MethodOptions {
 		r.route = &preflightRoute
+		return nil
+	}
+	if r.isFormUpload() {
+		r.route = &formRoute
 		return nil
 	}
 	r.route = r.findRoute()

@@ -36,6 +36,9 @@ func hidesV2Parameter(value string) bool {
 // formatV2Resource returns the last line of the signed text.
 func (r *request) formatV2Resource() (string, error) {
 	resource, separator := escapePath(r.path), "?"
+	if r.isVirtualHosted {
+		resource = "/" + r.bucketName + resource
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.query)) {
 		if r.hasParameter("uploadId") && (name == "max-parts" || name == "part-number-marker") {
 			continue // version 2 does not sign them, and they only narrow ListParts
@@ -49,6 +52,13 @@ func (r *request) formatV2Resource() (string, error) {
 		}
 	}
 	return resource, nil
+}
+
+func verifyV2Signature(credential auth.Credential, signature, text string) error {
+	if !hmac.Equal([]byte(signature), base64.StdEncoding.AppendEncode(nil, computeHMAC(sha1.New, []byte(credential.Secret), text))) {
+		return errSignatureMismatch
+	}
+	return nil
 }
 
 // verifyV2URL checks a URL with Signature Version 2, which boto3 presigns unless it is configured otherwise.
@@ -79,10 +89,9 @@ func (r *request) verifyV2URL() (auth.Credential, error) {
 	if err != nil {
 		return credential, err
 	}
-	expected := computeHMAC(sha1.New, []byte(credential.Secret), strings.Join(append(lines, signedResource), "\n"))
-	if !hmac.Equal([]byte(signature), base64.StdEncoding.AppendEncode(nil, expected)) {
-		return credential, errSignatureMismatch
+	if err := verifyV2Signature(credential, signature, strings.Join(append(lines, signedResource), "\n")); err != nil {
+		return credential, err
 	}
 	end := time.Unix(int64(expiresUnix), 0)
-	return credential, r.checkURLValidity(end.Add(-maxURLLifetime), end)
+	return credential, r.checkSignatureValidity(end.Add(-maxURLLifetime), end)
 }

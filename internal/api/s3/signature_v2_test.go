@@ -9,7 +9,7 @@ import (
 func TestV2ResourceHasOneReading(t *testing.T) {
 	formatResource := func(query string) (string, error) {
 		var r request
-		require.NoError(t, r.parseTarget("/bucket/key?"+query))
+		require.NoError(t, r.parseTarget("", "/bucket/key?"+query))
 		return r.formatV2Resource()
 	}
 	for query, expected := range map[string]string{

@@ -74,16 +74,20 @@ func (s *signer) verifyTrailer(signature string, trailer field) error {
 // headerCDNRequestID is added by CloudFront to requests that others have signed, and has no effect.
 const headerCDNRequestID = "x-amz-cf-id"
 
-// verifySignature accepts any region.
-func (r *request) verifySignature(claim signatureClaim) (auth.Credential, error) {
-	timestamp := claim.signedAt.UTC().Format(timestampLayout)
+// findSigner takes a signatureClaim.credential, with any region.
+func (r *request) findSigner(claimed string, signedAt time.Time) (auth.Credential, *signer, error) {
+	timestamp := signedAt.UTC().Format(timestampLayout)
 	date, _, _ := strings.Cut(timestamp, "T")
-	accessKey, scope, _ := strings.Cut(claim.credential, "/")
+	accessKey, scope, _ := strings.Cut(claimed, "/")
 	if !strings.HasPrefix(scope, date+"/") || !strings.HasSuffix(scope, "/s3/aws4_request") || strings.Count(scope, "/") != 3 {
-		return auth.Credential{}, newBadRequest("AuthorizationHeaderMalformed", "the credential's scope is %q, expected %s/REGION/s3/aws4_request", scope, date)
+		return auth.Credential{}, nil, newBadRequest("AuthorizationHeaderMalformed", "the credential's scope is %q, expected %s/REGION/s3/aws4_request", scope, date)
 	}
 	credential, err := r.findCredential(accessKey)
-	if err != nil {
+	return credential, newSigner(credential.Secret, timestamp, scope), err
+}
+
+func (r *request) verifySignature(claim signatureClaim) (credential auth.Credential, err error) {
+	if credential, r.signer, err = r.findSigner(claim.credential, claim.signedAt); err != nil {
 		return credential, err
 	}
 	signedNames := strings.Split(claim.signedHeaders, ";")
@@ -95,7 +99,6 @@ func (r *request) verifySignature(claim signatureClaim) (auth.Credential, error)
 			return credential, newAccessDenied("header %s is not signed", name)
 		}
 	}
-	r.signer = newSigner(credential.Secret, timestamp, scope)
 	return credential, r.signer.verifyLines(claim.signature, signatureAlgorithm, hashToHex(r.formatCanonicalRequest(signedNames, claim)))
 }
 

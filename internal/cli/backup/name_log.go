@@ -79,7 +79,7 @@ func (r *restore) importNames(ctx context.Context, backup Header, stores []Store
 	// The buckets follow that refusal, because a repeated restore could not change their settings.
 	for rows := range slices.Chunk(replay.buckets.ListRows(), bucketsPerPush) {
 		if !r.KeepsPublicBuckets {
-			if err := makeBucketsPrivate(rows, totals); err != nil {
+			if err := makeBucketsPrivate(rows, &replay.buckets, totals); err != nil {
 				return err
 			}
 		}

@@ -104,13 +104,13 @@ func (p tablePage) decodeRows() (rows []protocol.TableRow, err error) {
 }
 
 // makeBucketsPrivate adds the buckets that it changes to totals.
-func makeBucketsPrivate(rows []protocol.TableRow, totals *Totals) error {
+func makeBucketsPrivate(rows []protocol.TableRow, buckets *names.BucketSet, totals *Totals) error {
 	for index := range rows {
 		if rows[index].IsDeleted {
 			continue
 		}
 		err := names.RewriteBucketSettings(&rows[index], func(bucketName string, settings []byte) ([]byte, error) {
-			settings, wasPublic, err := s3.RemovePublicAccess(settings)
+			settings, wasPublic, err := s3.RemovePublicAccess(settings, buckets.HasPublicObjects(bucketName))
 			if wasPublic {
 				totals.FormerlyPublicBuckets = append(totals.FormerlyPublicBuckets, bucketName)
 			}

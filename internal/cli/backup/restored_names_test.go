@@ -40,12 +40,15 @@ func (p directoryPair) finishRestore() *names.Client {
 
 func TestRestoreMakesBucketsPrivateUnlessTheOperatorKeepsThem(t *testing.T) {
 	const corsOnly = `{"cors":[{}]}`
-	saved := map[string]string{"acl": `{"public_acl":true}`, "policy": `{"policy":{"document":"{}","public_prefixes":[""]}}`, "private": corsOnly}
+	saved := map[string]string{"acl": `{"public_acl":true}`, "policy": `{"policy":{"document":"{}","public_prefixes":[""]}}`, "objects": "{}", "private": corsOnly}
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		p := startDirectoryPair(t)
 		for name, settings := range saved {
-			_, err := tabletest.NewClients(p.Pair)[cluster.SiteA].CreateBucket(t.Context(), names.Bucket{Name: name, Settings: []byte(settings)})
+			client := tabletest.NewClients(p.Pair)[cluster.SiteA]
+			bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: name, Settings: []byte(settings)})
 			require.NoError(t, err)
+			acl := map[string]names.ACL{"objects": names.PublicACL, "private": names.PrivateACL}[name]
+			require.NoError(t, client.PutObject(t.Context(), bucket, names.Object{Name: "key", Properties: names.Properties{ACL: acl}}, names.Condition{}))
 		}
 		file := p.saveBackup()
 		restoreSettings := func(keepsPublicBuckets bool) (settings map[string]string, changedNames []string) {
@@ -59,8 +62,8 @@ func TestRestoreMakesBucketsPrivateUnlessTheOperatorKeepsThem(t *testing.T) {
 			return settings, totals.FormerlyPublicBuckets
 		}
 		settings, changedNames := restoreSettings(false)
-		require.Equal(t, map[string]string{"acl": "{}", "policy": "{}", "private": corsOnly}, settings)
-		require.Equal(t, []string{"acl", "policy"}, changedNames)
+		require.Equal(t, map[string]string{"acl": "{}", "policy": "{}", "objects": `{"access_block":{"ignore_acls":true}}`, "private": corsOnly}, settings)
+		require.Equal(t, []string{"acl", "objects", "policy"}, changedNames)
 		settings, changedNames = restoreSettings(true)
 		require.Equal(t, saved, settings)
 		require.Empty(t, changedNames)
