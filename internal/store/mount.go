@@ -182,11 +182,33 @@ func (d *Disk) remountShard(name volume.Name, opened *volume.Shard) {
 	d.mountMutex.Lock()
 	defer d.mountMutex.Unlock()
 	previous := d.findShard(name)
-	if !d.isUnreadable(name) && (previous == nil || opened.GetState().UnreadBytes >= previous.GetState().UnreadBytes) {
-		return
+	if d.isUnreadable(name) || previous != nil && opened.GetState().UnreadBytes < previous.GetState().UnreadBytes {
+		d.replaceShardLocked(previous, opened)
 	}
+}
+
+// RescanWithSalt indexes the needles that records in uploaded content have hidden, if the shard has lost its metadata.
+func (sh *Shard) RescanWithSalt(salt uint32) error {
+	if !sh.IsSaltDisputed() || sh.GetInfo().Salt == salt || !sh.isRescanning.CompareAndSwap(false, true) {
+		return nil
+	}
+	defer sh.isRescanning.Store(false)
+	opened, err := sh.Disk.files.OpenWithSalt(sh.getName(), &salt)
+	if err != nil || opened.GetInfo().Salt != salt {
+		return err
+	}
+	sh.Disk.mountMutex.Lock()
+	defer sh.Disk.mountMutex.Unlock()
+	if sh.Disk.findShard(sh.getName()) == sh {
+		sh.Disk.replaceShardLocked(sh, opened)
+	}
+	return nil
+}
+
+// replaceShardLocked needs mountMutex. previous may be nil.
+func (d *Disk) replaceShardLocked(previous *Shard, opened *volume.Shard) {
 	d.reporter.queueChange(d.mountStoredShard(opened))
-	d.logger.Info("shard reopened", "volume", name.Volume, "copy", name.Shard, "unread_bytes", opened.GetState().UnreadBytes)
+	d.logger.Info("shard reopened", "volume", opened.GetInfo().Volume, "copy", opened.GetInfo().Shard, "unread_bytes", opened.GetState().UnreadBytes)
 	if previous != nil {
 		d.withdrawShard(previous)
 		_ = previous.Close() // it takes no appends, so this performs no I/O

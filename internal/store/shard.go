@@ -20,6 +20,7 @@ type Shard struct {
 	isDamaged    atomic.Bool
 	repairCount  atomic.Int32
 	isUnverified atomic.Bool
+	isRescanning atomic.Bool
 	// PatchMutex serializes repairs in place and purges, from the reads of their sources to their writes.
 	PatchMutex sync.Mutex
 	// BuiltAt is zero unless a job in this process has built the shard and read it back.

@@ -21,7 +21,6 @@ Models found, fixed and checked all of these.
 ## Narrowed
 
 - [A restore destroyed acknowledged S3 objects after a rollback that nothing had revealed](restore/restore-misses-undetected-rollback.md)
-- [Records in uploaded content can hide an intact needle of a file without a superblock](store/embedded-record-hides-intact-needle.md)
 - [Without a spool, unread S3 listings block other tenants' listings](gateway/s3-unread-listings-without-spool.md)
 - [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [A signed path or key takes a second object after holders return with old logs](access/two-old-register-logs-reuse-path.md)
@@ -62,6 +61,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [Records in uploaded content can hide an intact needle of a file without a superblock](store/embedded-record-hides-intact-needle.md)
 - [The search for abandoned parts discarded those of a recoverable object whose holders were down](deletes/collector-discards-parts-of-unreachable-trash.md)
 - [The elapsed time could gain 75 s when a member moved to another time namespace](directory/boot-id-ignores-time-namespaces.md)
 - [The backup of a cleanly stopped member could be reported as incomplete](restore/log-trailer-after-padding.md)

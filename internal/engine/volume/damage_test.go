@@ -15,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func buildPartRecord(sequence cluster.Sequence) []byte {
@@ -155,7 +154,10 @@ func TestSalvageIndexesTheIntactNeedleAfterEmbeddedRecords(t *testing.T) {
 	// One embedded record makes the salt ambiguous, and two confirm their own salt.
 	for _, embeddedSequences := range [][]cluster.Sequence{{1}, {1, 2}} {
 		shard, records := salvageWithEmbeddedRecords(t, embeddedSequences...)
-		knownbug.ExpectFailure(t, "embedded-record-hides-intact-needle", func(t require.TestingT) { requireIntactNeedle(t, shard, 1, records[1]) })
+		require.True(t, shard.IsSaltDisputed())
+		rescanned, err := shard.disk.OpenWithSalt(shard.getName(), new(uint32(testSalt)))
+		require.NoError(t, err)
+		requireIntactNeedle(t, rescanned, 1, records[1])
 	}
 }
 

@@ -33,6 +33,9 @@ func (sh *Shard) MayHold(sequence cluster.Sequence) bool {
 	return err == nil || contents.unreadBytes > 0 && isInBounds || sh.super.isSaltDisputed
 }
 
+// IsSaltDisputed reports whether Disk.OpenWithSalt may index further intact needles.
+func (sh *Shard) IsSaltDisputed() bool { return sh.super.isSaltDisputed }
+
 // MayBeEmbedded reports whether the record that is indexed for sequence may be the content of an earlier, damaged needle.
 // Only a reader that has the volume's salt can tell.
 func (sh *Shard) MayBeEmbedded(sequence cluster.Sequence) bool {

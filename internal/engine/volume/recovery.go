@@ -14,15 +14,18 @@ import (
 // Open mounts a shard, which never takes appends again. It normally reads only the index file, and keeps no
 // descriptor. It also scans whatever a write replica has beyond its index, and without a usable index file it scans
 // everything. Damage never makes it fail, and it needs no write to succeed. It never truncates the file.
-func (d *Disk) Open(name Name) (*Shard, error) {
+func (d *Disk) Open(name Name) (*Shard, error) { return d.OpenWithSalt(name, nil) }
+
+// OpenWithSalt is Open. If the file has lost its metadata and its records verify with several salts, it prefers expectedSalt.
+func (d *Disk) OpenWithSalt(name Name, expectedSalt *uint32) (*Shard, error) {
 	c := &Shard{disk: d}
-	if err := c.load(name); err != nil {
+	if err := c.load(name, expectedSalt); err != nil {
 		return nil, fmt.Errorf("open copy %s: %w", name, err)
 	}
 	return c, nil
 }
 
-func (sh *Shard) load(name Name) error {
+func (sh *Shard) load(name Name, expectedSalt *uint32) error {
 	fileSize, err := sh.disk.fileSystem.GetSize(sh.disk.getPath(name, DataSuffix))
 	if err != nil {
 		return err
@@ -33,7 +36,7 @@ func (sh *Shard) load(name Name) error {
 		return err
 	}
 	hasIndexFile := err == nil
-	s := &scanner{source: sh, limit: max(fileSize-areaOffset, 0)}
+	s := &scanner{source: sh, limit: max(fileSize-areaOffset, 0), expectedSalt: expectedSalt}
 	if !hasIndexFile {
 		if err := sh.loadSuperblock(name, err, s); err != nil {
 			return err

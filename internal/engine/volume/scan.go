@@ -25,6 +25,8 @@ type scanner struct {
 	source *Shard
 	// limit is the number of bytes of the record area to scan.
 	limit int64
+	// expectedSalt, unless nil, settles a dispute between inferred salts.
+	expectedSalt *uint32
 	// window holds the bytes from windowOffset on.
 	window       buffer.Ref
 	windowOffset int64
@@ -111,6 +113,10 @@ func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, is
 	isProven := contiguousSalts[bestSalt] || superblocks.confirmsSalt(bestSalt) || verifiedBytes[bestSalt] > 2*needle.MaxContentLength
 	s.source.super.isSaltUnproven = !isProven || s.source.super.isSaltAmbiguous
 	s.source.super.isSaltDisputed = s.source.super.isSaltUnproven && len(verifiedBytes) > 1
+	// The dispute stays recorded, because a restore may have taken expectedSalt from another such file.
+	if s.source.super.isSaltDisputed && s.expectedSalt != nil && verifiedBytes[*s.expectedSalt] > 0 {
+		bestSalt, s.source.super.isSaltAmbiguous = *s.expectedSalt, false
+	}
 	return bestSalt, len(verifiedBytes) > 0, nil
 }
 

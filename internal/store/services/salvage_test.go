@@ -1,6 +1,7 @@
 package services
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -9,6 +10,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
@@ -146,5 +150,31 @@ func TestJobKeepsTheTrashOfItsOwnSiteAndMissesNone(t *testing.T) {
 		require.NoError(t, c.runJob(job))
 		c.requireNeedles(target.getShard(), 11)
 		require.Zero(t, target.getShard().GetInfo().MissingCount)
+	}
+}
+
+func TestJobCopiesTheNeedleThatEmbeddedRecordsHide(t *testing.T) {
+	// One embedded record makes the salt ambiguous, and two confirm their own salt.
+	for embeddedCount := 1; embeddedCount <= 2; embeddedCount++ {
+		c := newTestCluster(t)
+		content := make([]byte, needle.Alignment-needle.HeaderSize)
+		for index := range embeddedCount {
+			content = append(content, needletest.BuildRecord(getKey(index+1), testSalt+1, []byte("embedded"))...)
+		}
+		c.records = append(c.records, needletest.BuildRecord(getKey(0), testSalt, content))
+		c.addRecord(100)
+		holder := c.addReplica(siteA)
+		dataPath, indexPath := holder.getPath(volume.DataSuffix), holder.getPath(volume.IndexSuffix)
+		c.destroyNode(holder)
+		file, err := holder.memory.Open(dataPath, vfs.ReadWrite)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(file.WriteAt(0, make([]byte, superblockBytes+needle.HeaderSize)), file.Close(), holder.memory.Remove(indexPath)))
+		holder = c.startNode(siteA, holder.memory)
+		waittest.WaitUntil(t, "the shard is mounted", func() bool { return len(holder.store.ListShards(testVolume)) == 1 })
+
+		c.deleteNeedles(0)
+		target := c.addNodes(siteA, 1)[0]
+		require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
+		c.requireNeedles(target.getShard(), 0)
 	}
 }

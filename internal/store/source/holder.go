@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 var (
 	// ListShards returns the store's shards of a volume.
 	ListShards = protocol.NewNodeMethod[cluster.VolumeID, []metadata.ShardReport]("ListCopies", protocol.AllowNodes|protocol.BulkData)
+	// RescanShards calls store.Shard.RescanWithSalt for each shard of a volume.
+	RescanShards = protocol.NewNodeMethod[RescanRequest, protocol.Empty]("RescanShards", protocol.AllowNodes|protocol.BulkData)
 	// ReadIndex returns an encoded index as its payload.
 	ReadIndex = protocol.NewNodeMethod[IndexRequest, IndexResponse]("ReadIndex", protocol.AllowNodes|protocol.BulkData)
 	// ReadShard returns a range of a record area as its payload, or a nonempty prefix of it if the disk's scheduler
@@ -74,9 +77,16 @@ type HeadersRequest struct {
 	Priority metadata.JobPriority `cbor:"Priority"`
 }
 
+// RescanRequest has the directory's salt of a volume.
+type RescanRequest struct {
+	Volume cluster.VolumeID `cbor:"Volume"`
+	Salt   uint32           `cbor:"Salt"`
+}
+
 // LocalStore serves the same calls within the process.
 type LocalStore interface {
 	ListShards(context.Context, cluster.VolumeID) ([]metadata.ShardReport, buffer.Ref, error)
+	RescanShards(context.Context, RescanRequest) (protocol.Empty, buffer.Ref, error)
 	ReadIndex(context.Context, IndexRequest) (IndexResponse, buffer.Ref, error)
 	ReadShard(context.Context, RangeRequest) (RangeResponse, buffer.Ref, error)
 	ReadShardHeaders(context.Context, HeadersRequest) (protocol.Empty, buffer.Ref, error)
@@ -111,6 +121,12 @@ func (h *holder) listShards(ctx context.Context) ([]metadata.ShardReport, error)
 	return h.shards.get(func() ([]metadata.ShardReport, error) {
 		// This call does not wait for the disk.
 		shards, _, err := callHolder(ctx, h, h.options.Timeout/5, ListShards, h.options.Local.ListShards, h.options.Volume)
+		if !slices.ContainsFunc(shards, func(shard metadata.ShardReport) bool { return shard.Damaged && shard.Info.Salt != h.options.Salt }) {
+			return shards, err
+		}
+		_, _, _ = callHolder(ctx, h, h.options.Timeout, RescanShards, h.options.Local.RescanShards, RescanRequest{Volume: h.options.Volume, Salt: h.options.Salt})
+		h.failure.Store(nil) // after a timeout, or the refusal by cluster version 5, the needles of the first scan are still there
+		shards, _, err = callHolder(ctx, h, h.options.Timeout/5, ListShards, h.options.Local.ListShards, h.options.Volume)
 		return shards, err
 	})
 }

@@ -49,6 +49,7 @@ func NewOpener(local *store.Store, client *rpc.Client, linkBudget *sitelink.Budg
 func (o *Opener) RegisterHandlers(server *rpc.Server) {
 	shards := shardServer{o.store, o.Timeout}
 	rpc.HandlePayload(server, ListShards, shards.ListShards)
+	rpc.HandlePayload(server, RescanShards, shards.RescanShards)
 	rpc.HandlePayload(server, ReadIndex, shards.ReadIndex)
 	rpc.HandlePayload(server, ReadShard, shards.ReadShard)
 	rpc.HandlePayload(server, ReadShardHeaders, shards.ReadShardHeaders)

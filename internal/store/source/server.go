@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
@@ -26,6 +27,14 @@ type shardServer struct {
 	store *store.Store
 	// readTimeout replaces maxQueueTime if it is longer.
 	readTimeout time.Duration
+}
+
+// RescanShards outlasts its caller, so that a later job finds the result.
+func (s shardServer) RescanShards(_ context.Context, request RescanRequest) (_ protocol.Empty, _ buffer.Ref, err error) {
+	for _, shard := range s.store.ListShards(request.Volume) {
+		err = errors.Join(err, shard.RescanWithSalt(request.Salt))
+	}
+	return protocol.Empty{}, buffer.Ref{}, err
 }
 
 func (s shardServer) ListShards(ctx context.Context, id cluster.VolumeID) (reports []metadata.ShardReport, _ buffer.Ref, err error) {
