@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -18,7 +19,7 @@ const (
 	maxRetryAfter = time.Minute
 )
 
-// call chooses gateways and paces attempts for one Put, Get, Head or Delete. It is used by one goroutine.
+// call chooses gateways and paces attempts for one Put, Get, Head or Delete. It is not safe for concurrent use.
 type call struct {
 	client   *Client
 	holders  []string // in the nearest site
@@ -45,6 +46,16 @@ type call struct {
 	// monitor belongs to the running attempt. nextGateway, if set, has answered the probe that ended the last one.
 	monitor     *overdueMonitor
 	nextGateway *gateway
+	// hasReadSlot is set while the call counts toward MaxReadsInFlight, for which it began to wait at queuedAt.
+	hasReadSlot bool
+	queuedAt    time.Time
+}
+
+// clone returns a copy that another goroutine may read.
+func (c *call) clone() call {
+	copied := *c
+	copied.usedURLs = slices.Clone(c.usedURLs)
+	return copied
 }
 
 // pickGateway prefers one site for two requests and then alternates, so that a dark site with many gateways does not
@@ -56,15 +67,15 @@ func (c *call) pickGateway() gateway {
 		return c.markUsed(*next)
 	}
 	if c.pinnedSite != nil && 2*len(c.usedURLs) < c.client.options.MaxAttempts {
-		pinned, _ := gateways.pickInSite(*c.pinnedSite, c.isWrite, nil, c.usedURLs)
+		pinned := gateways.pickInSite(*c.pinnedSite, c.isWrite, nil, c.usedURLs)
 		return c.markUsed(pinned)
 	}
-	preferred, preferredState := gateways.pickInSite(nearestSite, c.isWrite, c.holders, c.usedURLs)
+	preferred := gateways.pickInSite(nearestSite, c.isWrite, c.holders, c.usedURLs)
 	if len(gateways.urls[fallbackSite]) == 0 {
 		return c.markUsed(preferred)
 	}
-	other, otherState := gateways.pickInSite(fallbackSite, c.isWrite, nil, c.usedURLs)
-	isPreferredHealthy, isOtherHealthy := preferredState == stateHealthy, otherState == stateHealthy
+	other := gateways.pickInSite(fallbackSite, c.isWrite, nil, c.usedURLs)
+	isPreferredHealthy, isOtherHealthy := preferred.state == stateHealthy, other.state == stateHealthy
 	share, count := c.client.getNearestShare(), len(c.usedURLs)
 	// A dark site with many gateways always has an untried one, which looks healthy.
 	if !c.isWrite && c.fallbackStreak >= 2 && c.notBefore[fallbackSite].IsZero() && c.getDelay(preferred) <= maxBackoff {
@@ -99,7 +110,7 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 		// A hint can lead to any server, so its failure says nothing about the site. A configured gateway is next.
 		c.holders, c.hasFreeRetry = nil, true
 		if !errors.Is(err, errHintNotFound) {
-			c.client.gateways.health.recordFailure(gateway.getHealthKey(), classifyFailure(err))
+			c.client.gateways.health.recordError(gateway.getHealthKey(), err)
 		}
 		return err
 	}
@@ -116,7 +127,7 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 		c.client.sites[gateway.site].recordSuccess()
 	case isRetryable(err):
 		// Both sites refuse writes while the link is down.
-		if c.client.gateways.health.recordFailure(gateway.getHealthKey(), classifyFailure(err)); !isStatus || !c.isWrite {
+		if c.client.gateways.health.recordError(gateway.getHealthKey(), err); !isStatus || !c.isWrite {
 			c.client.sites[gateway.site].recordUnanswered()
 		}
 	}
@@ -153,6 +164,7 @@ func (c *call) waitForRetry(ctx context.Context, gateway gateway, lastError erro
 		c.hasFreeRetry = false
 		return nil
 	}
+	c.releaseReadSlot()
 	backoff := min(initialBackoff<<min(c.failureCount, 16), maxBackoff)
 	delay := c.getDelay(gateway) + backoff/2 + rand.N(backoff/2)
 	if c.takeAttempt(ctx, lastError) && delay <= maxRetryAfter {

@@ -8,11 +8,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -20,14 +20,11 @@ import (
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/format/storedheaders"
 	"github.com/mipic/haystore/internal/latency/hedge"
-	"github.com/mipic/haystore/internal/sys/hostdial"
 )
 
 const (
 	objectsPath  = "/v1/objects"
 	maxReplySize = MaxDeleteBatch << 10
-	// idleConnectionTimeout is just below a gateway's default idle_timeout.
-	idleConnectionTimeout = 110 * time.Second
 )
 
 // Options configures a Client. Only URLs is required.
@@ -48,7 +45,11 @@ type Options struct {
 	DisableDirectReads bool
 	// DisableHedging never has two reads in flight for one call, and never repeats a write only because it is slow.
 	DisableHedging bool
-	// Transport replaces the default, for example to trust a private certificate authority.
+	// MaxReadsInFlight bounds the reads that wait for a gateway's response. Further ones are queued. The default is 1,024.
+	MaxReadsInFlight int
+	// TLSConfig configures HTTPS, for example to trust a private certificate authority. It excludes Transport.
+	TLSConfig *tls.Config
+	// Transport replaces the default, whose reads need less CPU time than an http.Transport's.
 	Transport http.RoundTripper
 }
 
@@ -68,6 +69,7 @@ type Client struct {
 	http     *http.Client
 	gateways *gatewaySet
 	direct   *directReads
+	reads    *readLimiter
 	hedges   hedge.Policy
 	sites    [siteCount]siteHealth
 
@@ -82,19 +84,22 @@ func New(options Options) (*Client, error) {
 	if len(options.URLs) == 0 {
 		return nil, errors.New("client option URLs is empty")
 	}
-	if options.MaxAttempts < 0 || options.StallTimeout < 0 {
-		return nil, fmt.Errorf("client options MaxAttempts (%d) and StallTimeout (%v) must not be negative",
-			options.MaxAttempts, options.StallTimeout)
+	if options.MaxAttempts < 0 || options.StallTimeout < 0 || options.MaxReadsInFlight < 0 {
+		return nil, fmt.Errorf("client options MaxAttempts (%d), StallTimeout (%v) and MaxReadsInFlight (%d) must not be negative",
+			options.MaxAttempts, options.StallTimeout, options.MaxReadsInFlight)
+	}
+	if options.TLSConfig != nil && options.Transport != nil {
+		return nil, errors.New("client options TLSConfig and Transport are both set, expected at most one")
 	}
 	options.MaxAttempts = cmp.Or(options.MaxAttempts, 8)
 	options.StallTimeout = cmp.Or(options.StallTimeout, 10*time.Second)
 	if options.Transport == nil {
-		options.Transport = NewTransport()
+		options.Transport = newDefaultTransport(options)
 	}
 	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: checkRedirect}}
 	c.gateways = &gatewaySet{isConfigured: map[string]bool{}, health: newGatewayHealth(c.sendProbe)}
 	c.uploadHedges, c.deleteHedges = newWriteHedges(), newWriteHedges()
-	c.hedges = hedge.Policy{MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
+	c.hedges = hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
 	c.retries = hedge.Policy{Percent: retryPercent, Burst: retryBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
 		for _, text := range urls {
@@ -109,20 +114,8 @@ func New(options Options) (*Client, error) {
 		c.gateways.isConfigured[url] = true
 	}
 	c.gateways.sortURLs()
-	c.direct = newDirectReads()
+	c.direct, c.reads = newDirectReads(), newReadLimiter(cmp.Or(options.MaxReadsInFlight, defaultMaxReadsInFlight))
 	return c, nil
-}
-
-// NewTransport returns the default transport, for callers that adjust it and set Options.Transport.
-func NewTransport() *http.Transport {
-	return &http.Transport{
-		Proxy:                 http.ProxyFromEnvironment,
-		DialContext:           newPacedDialer(dialGateway).dialContext,
-		MaxIdleConnsPerHost:   4096,
-		IdleConnTimeout:       idleConnectionTimeout,
-		ExpectContinueTimeout: time.Second,
-		DisableCompression:    true,
-	}
 }
 
 // Close closes the idle connections.
@@ -171,9 +164,4 @@ func decodeReply(gateway gateway, response *http.Response, reply any) error {
 func discardBody(response *http.Response) {
 	_, _ = io.CopyN(io.Discard, response.Body, maxReplySize)
 	response.Body.Close()
-}
-
-// dialGateway does not count the lookup of a name toward its timeout.
-func dialGateway(ctx context.Context, _, address string) (net.Conn, error) {
-	return hostdial.Default.Dial(ctx, net.Dialer{Timeout: 2 * time.Second}, address)
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// locationLifetime is long, because a former holder reports that it is one.
 	locationLifetime = time.Hour
+	// bypassedLifetime remains once a read has had to bypass the holders.
+	bypassedLifetime = 10 * time.Second
 	// For hotLifetime after a holder has refused a viral object, its reads go to the configured gateways.
 	hotLifetime       = 10 * time.Second
 	maxHotNeedleCount = 4096
@@ -105,13 +107,16 @@ func (r *Reader) mayReroute(target gateway) bool {
 	return r.rerouteBudget > 0 && target.site == nearestSite && (len(r.call.holders) == 0 || slices.Contains(r.call.holders, target.url))
 }
 
-// updateRoute learns from the outcome of requests that began at first, which was a known holder if wasHolder is set.
-func (r *Reader) updateRoute(first gateway, wasHolder bool) {
+// updateRoute learns from the outcome of requests that began with the given holders. Only a holder's redirect refutes them:
+// after a timeout, the redirects that restore them would add to the overload.
+func (r *Reader) updateRoute(holders []string) {
 	direct, source, err := r.call.client.direct, r.attempt.gateway, r.attempt.err
 	reroute, isRerouted := errors.AsType[*rerouteError](err)
-	isHolderAnswer := err == nil || errors.Is(err, errHintNotFound) || errors.Is(err, ErrNotFound) || isRerouted && reroute.isHot
-	if wasHolder && (source != first || !isHolderAnswer) {
+	switch isHolder := slices.Contains(holders, source.url); {
+	case isHolder && isRerouted && !reroute.isHot:
 		direct.holders.RemoveVolume(r.needle.Volume)
+	case !isHolder && len(holders) > 0 && err == nil && source.site == nearestSite: // they may be gone for good
+		direct.holders.LimitLifetime(r.needle, bypassedLifetime)
 	}
 	if !isRerouted {
 		r.rerouteBudget = 0

@@ -37,6 +37,7 @@ type virtualSite struct {
 	// A change of placementSeed moves every volume.
 	placementSeed                            uint64
 	isViral, areNodesUnreachable, needsToken bool
+	lostURL                                  string
 	usedAt                                   map[string]time.Time
 	counts                                   requestCounts
 }
@@ -60,13 +61,16 @@ func (s *virtualSite) locateNeedle(needle cluster.NeedleKey) (response locations
 func (s *virtualSite) RoundTrip(request *http.Request) (*http.Response, error) {
 	s.mutex.Lock()
 	isNode := request.Host != "balancer"
-	if isNode && s.areNodesUnreachable {
+	if isNode && s.areNodesUnreachable || s.lostURL == "http://"+request.Host {
 		s.counts.unanswered++
 		s.mutex.Unlock()
 		<-request.Context().Done()
 		return nil, request.Context().Err()
 	}
 	defer s.mutex.Unlock()
+	if request.URL.Path == "/readyz" {
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	}
 	if time.Since(s.usedAt[request.Host]) > idleConnectionTimeout {
 		s.counts.connections++
 	}
@@ -101,6 +105,7 @@ func runInVirtualSite(t *testing.T, url string, test func(*testing.T, *virtualSi
 		site := &virtualSite{usedAt: map[string]time.Time{}}
 		store, err := New(Options{URLs: []string{url}, Token: "secret", Transport: site})
 		require.NoError(t, err)
+		defer time.Sleep(probeTimeout) // probes have to end within the test
 		test(t, site, func(count int, interval time.Duration, drawNeedle func() cluster.NeedleKey) requestCounts {
 			site.counts = requestCounts{}
 			for range count {
@@ -148,6 +153,28 @@ func TestMovedVolumeIsLocatedAgainAtAConfiguredGateway(t *testing.T) {
 		require.Equal(t, requestCounts{direct: 10, redirected: 1, connections: 2}, readNeedles(10, time.Second, getStripedNeedle))
 		site.placementSeed, site.needsToken = 1, true
 		require.Equal(t, requestCounts{direct: 10, redirected: 2, connections: 1, tokensAtNodes: 10}, readNeedles(10, time.Second, getStripedNeedle))
+	})
+}
+
+func TestLocationsOutlastATimeoutButNotALostHolder(t *testing.T) {
+	runInVirtualSite(t, balancerURL, func(t *testing.T, site *virtualSite, readNeedles readFunc) {
+		setReachable := func(isReachable bool) {
+			site.mutex.Lock()
+			defer site.mutex.Unlock()
+			site.areNodesUnreachable = !isReachable
+		}
+		readNeedles(1, time.Second, getStripedNeedle)
+		setReachable(false)
+		require.Equal(t, requestCounts{proxied: 1, unanswered: 1}, readNeedles(1, time.Second, getStripedNeedle))
+		setReachable(true)
+		require.Equal(t, requestCounts{proxied: 1, direct: 4}, readNeedles(5, time.Second, getStripedNeedle), "the first read starts a probe")
+
+		time.Sleep(bypassedLifetime)
+		readNeedles(1, time.Second, getStripedNeedle)
+		site.lostURL, site.placementSeed = site.locateNeedle(getStripedNeedle()).URLs[0], 1
+		readNeedles(1, time.Second, getStripedNeedle)
+		readNeedles(1, bypassedLifetime, getStripedNeedle)
+		require.Equal(t, requestCounts{direct: 5, redirected: 1, connections: 1}, readNeedles(5, time.Second, getStripedNeedle))
 	})
 }
 

@@ -19,7 +19,8 @@ import (
 	"github.com/mipic/haystore/internal/testing/fakegateway"
 )
 
-const screenSize = 20
+// screenSize is the most reads that a gateway gets at once without any pacing.
+const screenSize = 16
 
 // virtualFleet answers for the hosts a-N and b-N in virtual time.
 type virtualFleet struct {
@@ -121,7 +122,7 @@ func TestRefusingGatewaysAreAvoided(t *testing.T) {
 		runOnFleet(t, 4, func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration) {
 			fleet.refusingPrefix.Store(prefix)
 			require.Less(t, loadScreens(time.Minute), 100*time.Millisecond)
-			require.Less(t, fleet.refusedCount.Load(), int64(100), "of 11,000 reads")
+			require.Less(t, fleet.refusedCount.Load(), int64(80), "of 9,000 reads")
 		})
 	}
 }

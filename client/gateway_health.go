@@ -10,8 +10,10 @@ import (
 
 const (
 	minAvoidance = time.Second
-	maxAvoidance = 16 * time.Second
-	probeTimeout = time.Second
+	// minAvoidanceForLoad follows a slow read or a refusal for load. Reads that avoid a holder are forwarded, and so add load.
+	minAvoidanceForLoad = 30 * time.Millisecond
+	maxAvoidance        = 16 * time.Second
+	probeTimeout        = time.Second
 )
 
 // healthState ranks gateways, the best first.
@@ -66,14 +68,22 @@ func (h *gatewayHealth) getState(key healthKey) (_ healthState, needsProbe bool)
 	return found.state, found.state != stateHealthy && h.probes[key] == nil && time.Until(found.probeAt) <= 0
 }
 
-// recordFailure avoids a gateway for a time that doubles with each failure after the previous time has passed.
+func (h *gatewayHealth) recordError(key healthKey, err error) {
+	if status, isStatus := errors.AsType[*StatusError](err); isStatus && status.Code == codeOverloaded && !key.isForWrites {
+		h.recordFailure(key, stateRefusing, minAvoidanceForLoad)
+	} else {
+		h.recordFailure(key, classifyFailure(err), minAvoidance)
+	}
+}
+
+// recordFailure avoids a gateway for at least minDuration, a time that doubles with each failure after the previous time has passed.
 // An unresponsive gateway also gets no calls of the other kind, but is probed for those at once.
-func (h *gatewayHealth) recordFailure(key healthKey, state healthState) {
+func (h *gatewayHealth) recordFailure(key healthKey, state healthState, minDuration time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	found := h.failures[key]
 	if found.state = state; time.Until(found.probeAt) <= 0 {
-		found.avoidance = min(max(2*found.avoidance, minAvoidance), maxAvoidance)
+		found.avoidance = min(max(2*found.avoidance, minDuration), maxAvoidance)
 		found.probeAt = time.Now().Add(found.avoidance)
 	}
 	if h.failures[key] = found; state == stateUnresponsive {
@@ -112,7 +122,7 @@ func (h *gatewayHealth) runProbe(key healthKey, running *probe) {
 	// A balancer may hide the path.
 	if err := h.sendProbe(ctx, key); err != nil && isRetryable(err) && !errors.Is(err, errForeignNotFound) {
 		running.state = classifyFailure(err)
-		h.recordFailure(key, running.state)
+		h.recordError(key, err)
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -23,6 +23,8 @@ type gateway struct {
 	isHint bool
 	// isForWrites marks a pick for an upload or a delete. A gateway that refuses those may still serve reads.
 	isForWrites bool
+	// state is the gateway's health when it was picked.
+	state healthState
 }
 
 func (g gateway) getHealthKey() healthKey { return healthKey{g.url, g.isForWrites} }
@@ -45,9 +47,9 @@ func (s *gatewaySet) sortURLs() {
 
 // pickInSite returns a random holder or else a random gateway, among those in the best state. It starts at most one
 // probe of a gateway whose avoidance has ended.
-func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) (picked gateway, bestState healthState) {
+func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) gateway {
 	configured, hasProbed := s.urls[site], false
-	picked, bestState = gateway{url: configured[rand.IntN(len(configured))], site: site, isForWrites: isForWrites}, stateUsed
+	picked := gateway{url: configured[rand.IntN(len(configured))], site: site, isForWrites: isForWrites, state: stateUsed}
 	var writers []string
 	if isForWrites {
 		writers = configured[:min(len(configured), cluster.MaxUploadGateways)]
@@ -64,13 +66,13 @@ func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []
 				hasProbed = true
 				s.health.startProbe(key)
 			}
-			if state <= bestState {
-				picked.url, picked.isHint, bestState = key.url, listIndex == 0 && !s.isConfigured[key.url], state
+			if state <= picked.state {
+				picked.url, picked.isHint, picked.state = key.url, listIndex == 0 && !s.isConfigured[key.url], state
 			}
 			if state == stateHealthy {
-				return picked, state
+				return picked
 			}
 		}
 	}
-	return picked, bestState
+	return picked
 }

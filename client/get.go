@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -88,13 +87,19 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 		return nil, err
 	}
 	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: &call{client: c}, needle: decoded.Needle, method: method, offset: offset, end: end}
+	// The route is chosen after the wait, with what the reads ahead have learned.
+	queueError := r.call.acquireReadSlot(ctx)
+	if queueError != nil && !isRetryable(queueError) {
+		return nil, queueError
+	}
+	defer r.call.releaseReadSlot()
 	if holders, isDirect := c.direct.findHolders(r.needle); isDirect && !c.options.DisableDirectReads && !decoded.IsManifest {
 		r.call.holders, r.rerouteBudget = holders, maxRerouteCount
 	}
 	if end-offset == r.Size {
 		r.checksum = newChecksum()
 	}
-	if err := r.call.retryAfterFailure(ctx, nil, r.requestRemainder); err != nil {
+	if err := r.call.retryAfterFailure(ctx, queueError, r.requestRemainder); err != nil {
 		return nil, err
 	}
 	header := r.attempt.response.Header
@@ -105,18 +110,21 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 
 // requestRemainder opens a response for the bytes not yet read.
 func (r *Reader) requestRemainder(first gateway) error {
+	if err := r.call.acquireReadSlot(r.ctx); err != nil {
+		return err
+	}
 	read := request{method: r.method, path: r.ID.getPath()}
 	expectedLength, expectedRange := r.end-r.offset, ""
-	read.isSmallRead = expectedLength <= maxPacedReadBytes || r.method == http.MethodHead
 	if expectedLength != r.Size {
 		read.byteRange = fmt.Sprintf("bytes=%d-%d", r.offset, r.end-1)
 		expectedRange = fmt.Sprintf("bytes %d-%d/%d", r.offset, r.end-1, r.Size)
 	}
-	mayReroute, isHolder := r.mayReroute(first), slices.Contains(r.call.holders, first.url)
-	r.attempt = r.call.sendHedged(r.ctx, first, func(ctx context.Context, gateway gateway) (*http.Response, error) {
-		read := read
-		read.mayReroute = mayReroute && gateway == first
-		response, err := r.call.client.sendRequest(ctx, gateway, read)
+	mayReroute, holders := r.mayReroute(first), r.call.holders
+	hedged := &hedgedRead{ctx: r.ctx, call: r.call, isPaced: expectedLength <= maxPacedReadBytes || r.method == http.MethodHead}
+	hedged.send = func(attempt *readAttempt) (*http.Response, error) {
+		read, gateway := read, attempt.gateway
+		read.mayReroute, read.cancel = mayReroute && gateway.url == first.url, attempt.cancel
+		response, err := r.call.client.sendRequest(attempt.ctx, gateway, read)
 		if err != nil {
 			return nil, err
 		}
@@ -126,8 +134,9 @@ func (r *Reader) requestRemainder(first gateway) error {
 				gateway.url, response.ContentLength, actualRange, expectedLength, expectedRange)
 		}
 		return response, nil
-	})
-	r.updateRoute(first, isHolder)
+	}
+	r.attempt = hedged.run(first)
+	r.updateRoute(holders)
 	return r.attempt.err
 }
 
@@ -156,8 +165,11 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 		r.closeAttempt()
 		// Only this gateway stays excluded, so that a long download does not run out of gateways.
 		r.call.usedURLs = append(r.call.usedURLs[:0], r.attempt.gateway.url)
-		err = r.call.recordOutcome(r.attempt.gateway, fmt.Errorf("read from %s at offset %d: %w", r.attempt.gateway.url, r.offset, err))
+		if err = fmt.Errorf("read from %s at offset %d: %w", r.attempt.gateway.url, r.offset, err); r.ctx.Err() == nil {
+			err = r.call.recordOutcome(r.attempt.gateway, err)
+		}
 		r.err = r.call.retryAfterFailure(r.ctx, err, r.requestRemainder)
+		r.call.releaseReadSlot()
 	}
 	return 0, r.err
 }
@@ -172,6 +184,6 @@ func (r *Reader) Close() error {
 func (r *Reader) closeAttempt() {
 	if r.attempt.err == nil {
 		r.attempt.response.Body.Close()
-		r.attempt.cancel()
+		r.attempt.cancel(nil)
 	}
 }

@@ -50,7 +50,8 @@ type overdueMonitor struct {
 	call    call
 	gateway gateway
 	cancel  context.CancelCauseFunc
-	delay   time.Duration
+	// The gateway is probed after half of delay, and a hedge is due after all of it.
+	delay time.Duration
 	// mayHedge is set if a slow attempt at a responsive gateway may be replaced.
 	mayHedge bool
 
@@ -72,7 +73,7 @@ func (c *call) runMonitored(ctx context.Context, target gateway, attempt func(co
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	start, hedges := time.Now(), c.writeHedges
-	m := &overdueMonitor{call: *c, gateway: target, cancel: cancel, delay: minOverdueDelay, probeLag: minProbeLag, startedAt: start}
+	m := &overdueMonitor{call: c.clone(), gateway: target, cancel: cancel, delay: minOverdueDelay, probeLag: minProbeLag, startedAt: start}
 	if hasBatchPriority(ctx) { // its latency is that of a queue
 		hedges = nil
 	}
@@ -81,7 +82,7 @@ func (c *call) runMonitored(ctx context.Context, target gateway, attempt func(co
 		m.mayHedge = !c.client.options.DisableHedging && c.hedgeCount < maxHedgeCount && hedges.sampleCount.Load() >= minSampleCount
 	}
 	m.mutex.Lock()
-	m.isFinished, m.timer = c.failureCount+1 >= c.client.options.MaxAttempts, time.AfterFunc(m.delay, m.checkAttempt)
+	m.isFinished, m.timer = c.failureCount+1 >= c.client.options.MaxAttempts, time.AfterFunc(m.delay/2, m.checkAttempt)
 	m.mutex.Unlock()
 	c.monitor = m
 	err := attempt(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: m.recordConnection, WroteRequest: m.recordRequestEnd}), target)
@@ -119,9 +120,9 @@ func (m *overdueMonitor) recordRequestEnd(httptrace.WroteRequestInfo) {
 	m.isSending = false
 }
 
-// getRemainingDelay returns the time until the attempt is overdue. The time that it has spent sending extends the
-// delay, since a replacement has to spend that again. The caller holds the mutex.
-func (m *overdueMonitor) getRemainingDelay() time.Duration {
+// getRemainingDelay returns the time until the attempt has been idle for delay. The time that it has spent sending extends
+// that, since a replacement has to spend that again. The caller holds the mutex.
+func (m *overdueMonitor) getRemainingDelay(delay time.Duration) time.Duration {
 	elapsed := time.Since(m.startedAt)
 	idleTime := elapsed
 	if m.socket != nil {
@@ -129,9 +130,9 @@ func (m *overdueMonitor) getRemainingDelay() time.Duration {
 			idleTime = min(idleTime, socketIdleTime)
 		}
 	} else if m.isSending { // the progress of an HTTP/2 stream is unknown
-		return m.delay
+		return delay
 	}
-	return m.delay + (elapsed - idleTime) - idleTime
+	return delay + (elapsed - idleTime) - idleTime
 }
 
 // rescheduleUnlessOverdue reports whether the attempt is running and overdue. The caller holds the mutex.
@@ -139,7 +140,7 @@ func (m *overdueMonitor) rescheduleUnlessOverdue() bool {
 	if m.isFinished {
 		return false
 	}
-	remaining := m.getRemainingDelay()
+	remaining := m.getRemainingDelay(m.delay / 2)
 	if remaining > 0 {
 		m.timer.Reset(min(remaining, probeTimeout))
 	}
@@ -155,8 +156,10 @@ func (m *overdueMonitor) checkAttempt() {
 	replacement := m.call.findReplacement(m.gateway, probeLag)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	switch {
+	switch hedgeDelay := m.getRemainingDelay(m.delay); {
 	case !m.rescheduleUnlessOverdue():
+	case replacement == nil && m.mayHedge && hedgeDelay > 0:
+		m.timer.Reset(hedgeDelay)
 	case replacement == nil && (!m.mayHedge || m.isSending || !m.call.writeHedges.policy.TakeTokens(1)):
 		m.probeLag = min(2*probeLag, probeTimeout)
 		m.timer.Reset(m.probeLag)
@@ -173,13 +176,13 @@ func (m *overdueMonitor) checkAttempt() {
 // The comparison tells a failed gateway from a slow network or a stalled client.
 func (c *call) findReplacement(suspect gateway, probeLag time.Duration) *gateway {
 	gateways := c.client.gateways
-	other, state := gateways.pickInSite(suspect.site, c.isWrite, nil, c.usedURLs)
-	if otherSite := siteCount - 1 - suspect.site; len(gateways.urls[otherSite]) > 0 && (state >= stateUnresponsive || probeLag > minProbeLag) {
-		if remote, remoteState := gateways.pickInSite(otherSite, c.isWrite, nil, c.usedURLs); remoteState < stateUnresponsive {
-			other, state = remote, remoteState
+	other := gateways.pickInSite(suspect.site, c.isWrite, nil, c.usedURLs)
+	if otherSite := siteCount - 1 - suspect.site; len(gateways.urls[otherSite]) > 0 && (other.state >= stateUnresponsive || probeLag > minProbeLag) {
+		if remote := gateways.pickInSite(otherSite, c.isWrite, nil, c.usedURLs); remote.state < stateUnresponsive {
+			other = remote
 		}
 	}
-	if state == stateUsed || c.getDelay(other) > 0 {
+	if other.state == stateUsed || c.getDelay(other) > 0 {
 		return nil
 	}
 	suspectProbe := gateways.health.startProbe(suspect.getHealthKey())

@@ -138,6 +138,7 @@ func TestEveryKindOfCallLeavesAnUnresponsiveGateway(t *testing.T) {
 	for name, call := range map[string]func(*writeFleet, context.Context) error{
 		"image":  (*writeFleet).putImage,
 		"delete": (*writeFleet).deleteObject,
+		"read":   (*writeFleet).headObject,
 		"check":  func(f *writeFleet, ctx context.Context) error { return f.store.CheckExistence(ctx, acceptedID) },
 		"clip": func(f *writeFleet, ctx context.Context) error {
 			_, err := f.store.Put(client.WithBatchPriority(ctx), bytes.NewReader(clip), "")
@@ -148,7 +149,7 @@ func TestEveryKindOfCallLeavesAnUnresponsiveGateway(t *testing.T) {
 			for _, gatewayCount := range []int{1, 2} {
 				runOnWriteFleet(t, gatewayCount, func(t *testing.T, fleet *writeFleet) {
 					fleet.pauseHosts("a-0")
-					require.Less(t, fleet.runCalls(40, 0, func(ctx context.Context) error { return call(fleet, ctx) }), 400*time.Millisecond)
+					require.Less(t, fleet.runCalls(40, 0, func(ctx context.Context) error { return call(fleet, ctx) }), 250*time.Millisecond)
 				})
 			}
 		})

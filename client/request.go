@@ -30,15 +30,19 @@ type request struct {
 	body         io.Reader
 	size         int64 // of body; -1 if unknown
 	isAnonymous  bool
-	isSmallRead  bool
 	mayReroute   bool
 	header       http.Header
+	// cancel, if set, ends the context of the request, which then needs no other.
+	cancel context.CancelCauseFunc
 }
 
 // sendRequest returns a 2xx response or an error. The stall timer runs only while the client waits for the gateway,
 // so a slow source or consumer of bytes does not end the request.
 func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*http.Response, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+	cancel := r.cancel
+	if cancel == nil {
+		ctx, cancel = context.WithCancelCause(ctx)
+	}
 	timer, abort := stallTimer{timeout: c.options.StallTimeout}, func() { cancel(errStalled) }
 	if r.size == 0 {
 		timer.Timer = time.AfterFunc(timer.timeout, abort)
@@ -47,11 +51,6 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		ctx, timer = startUploadTimer(ctx, timer.timeout, mayWait, abort)
 	}
 	defer timer.Stop()
-	if r.isSmallRead {
-		var endRequest func()
-		ctx, endRequest = withPacedDial(ctx)
-		defer endRequest()
-	}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, gateway.url+r.path, nil)
 	if err != nil {
 		cancel(nil)
@@ -59,10 +58,11 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	}
 	maps.Copy(httpRequest.Header, r.header)
 	httpRequest.Header.Set("Accept-Encoding", "identity") // otherwise a caller's transport may decode a stored Content-Encoding
-	for name, value := range map[string]string{"Range": r.byteRange, "Content-Type": r.contentType} {
-		if value != "" {
-			httpRequest.Header.Set(name, value)
-		}
+	if r.byteRange != "" {
+		httpRequest.Header.Set("Range", r.byteRange)
+	}
+	if r.contentType != "" {
+		httpRequest.Header.Set("Content-Type", r.contentType)
 	}
 	if r.mayReroute {
 		httpRequest.Header.Set(locations.HeaderRouting, locations.RoutingDirect)
@@ -98,10 +98,11 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		body.stopWatchingSite = c.sites[nearestSite].callWhenDown(func() { cancel(errSiteDown) })
 	}
 	if response.StatusCode/100 != 2 {
-		defer response.Body.Close()
 		if reroute := parseReroute(response); r.mayReroute && reroute != nil {
+			discardBody(response)
 			return nil, reroute
 		}
+		defer response.Body.Close()
 		return nil, readFailure(gateway, r.method, response)
 	}
 	return response, nil

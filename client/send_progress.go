@@ -68,9 +68,6 @@ func getExclusiveSocket(connection net.Conn) *net.TCPConn {
 	if secure, isTLS := connection.(*tls.Conn); isTLS && secure.ConnectionState().NegotiatedProtocol != "h2" {
 		connection = secure.NetConn()
 	}
-	if paced, isPaced := connection.(*pacedConn); isPaced {
-		connection = paced.Conn
-	}
 	socket, _ := connection.(*net.TCPConn)
 	return socket
 }

@@ -96,7 +96,7 @@ func (c *Client) getSiteShare(site int) float64 {
 }
 
 func (c *Client) probeSite(site int) {
-	gateway, _ := c.gateways.pickInSite(site, false, nil, nil)
+	gateway := c.gateways.pickInSite(site, false, nil, nil)
 	probe := c.gateways.health.startProbe(gateway.getHealthKey())
 	if <-probe.done; probe.state == stateHealthy {
 		c.sites[site].recordSuccess()

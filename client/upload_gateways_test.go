@@ -22,12 +22,12 @@ func TestClientsOfALargeSiteWriteThroughTheSameFewGateways(t *testing.T) {
 		c, err := New(Options{URLs: urls})
 		require.NoError(t, err)
 		for range 50 * cluster.MaxUploadGateways {
-			picked, _ := c.gateways.pickInSite(nearestSite, true, nil, nil)
+			picked := c.gateways.pickInSite(nearestSite, true, nil, nil)
 			isWriter[picked.url] = true
 		}
 		require.Len(t, isWriter, cluster.MaxUploadGateways)
-		picked, state := c.gateways.pickInSite(nearestSite, true, nil, slices.Collect(maps.Keys(isWriter)))
-		require.Equal(t, stateHealthy, state)
+		picked := c.gateways.pickInSite(nearestSite, true, nil, slices.Collect(maps.Keys(isWriter)))
+		require.Equal(t, stateHealthy, picked.state)
 		require.NotContains(t, isWriter, picked.url)
 	}
 }

@@ -152,6 +152,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 |---|---|
 | [operator-interface](decisions/tools/operator-interface.md) | How do status, listing and restore work while parts are down? |
 | [retry-budgets](decisions/tools/retry-budgets.md) | Which retries do the client and the balancers give up in an overload? |
+| [client-read-cost](decisions/tools/client-read-cost.md) | Why did the Go client collapse under a backlog, and what does a read cost it? |
 | [client-write-hedging](decisions/tools/client-write-hedging.md) | When does the Go client replace an overdue upload or delete? |
 | [bulk-transfers](decisions/tools/bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |
 | [benchmark-method](decisions/tools/benchmark-method.md) | How does the load generator verify every byte and stay cheap? |

@@ -47,6 +47,13 @@ func (t *Table) StoreHolders(key cluster.NeedleKey, response Response, lifetime 
 	})
 }
 
+// LimitLifetime makes the entry that covers the needle expire within lifetime.
+func (t *Table) LimitLifetime(key cluster.NeedleKey, lifetime time.Duration) {
+	if found := t.findEntry(key); time.Until(found.expiry) > lifetime {
+		t.StoreHolders(key, found.Response, lifetime)
+	}
+}
+
 // RemoveVolume removes the entries of all fragments.
 func (t *Table) RemoveVolume(volume cluster.VolumeID) { t.volumes.Invalidate(volume) }
 

@@ -20,5 +20,8 @@ last answer counts, which attempt tokens need. The monitor first probes the atte
 
 The time that an attempt has spent sending extends its delay, so a pause of a second does not restart an upload of a minute.
 
+The first version probed when the hedge was due. On 2 x 8 nodes with one paused, the slowest upload of 1,800 fell from 10.5 s to 494, 546 and 530 ms. The paused node
+also held registers, which cost the replacement 200 ms and tripled the hedge's delay. So the probe now starts after half of that delay.
+
 `net/http` replays no upload that has a body, because the client sets no `GetBody`. It can replay an empty one: over HTTP/1.1 on a reused connection if that has an
 `Idempotency-Key`, and over HTTP/2 after a `PROTOCOL_ERROR`.
