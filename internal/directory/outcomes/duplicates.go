@@ -80,6 +80,8 @@ func verifyWinners(view state.View, needles []metadata.UnacknowledgedNeedle, dup
 			duplicate.Winner = cluster.NeedleKey{}
 		case isRecorded, incarnation != meta.Incarnation && incarnation != meta.Peer: // a restore or a rollback may have lost the record
 			duplicate.NeedsRequest = true
+		case volume != nil && volume.IsSummary: // it has no counts
+			duplicate.NeedsRequest = true
 		case volume == nil || volume.SettledCount <= duplicate.Winner.Sequence:
 			continue
 		default:

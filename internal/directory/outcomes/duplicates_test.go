@@ -37,6 +37,18 @@ func TestWinnerThatIsReportedAndDiscardedLaterDeletesNoDuplicate(t *testing.T) {
 	require.Equal(t, []uint32{1}, tombstones.ToArray())
 }
 
+func TestWinnerInADroppedVolumeNeedsARequest(t *testing.T) {
+	f := newFixture(t)
+	peer := f.peer.MustGetMeta()
+	winner := cluster.NeedleKey{Volume: cluster.NewVolumeID(peer.Incarnation, 1)}
+	summary := metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: winner.Volume}, IsSummary: true, Sealed: true, IsExact: true, FinalLength: 1}
+	f.local.MustApply(state.ImportSyncRecords{Sender: peer.GetIdentity(), SyncRecords: metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{summary}}})
+	undecided := []metadata.UnacknowledgedNeedle{{ID: objectid.FromHeader(f.getHeader(0)).FormatUnsigned()}}
+	duplicates, err := verifyWinners(f.local.View, undecided, []metadata.Duplicate{{Needle: f.getKey(0), Winner: winner}})
+	require.NoError(t, err)
+	require.Equal(t, []metadata.Duplicate{{Needle: f.getKey(0), Winner: winner, NeedsRequest: true}}, duplicates)
+}
+
 // In each case needle 1 was revoked and discarded, and the settled count passes it without a record.
 func TestWinnerWhoseRecordMayBeMissingDeletesNoDuplicate(t *testing.T) {
 	for name, settleWinner := range map[string]func(f *fixture){
