@@ -102,6 +102,7 @@ func newHistoryRecordCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to send requests")
 	flags.IntVar(&load.RequestsPerSecond, "rate", 200, "requests per second")
+	flags.Uint64Var(&load.TokenPercent, "token-percent", 0, "share of the uploads that have an upload token")
 	flags.Uint64Var(&load.RepeatedPercent, "repeated-percent", 0, "share of the uploads that are repeated with an idempotency key")
 	flags.Uint64Var(&load.ResumablePercent, "resumable-percent", 0, "share of the uploads that are resumed in the other site")
 	flags.Uint64Var(&load.SignedPercent, "signed-percent", 0, "share of the uploads and reads that use a signed URL")

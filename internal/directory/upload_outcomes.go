@@ -13,13 +13,14 @@ func newOutcomeRecorder(l *leader) *outcomes.Recorder {
 	return outcomes.NewRecorder(outcomes.Options{
 		State: l.state, Client: l.options.Client, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
 		HasSweptWriter:  func(writer cluster.ProcessID) bool { return l.collector.HasSweptWriter(writer) },
-		HasWriterExited: l.HasWriterExited, DiscardNeedles: l.discardNeedles, LocateDeleted: l.locateDeleted,
+		HasWriterExited: l.HasWriterExited, DiscardNeedles: l.discardNeedles, LocateDeleted: l.locateDeleted, ListWriterVolumes: l.listVolumesOfWriter,
 	})
 }
 
 func (d *Directory) registerOutcomeHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.ReportOutcomes, bindOutcomes((*outcomes.Recorder).CommitReport))
 	handleAsLeader(d, server, protocol.ListUnsettledWriters, bindOutcomes((*outcomes.Recorder).ListUnsettledWriters))
+	handleAsLeader(d, server, protocol.FindFirstAttempts, bindOutcomes((*outcomes.Recorder).FindFirstAttempts))
 	handleAsLeader(d, server, protocol.ListGroupLinks, bindOutcomes((*outcomes.Recorder).ListGroupLinks))
 }
 

@@ -74,7 +74,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	response.Table, response.HasGarbage = tableWitness, request.Node.URL != "" && l.table.TakeGarbageAnnouncement()
 	l.guard.FillHeartbeatResponse(&response)
 	l.time.AnswerHeartbeat(request, &response)
-	response.Site = l.getSiteCondition()
+	response.Site, response.FullTenants = l.getSiteCondition(), l.outcomes.ListFullTenants()
 	if meta := l.state.GetMeta(); meta.IsImported() {
 		response.RebuiltUnix = new(meta.RebuiltUnix)
 	}

@@ -49,6 +49,7 @@ func (s *Service) HandleHeartbeat(request protocol.HeartbeatRequest, response pr
 	s.awaitsDiskConfirmation.Store(response.AwaitsDiskConfirmation)
 	s.Objects.RecordClusterVersion(response.ClusterVersion)
 	s.snapshotGuard.RecordHeartbeat(response.Time.Count, func() { s.Objects.ExpiryClock.FollowLeader(response.Time) })
+	s.Objects.FirstAttempts.RecordHeartbeat(response.FullTenants)
 	s.clusterVersion.Set(float64(response.ClusterVersion))
 }
 

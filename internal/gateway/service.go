@@ -135,7 +135,7 @@ func New(options Options) (*Service, error) {
 	s.Objects = objects.New(objects.Options{
 		Memory: options.Memory, Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory), LookupInSite: s.Routes.LookupInSite,
 		Reader: s.reader, Writer: s.writer, Deletion: s.deletion, Link: s.Link, Client: options.Client, FindKey: s.Routes.FindKey,
-		Endpoint: options.Node.Endpoint, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
+		Endpoint: options.Node.Endpoint, Process: options.Node.Process, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
 		Registers: options.Registers, Ledger: s.newLedger(), Logger: options.Logger,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
@@ -168,6 +168,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.SaveTenancy, s.Tenants.SaveRecords)
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)
+	rpc.Handle(server, protocol.ListFirstAttempts, s.listFirstAttempts)
 	rpc.Handle(server, protocol.FindWinners, s.Objects.FindWinners)
 	rpc.Handle(server, protocol.ReplicateLoser, s.Objects.UploadReconciler.AdoptLoser)
 	rpc.Handle(server, protocol.CheckWithdrawal, s.Objects.UploadReconciler.CheckWithdrawal)

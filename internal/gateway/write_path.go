@@ -60,6 +60,10 @@ func (s *Service) newLedger() *ledger.Ledger {
 				return err
 			}
 		}
+		if err := s.deletion.CommitLinks(ctx, report.Retries); err != nil { // in both sites, so that a rollback of one loses none
+			return err
+		}
+		report.Retries = nil
 		_, err := rpc.CallDirectory(ctx, s.Directory, protocol.ReportOutcomes, report)
 		if err == nil { // a restore reads these links
 			s.deleteLog.RecordCopyLinks(report.ListLinks())
@@ -68,12 +72,22 @@ func (s *Service) newLedger() *ledger.Ledger {
 	})
 }
 
+// listFirstAttempts serves protocol.ListFirstAttempts. A process that has resumed from a snapshot may have lost entries.
+func (s *Service) listFirstAttempts(ctx context.Context, request protocol.FirstAttemptsRequest) (protocol.FirstAttempts, error) {
+	if err := s.snapshotGuard.CheckWithLeader(ctx); err != nil {
+		return protocol.FirstAttempts{}, err
+	}
+	s.snapshotGuard.DetectPause()
+	return s.Objects.FirstAttempts.ListAttempts(request)
+}
+
 // newResumptionGuard precedes s.Objects, which the guard uses only once the gateway runs.
 func (s *Service) newResumptionGuard() *snapshotguard.Guard {
 	return snapshotguard.NewGuard(snapshotguard.Options{
 		Clock:                s.Clock,
 		GetOwnCount:          func() sitetime.Count { return s.Objects.ExpiryClock.PeekCount() },
 		ListUnsettledNeedles: func() []cluster.NeedleKey { return s.Objects.Ledger.ListUnsettledNeedles() },
+		OnResumption:         func(siteUnixMilli int64) { s.Objects.FirstAttempts.RecordResumption(siteUnixMilli) },
 		FetchLeaderCount: func(ctx context.Context) (sitetime.Count, error) {
 			return rpc.CallDirectory(ctx, s.Directory, protocol.GetLeaderElapsedTime, protocol.Empty{})
 		},

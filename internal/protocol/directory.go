@@ -163,6 +163,8 @@ type HeartbeatResponse struct {
 	HasGarbage bool `cbor:"HasGarbage,omitempty"`
 	// AwaitsDiskConfirmation is set while the site needs the other site or ConfirmDisks to serve.
 	AwaitsDiskConfirmation bool `cbor:"AwaitsDiskConfirmation,omitempty"`
+	// FullTenants have too many retry records.
+	FullTenants []cluster.TenantID `cbor:"FullTenants,omitempty"`
 	// IsAtPeak is set while scrubs should wait, because the site's hard disks are at their peak.
 	IsAtPeak bool `cbor:"IsAtPeak,omitempty"`
 	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new shards.

@@ -45,6 +45,8 @@ type OutcomeReport struct {
 	Writer  cluster.ProcessID               `cbor:"Writer"`
 	Counts  []metadata.SettledCount         `cbor:"Counts,omitempty"`
 	Needles []metadata.UnacknowledgedNeedle `cbor:"Needles,omitempty"`
+	// Retries has results of metadata.Retry.NewLink. A writer commits them in both sites before it sends the rest.
+	Retries []metadata.CopyLink `cbor:"Retries,omitempty" since:"6"`
 	// Uncertainty is set by the leader, to the objects of Needles whose effect on the usage is unknown.
 	Uncertainty metadata.Usage `cbor:"Uncertainty,omitzero"`
 	// TenantUncertainty is Uncertainty by tenant.
@@ -60,14 +62,14 @@ type UnsettledUsage struct {
 	Counters []metadata.UsageCounter `cbor:"Counters"`
 }
 
-// ListLinks returns the links from the groups to Needles, without those whose IDs are malformed.
+// ListLinks returns the links from the groups to Needles, without those whose IDs are malformed, and Retries.
 func (r OutcomeReport) ListLinks() (links []metadata.CopyLink) {
 	for _, needle := range r.Needles {
 		if id, err := objectid.Parse(needle.ID); err == nil {
 			links = append(links, metadata.CopyLink{Object: needle.Origin.GetGroupKey(id.Checksum), CopyID: needle.ID})
 		}
 	}
-	return links
+	return append(links, r.Retries...)
 }
 
 // UnsettledWriters answers ListUnsettledWriters.

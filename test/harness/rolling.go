@@ -30,7 +30,7 @@ func (c *Cluster) RestartAllUnderLoad(beforeLastNodes, afterLastNodes func(), ex
 		urls := [][]string{{c.Sites[0].Nodes[servingIndex].URL}, {c.Sites[1].Nodes[servingIndex].URL}}
 		load.Go(func() {
 			c.Client.RunLoad(ctx, history.Load{
-				Sites: urls, Seed: c.LastSeed.Add(1), RequestsPerSecond: 60, MaxLiveBytes: 64 << 20, RepeatedPercent: 20, ResumablePercent: 20,
+				Sites: urls, Seed: c.LastSeed.Add(1), RequestsPerSecond: 60, MaxLiveBytes: 64 << 20, RepeatedPercent: 20, ResumablePercent: 20, TokenPercent: 20,
 				KeepsExpiringObjects: true, // the caller may read one afterwards
 			})
 		})

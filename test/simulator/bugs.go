@@ -27,6 +27,10 @@ var seededBugs = map[string][]overlay.Mutation{
 	"skip-sync":           {replaceText("internal/engine/volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
 	"lease-never-expires": {replaceText("internal/store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
 
+	"late-retry-supersedes":       {replaceText("internal/gateway/objects/upload_token.go", "attempt.IsRetry && attempt.IsTimely(arrivedAt)", "attempt.IsRetry && (BUG || attempt.IsTimely(arrivedAt))")},
+	"retry-is-unrecorded":         {replaceText("internal/gateway/objects/upload_token.go", "case !mayHaveSkipped,", "case BUG, !mayHaveSkipped,")},
+	"gone-writer-is-not-searched": {replaceText("internal/directory/outcomes/first_attempts.go", "if len(search.indexesByKey) == 0 {", "if BUG || len(search.indexesByKey) == 0 {")},
+
 	"replaced-site-counts": {
 		replaceText("internal/directory/substitution/coordinator.go", "if c.countOpenVolumes() > 0 {", "if !BUG && c.countOpenVolumes() > 0 {"),
 	},

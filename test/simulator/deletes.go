@@ -103,13 +103,16 @@ func checkErasureStatus(f *fault) {
 	requestedAt := time.Now()
 	outcomes, _ := f.admin.CheckPurge(f.faultPhase, pickElements(ids, 50)) // a failure claims nothing
 	status, err := f.admin.GetStatus(f.faultPhase)
+	duplicates := listTokenDuplicates(f.getEvents())
 	for _, outcome := range outcomes {
-		id, shards := f.findShards(outcome.ID)
-		remaining := filterShards(shards, func(h shard) bool {
-			return h.machine != nil && h.machine.process != nil && !h.disk.isClone && !needsRestart(h.machine, status.Sites[h.machine.site].Nodes) && slices.Contains(h.intactNeedles, id.Needle.Sequence)
-		})
-		if err == nil && outcome.State == protocol.ObjectErased && len(remaining) > 0 && f.changedAt.Before(requestedAt) {
-			f.failf(`%s is "erased", but in %v`, outcome.ID, remaining)
+		for _, upload := range append([]history.Event{{ID: outcome.ID}}, duplicates[outcome.ID]...) {
+			id, shards := f.findShards(upload.ID)
+			remaining := filterShards(shards, func(h shard) bool {
+				return h.machine != nil && h.machine.process != nil && !h.disk.isClone && !needsRestart(h.machine, status.Sites[h.machine.site].Nodes) && slices.Contains(h.intactNeedles, id.Needle.Sequence)
+			})
+			if err == nil && outcome.State == protocol.ObjectErased && len(remaining) > 0 && f.changedAt.Before(requestedAt) && upload.End.Before(requestedAt) {
+				f.failf(`%s is "erased", but %s is in %v`, outcome.ID, upload.ID, remaining)
+			}
 		}
 	}
 }

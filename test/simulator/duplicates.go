@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	namedCopyPattern    = regexp.MustCompile(`its upload left the copy (\S+):`)
+	namedCopyPattern    = regexp.MustCompile(`(?:its upload left the copy|^object) ([^\s:]+)(?::| has the same size)`)
 	departedDiskPattern = regexp.MustCompile(`confirm-destroyed (\S+) --only-site (\w)`)
 )
 
@@ -33,16 +33,18 @@ func (s *simulation) hasFaultDuringSettlement(request history.Event) bool {
 
 // deleteNamedDuplicates deletes the copies that erasure-status names, but only for deleted objects whose upload had a
 // concurrent repeat during a fault. The loser stays if a holder of its register restarts before the settlement.
+// It does the same for the first attempts that a fault may keep.
 func (s *simulation) deleteNamedDuplicates() {
 	events := s.getEvents()
 	_, deleted := history.SplitUploads(events)
 	var ids []string
+	duplicates := listTokenDuplicates(events)
 	for _, upload := range deleted {
 		mayLeaveDuplicate := func(other history.Event) bool {
 			return other.Kind == history.Repeat && other.ID == upload.ID && other.Start.Before(upload.End) &&
 				(s.hasFaultDuringSettlement(upload) || s.hasFaultDuringSettlement(other))
 		}
-		if slices.ContainsFunc(events, mayLeaveDuplicate) {
+		if slices.ContainsFunc(events, mayLeaveDuplicate) || s.mayKeepFirstAttempt(upload, duplicates[upload.ID]) {
 			ids = append(ids, upload.ID)
 		}
 	}

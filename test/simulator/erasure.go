@@ -56,6 +56,9 @@ func (s *simulation) mayHaveLostDuplicates(gatewayURL string) bool {
 func (s *simulation) markRepeatedUploads() {
 	firstIDs := map[history.Content]string{}
 	for _, event := range s.getEvents() {
+		if event.Kind == history.Ignored && event.ID != "" { // it has to follow the delete of its retry
+			continue
+		}
 		if firstID, wasSent := firstIDs[event.Content]; !wasSent {
 			firstIDs[event.Content] = event.ID
 		} else if (firstID != event.ID || s.mayHaveLostDuplicates(event.URL)) && event.Content != (history.Content{}) {

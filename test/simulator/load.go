@@ -30,7 +30,7 @@ func drawLoad(kinds []string) load {
 		drawn.ExpiringPercent = 50
 	}
 	if drawChance(0.5) {
-		drawn.RepeatedPercent, drawn.ResumablePercent = 15, 10
+		drawn.RepeatedPercent, drawn.ResumablePercent, drawn.TokenPercent = 15, 10, 35
 	}
 	return load{drawn, [2]int{1 + rand.N(3), 1 + rand.N(3)}}
 }

@@ -104,6 +104,9 @@ var bugSearches = map[string]struct {
 	isSlow          bool
 }{
 	"acknowledge-one-site":          {"cut-link", "lacks redundancy|P4", false},
+	"late-retry-supersedes":         {"none", lostData, true},
+	"retry-is-unrecorded":           {"erasure-status", "erased", true},
+	"gone-writer-is-not-searched":   {"kill,terminate,power-loss", "erased", true},
 	"audit-trusts-records":          {"kill", `the status is "safe"`, false},
 	"old-disk-truncates":            {"torn-tail,rollback-disk", lostData, false},
 	"partitioned-leader-stays":      {"cut-leaders,cut-leader-nodes", "unavailable for", false},

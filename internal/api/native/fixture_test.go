@@ -143,7 +143,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	}
 	local := &fakeDirectory{keys: []cluster.Key{key}}
 	for index := range f.stores {
-		store := &fakeStore{node: cluster.Node{Name: fmt.Sprint("a-", index), URL: fmt.Sprint("http://a-", index), Disks: []cluster.DiskID{getDiskID(index)}}}
+		store := &fakeStore{node: cluster.Node{Name: fmt.Sprint("a-", index), Process: cluster.ProcessID(index + 1), URL: fmt.Sprint("http://a-", index), Disks: []cluster.DiskID{getDiskID(index)}}}
 		store.node.Endpoint, store.stop = network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) { store.registerHandlers(server, f.decodable) })
 		store.shardID.Store(uint64(1 + index))
 		f.fakeWriter.confirmers[index/2][index%2] = store.node.Endpoint

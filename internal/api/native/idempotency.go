@@ -58,6 +58,13 @@ func (g *Gateway) storeOnce(upload *objects.Upload, parsed parsedUpload) (object
 	} else if parsed.terms.isSigned {
 		return g.storeForSignedURL(upload, parsed)
 	}
+	if attempt := parsed.attempt; attempt.hasToken() {
+		if id, hasTried, err := upload.TryFirstAttempt(idempotency, attempt.Attempt, parsed.content); hasTried {
+			return id, err
+		} else if err := upload.DeclareRetry(attempt.Attempt, attempt.arrivedAt, idempotency, parsed.content.TTL); err != nil {
+			return objectid.ID{}, err
+		}
+	}
 	id, err := upload.FillIdempotencyRecord(g.Objects.PrepareProposal(idempotency), parsed.content)
 	switch {
 	case errors.Is(err, objects.ErrOtherContent):

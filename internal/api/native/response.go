@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/register"
 )
@@ -32,12 +33,14 @@ func (g *Gateway) RespondError(request *fasthttp.RequestCtx, op gateway.Operatio
 	if classified.Status == fasthttp.StatusUnauthorized {
 		httpserver.GetConn(request).AddField(fasthttp.HeaderWWWAuthenticate, []byte("Bearer"))
 	}
+	// A first attempt with an upload token leaves no trace in the register.
+	isKeyUnused := classified == errKeyUnavailable && errors.Is(err, register.ErrUnused) && len(request.Request.Header.Peek(uploadtoken.AttemptHeader)) == 0
 	respondJSON(request, classified.Status, struct {
 		Code        string `json:"code"`
 		Message     string `json:"message"`
 		RequestID   string `json:"request_id"`
 		IsKeyUnused bool   `json:"key_unused,omitempty"`
-	}{classified.Code, classified.Message, string(frontend.AssignRequestID(request)), classified == errKeyUnavailable && errors.Is(err, register.ErrUnused)})
+	}{classified.Code, classified.Message, string(frontend.AssignRequestID(request)), isKeyUnused})
 }
 
 func (g *Gateway) classifyError(op gateway.Operation, err error) *frontend.Error {

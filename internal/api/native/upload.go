@@ -15,6 +15,7 @@ const defaultMediaType = "application/octet-stream"
 // parsedUpload is a request whose body is a whole object.
 type parsedUpload struct {
 	terms   uploadTerms
+	attempt parsedAttempt
 	body    *frontend.RequestBody
 	content objects.Content
 }
@@ -29,6 +30,9 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload
 	}
 	if err := frontend.CheckBodyIsWhole(header); err != nil {
 		request.SetConnectionClose()
+		return parsed, err
+	}
+	if parsed.attempt, err = g.parseAttempt(header, parsed.terms); err != nil {
 		return parsed, err
 	}
 	mediaType, err := parsed.terms.selectMediaType(string(header.ContentType()))
@@ -96,6 +100,7 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) (err error
 	idText, etag := id.String(), id.AppendETag(nil)
 	request.Response.Header.Set(fasthttp.HeaderLocation, objectsPath+"/"+idText)
 	body.Conn.AddField(fasthttp.HeaderETag, etag)
+	g.addUploadToken(request, parsed)
 	g.RecordUploadBytes(request, id.Size)
 	respondJSON(request, fasthttp.StatusCreated, struct {
 		ID      string `json:"id"`

@@ -23,4 +23,6 @@ type CopyLink struct {
 	Object cluster.NeedleKey `json:"Object"`
 	// CopyID is an unsigned object ID.
 	CopyID string `json:"CopyID"`
+	// Retry is set in the groups of RetryGroupVolume.
+	Retry Retry `json:"Retry,omitzero" since:"6"`
 }

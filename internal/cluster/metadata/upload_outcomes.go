@@ -58,15 +58,15 @@ type UnacknowledgedNeedle struct {
 // UploadOrigin names the idempotency record for which a needle was stored. It is zero for an upload without one.
 // That of a part has only PartGroup.
 type UploadOrigin struct {
-	Site            cluster.Site `cbor:"Site"`
-	Key             [16]byte     `cbor:"Key"`
-	LifetimeSeconds uint32       `cbor:"LifetimeSeconds"`
+	Site            cluster.Site `cbor:"Site" json:"Site"`
+	Key             [16]byte     `cbor:"Key" json:"Key"`
+	LifetimeSeconds uint32       `cbor:"LifetimeSeconds" json:"LifetimeSeconds"`
 	// StoredUnix is a confirmed time, or zero.
-	StoredUnix uint32 `cbor:"StoredUnix"`
+	StoredUnix uint32 `cbor:"StoredUnix" json:"StoredUnix"`
 	// ChunkOwner, unless zero, is the resumable upload of which the needle is a chunk.
-	ChunkOwner uint64 `cbor:"ChunkOwner,omitempty"`
+	ChunkOwner uint64 `cbor:"ChunkOwner,omitempty" json:"ChunkOwner,omitempty"`
 	// PartGroup is a result of HashPartGroup, or the group of a tus completion's marker.
-	PartGroup uint32 `cbor:"PartGroup,omitempty"`
+	PartGroup uint32 `cbor:"PartGroup,omitempty" json:"PartGroup,omitempty"`
 }
 
 // UnknownObjectSize is the size of an upload that has declared none.

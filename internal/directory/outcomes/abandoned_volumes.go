@@ -49,7 +49,16 @@ func settleConcurrently(ctx context.Context, volumes []state.UnsettledVolume, se
 }
 
 // newHeaderRequest returns a request without Holders, or a nil volume unless it is sealed.
-func (r *Recorder) newHeaderRequest(id cluster.VolumeID) (volume *state.Volume, request protocol.ReadHeadersRequest, err error) {
+func (r *Recorder) newHeaderRequest(id cluster.VolumeID) (*state.Volume, protocol.ReadHeadersRequest, error) {
+	volume, request, err := r.newOpenHeaderRequest(id)
+	if volume != nil && !volume.Sealed {
+		volume = nil
+	}
+	return volume, request, err
+}
+
+// newOpenHeaderRequest is newHeaderRequest for a volume that may be open.
+func (r *Recorder) newOpenHeaderRequest(id cluster.VolumeID) (volume *state.Volume, request protocol.ReadHeadersRequest, err error) {
 	var deleted metadata.NeedleSet
 	request = protocol.ReadHeadersRequest{Limit: pageSize, IncludesAttributes: true}
 	err = r.State.View(func(view state.View) error {
@@ -59,7 +68,7 @@ func (r *Recorder) newHeaderRequest(id cluster.VolumeID) (volume *state.Volume, 
 		}
 		return err
 	})
-	if err != nil || volume == nil || !volume.Sealed {
+	if err != nil || volume == nil {
 		return nil, request, err
 	}
 	request.Volume, request.Start = volume.VolumeSyncRecord, volume.SettledCount
@@ -102,7 +111,11 @@ func (r *Recorder) recordNeedles(ctx context.Context, request protocol.ReadHeade
 			if header.Kind == needle.KindPart && origin.PartGroup == 0 {
 				origin.PartGroup = metadata.HashPartGroup(metadata.UnknownObjectSize)
 			}
-			report.Needles = append(report.Needles, metadata.UnacknowledgedNeedle{ID: objectid.FromHeader(header).FormatUnsigned(), Origin: origin})
+			unsignedID := objectid.FromHeader(header).FormatUnsigned()
+			report.Needles = append(report.Needles, metadata.UnacknowledgedNeedle{ID: unsignedID, Origin: origin})
+			if retry := metadata.DecodeRetry(response.Attributes[index].FindValue(needle.AttributeRetry)); retry != (metadata.Retry{}) {
+				report.Retries = append(report.Retries, retry.NewLink(unsignedID, header.ObjectChecksum))
+			}
 		}
 		if err = r.settleNeedles(ctx, report); err != nil {
 			return err

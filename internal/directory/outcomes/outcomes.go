@@ -52,6 +52,8 @@ type Options struct {
 	HasSweptWriter func(cluster.ProcessID) bool
 	// DiscardNeedles returns nil once both sites have committed the tombstones.
 	DiscardNeedles func(context.Context, []cluster.NeedleKey) error
+	// ListWriterVolumes returns the volumes that a process of this site may have written.
+	ListWriterVolumes func(cluster.ProcessID) ([]cluster.VolumeID, error)
 	// LocateDeleted serves protocol.LocateDeleted.
 	LocateDeleted func(context.Context, protocol.VolumeNeedles) (protocol.LocateDeletedResponse, error)
 	Logger        *slog.Logger
@@ -63,6 +65,7 @@ type Recorder struct {
 	reportLimiter *rate.Limiter
 	unsettled     unsettledUsage
 	untracked     untrackedVolumes
+	retries       retryProgress
 	// These three are where the next pages of their loops start.
 	nextUndecided, nextDuplicate cluster.NeedleKey
 	nextRecord                   []byte
@@ -72,7 +75,12 @@ type Recorder struct {
 
 // NewRecorder returns a recorder, which serves calls before Run.
 func NewRecorder(options Options) *Recorder {
-	return &Recorder{Options: options, reportLimiter: rate.NewLimiter(maxReportRate, maxReportRate)}
+	r := &Recorder{
+		Options: options, reportLimiter: rate.NewLimiter(maxReportRate, maxReportRate),
+		retries: retryProgress{isBusy: map[retryWriter]bool{}, goneSince: map[metadata.CopyLink]time.Time{}},
+	}
+	r.retries.requests.SetLimit(maxConcurrentWriters)
+	return r
 }
 
 // Run settles the volumes of dead writers, discards proven duplicates and forgets erased objects, until ctx ends.
@@ -82,7 +90,7 @@ func (r *Recorder) Run(ctx context.Context) {
 		return err
 	}
 	var loops sync.WaitGroup
-	for _, runPass := range []func(context.Context) error{r.settleAbandonedVolumes, r.recordUntrackedVolumes, r.recordTails, examineVolumes, r.findWinners, r.discardDuplicates, r.forgetErasedObjects} {
+	for _, runPass := range []func(context.Context) error{r.settleAbandonedVolumes, r.recordUntrackedVolumes, r.recordTails, examineVolumes, r.resolveRetries, r.findWinners, r.discardDuplicates, r.forgetErasedObjects} {
 		loops.Go(func() {
 			warnings := rate.Sometimes{Interval: time.Minute}
 			for ; ctx.Err() == nil; wakeup.Sleep(ctx, passInterval) {
@@ -93,6 +101,7 @@ func (r *Recorder) Run(ctx context.Context) {
 		})
 	}
 	loops.Wait()
+	_ = r.retries.requests.Wait() // the requests return no error
 }
 
 // CommitReport serves protocol.ReportOutcomes.

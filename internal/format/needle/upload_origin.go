@@ -1,4 +1,11 @@
 package needle
 
-// AttributeUploadOrigin has the format of metadata.UploadOrigin.
-const AttributeUploadOrigin AttributeType = 2
+// The attribute types that describe a needle's upload. The last two occur from cluster version 6 on.
+const (
+	// AttributeUploadOrigin has the format of metadata.UploadOrigin.
+	AttributeUploadOrigin AttributeType = 2
+	// AttributeFirstAttempt has the format of protocol.FirstAttemptQuery.
+	AttributeFirstAttempt AttributeType = 3
+	// AttributeRetry has the format of metadata.Retry.
+	AttributeRetry AttributeType = 4
+)

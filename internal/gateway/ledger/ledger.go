@@ -37,7 +37,7 @@ type Ledger struct {
 	failedCount atomic.Int64
 
 	mutex sync.Mutex
-	// entries has those in progress, and the failed ones that are unreported.
+	// entries has those in progress, and the failed ones and retries that are unreported.
 	entries map[*Entry]struct{}
 	// appendedCounts has the volumes with needles that no report has covered.
 	appendedCounts     map[cluster.VolumeID]cluster.Sequence
@@ -53,8 +53,10 @@ type Entry struct {
 	ledger *Ledger
 	origin metadata.UploadOrigin
 	// The ledger's mutex guards the fields below.
-	attempts              []objectid.ID
-	hasFailed, isInReport bool
+	attempts []objectid.ID
+	// retry, unless zero, is reported whatever the outcome.
+	retry                                    metadata.Retry
+	isAcknowledged, awaitsReport, isInReport bool
 }
 
 // New returns the ledger of the process writer. sendReport calls protocol.ReportOutcomes.
@@ -98,6 +100,13 @@ func (l *Ledger) NewEntry(origin metadata.UploadOrigin) *Entry {
 	return &Entry{ledger: l, origin: origin}
 }
 
+// SetRetry precedes AddAttempt. Until RecordOutcome, a zero retry withdraws a record that is committed.
+func (e *Entry) SetRetry(retry metadata.Retry) {
+	e.ledger.mutex.Lock()
+	defer e.ledger.mutex.Unlock()
+	e.retry = retry
+}
+
 // AddAttempt takes each needle as soon as it is sent to its volume.
 func (e *Entry) AddAttempt(id objectid.ID) {
 	l := e.ledger
@@ -115,7 +124,8 @@ func (e *Entry) RecordOutcome(isAcknowledged bool) {
 	l := e.ledger
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if e.hasFailed = !isAcknowledged && len(e.attempts) > 0; e.hasFailed {
+	e.isAcknowledged, e.awaitsReport = isAcknowledged, len(e.attempts) > 0 && (!isAcknowledged || e.retry != metadata.Retry{})
+	if e.awaitsReport {
 		l.countFailureLocked(e, 1)
 	} else {
 		delete(l.entries, e)
@@ -127,11 +137,21 @@ func (e *Entry) RecordOutcome(isAcknowledged bool) {
 	}
 }
 
-func (e *Entry) appendNeedles(needles []metadata.UnacknowledgedNeedle) []metadata.UnacknowledgedNeedle {
-	for _, id := range e.attempts {
-		needles = append(needles, metadata.UnacknowledgedNeedle{ID: id.FormatUnsigned(), Origin: e.origin})
+// listUnsettledAttempts omits those of an acknowledged retry, which awaits only the report of its record.
+func (e *Entry) listUnsettledAttempts() []objectid.ID {
+	if e.isAcknowledged {
+		return nil
 	}
-	return needles
+	return e.attempts
+}
+
+func (e *Entry) addToReport(report *protocol.OutcomeReport) {
+	for _, id := range e.listUnsettledAttempts() {
+		report.Needles = append(report.Needles, metadata.UnacknowledgedNeedle{ID: id.FormatUnsigned(), Origin: e.origin})
+	}
+	if id := e.attempts[len(e.attempts)-1]; e.retry != (metadata.Retry{}) {
+		report.Retries = append(report.Retries, e.retry.NewLink(id.FormatUnsigned(), id.Checksum))
+	}
 }
 
 // ListUnreportedNeedles serves protocol.ListUnreportedNeedles.
@@ -143,7 +163,7 @@ func (l *Ledger) ListUnreportedNeedles(context.Context, protocol.Empty) (protoco
 		return response, errcode.Errorf(errcode.Overloaded, "the gateway has %d unreported uploads, and lists at most %d", len(l.entries), protocol.MaxOutcomeBatch)
 	}
 	for entry := range l.entries {
-		response.Needles = entry.appendNeedles(response.Needles)
+		entry.addToReport(&response)
 	}
 	return response, nil
 }
@@ -153,7 +173,7 @@ func (l *Ledger) ListUnsettledNeedles() (needles []cluster.NeedleKey) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for entry := range l.entries {
-		for _, id := range entry.attempts {
+		for _, id := range entry.listUnsettledAttempts() {
 			needles = append(needles, id.Needle)
 		}
 	}
@@ -180,7 +200,7 @@ func (l *Ledger) beginReport() (counts map[cluster.VolumeID]cluster.Sequence, fa
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for entry := range l.entries {
-		if entry.isInReport = entry.hasFailed; entry.isInReport {
+		if entry.isInReport = entry.awaitsReport; entry.isInReport {
 			failed = append(failed, entry)
 		}
 	}
@@ -218,8 +238,9 @@ func (l *Ledger) finishReport(ctx context.Context, counts map[cluster.VolumeID]c
 func (l *Ledger) sendBatch(ctx context.Context, counts map[cluster.VolumeID]cluster.Sequence, failed []*Entry) (entryCount int, _ error) {
 	l.mutex.Lock()
 	report := protocol.OutcomeReport{Writer: l.writer}
-	for ; entryCount < len(failed) && len(report.Needles)+len(failed[entryCount].attempts) <= protocol.MaxOutcomeBatch; entryCount++ {
-		failed[entryCount].isInReport, report.Needles = true, failed[entryCount].appendNeedles(report.Needles)
+	for ; entryCount < len(failed) && len(report.Needles)+len(report.Retries)+len(failed[entryCount].attempts) <= protocol.MaxOutcomeBatch; entryCount++ {
+		failed[entryCount].isInReport = true
+		failed[entryCount].addToReport(&report)
 	}
 	l.limitCountsLocked(counts) // AddAttempt of a needle may have followed that of its successor
 	for _, volume := range slices.Sorted(maps.Keys(counts))[:min(len(counts), protocol.MaxOutcomeBatch)] {

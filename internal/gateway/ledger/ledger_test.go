@@ -150,3 +150,24 @@ func BenchmarkAcknowledgedAppend(b *testing.B) {
 		f.startAppend(sequence).RecordOutcome(true)
 	}
 }
+
+func TestAcknowledgedRetryStaysUntilItsRecordIsReported(t *testing.T) {
+	f, retry := newFixture(), metadata.Retry{Writer: 7}
+	for sequence, finalRetry := range []metadata.Retry{{}, retry} {
+		entry := f.NewEntry(metadata.UploadOrigin{})
+		entry.SetRetry(retry)
+		entry.AddAttempt(newID(sequence))
+		entry.SetRetry(finalRetry)
+		entry.RecordOutcome(true)
+	}
+	f.reportErr = errors.New("injected failure")
+	f.sendOneReport()
+	unreported, err := f.ListUnreportedNeedles(t.Context(), protocol.Empty{})
+	require.NoError(t, err)
+	require.Equal(t, protocol.OutcomeReport{Writer: 1, Retries: []metadata.CopyLink{retry.NewLink(newID(1).FormatUnsigned(), 0)}}, unreported)
+	require.Empty(t, f.ListUnsettledNeedles())
+	f.reportErr = nil
+	f.sendOneReport()
+	require.EqualValues(t, 2, f.settledCount)
+	require.Empty(t, f.entries)
+}

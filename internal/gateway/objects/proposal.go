@@ -114,6 +114,7 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 	if err != nil {
 		return stored, err
 	}
+	defer u.startRetryCommit(ctx, stored)()
 	own := idempotencyState{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
 	own.Digest, own.HeaderChecksum = digest.Sum64(), needle.UpdateChecksum(0, []byte(content.Headers))|1
 	own.ContentSHA256 = secureDigest.Sum(nil)[:recordedSHA256Bytes]

@@ -143,6 +143,9 @@ func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 	if err == nil {
 		_, err = u.getExpiry() // the last append may have outlasted the TTL
 	}
+	if err == nil && u.firstAttempt != nil {
+		err = u.firstAttempt.CheckFindable()
+	}
 	if err == nil && content.IsAbandoned() {
 		err = ErrAbandoned
 	}

@@ -16,6 +16,7 @@ import (
 // uploadOutcome is what the ledger needs to know of an Upload.
 type uploadOutcome struct {
 	origin metadata.UploadOrigin
+	tokenUpload
 	// entry and appendedAt are those of the object, or of its last manifest.
 	entry      *ledger.Entry
 	appendedAt clock.Instant
@@ -70,7 +71,10 @@ func (u *Upload) appendWithLedger(ctx context.Context, builder *needle.RecordBui
 	}
 	u.takeEntry().RecordOutcome(false)
 	u.entry = s.Ledger.NewEntry(u.origin)
-	return s.appendEntry(ctx, builder, u.entry, u.origin)
+	if err := u.setTokenAttribute(builder); err != nil {
+		return writer.Receipt{}, err
+	}
+	return u.appendEntry(ctx, builder, u.entry, u.origin)
 }
 
 func (u *Upload) appendPartWithLedger(ctx context.Context, builder *needle.RecordBuilder) (writer.Receipt, error) {
@@ -83,18 +87,20 @@ func (u *Upload) appendPartWithLedger(ctx context.Context, builder *needle.Recor
 	u.partMutex.Lock()
 	u.partEntries = append(u.partEntries, entry)
 	u.partMutex.Unlock()
-	return u.service.appendEntry(ctx, builder, entry, origin)
+	return u.appendEntry(ctx, builder, entry, origin)
 }
 
-func (s *Service) appendEntry(ctx context.Context, builder *needle.RecordBuilder, entry *ledger.Entry, origin metadata.UploadOrigin) (writer.Receipt, error) {
+func (u *Upload) appendEntry(ctx context.Context, builder *needle.RecordBuilder, entry *ledger.Entry, origin metadata.UploadOrigin) (writer.Receipt, error) {
 	if origin != (metadata.UploadOrigin{}) {
 		if err := builder.SetAttribute(needle.AttributeUploadOrigin, origin.EncodeAttribute()); err != nil {
 			return writer.Receipt{}, err
 		}
 	}
 	id := objectid.FromHeader(builder.Header)
-	return s.Writer.Append(writer.WithAttemptObserver(ctx, func(key cluster.NeedleKey) {
+	return u.service.Writer.Append(writer.WithAttemptObserver(ctx, func(key cluster.NeedleKey) {
 		id.Needle = key
-		entry.AddAttempt(id)
+		if entry.AddAttempt(id); u.firstAttempt != nil {
+			u.firstAttempt.AddNeedle(id)
+		}
 	}), builder)
 }

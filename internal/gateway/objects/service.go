@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/deletion"
+	"github.com/mipic/haystore/internal/gateway/firstattempts"
 	"github.com/mipic/haystore/internal/gateway/ledger"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/register"
@@ -52,8 +53,9 @@ type Options struct {
 	Client   *rpc.Client
 	// Directory and PeerDirectory are asked about the registers of a lost site.
 	Directory, PeerDirectory *rpc.DirectoryClient
-	// Endpoint is the gateway's own.
+	// Endpoint and Process are the gateway's own.
 	Endpoint cluster.Endpoint
+	Process  cluster.ProcessID
 	// LookupInSite asks a site's directory for the holders of a needle.
 	LookupInSite func(cluster.Site, cluster.NeedleKey) (routes.Location, error)
 	// Registers is the node's own table, which has the site's layout.
@@ -75,6 +77,8 @@ type Service struct {
 	// ExpiryClock decides whether an object has expired. The callers of the reading methods must ask it first.
 	ExpiryClock      ExpiryClock
 	UploadReconciler *UploadReconciler
+	FirstAttempts    *firstattempts.Table
+	tokenCounters    tokenCounters
 	clusterVersion   atomic.Uint32
 	startedAt        time.Time
 	// prepareFailedAt is when the holders of an idempotency record last failed a PrepareProposal, or nil.
@@ -107,6 +111,7 @@ func New(options Options) *Service {
 	s.imageAppends = s.newAppendLimiters("image_appends", imageTargetDelay, writer.MaxImageBytes)
 	s.clipAppends = s.newAppendLimiters("clip_appends", clipTargetDelay, writer.MaxImageBytes+1)
 	s.UploadReconciler = newUploadReconciler(s)
+	s.FirstAttempts, s.tokenCounters = firstattempts.New(options.Process, options.Clock, s.ExpiryClock.GetUploadTime), newTokenCounters(options.Registerer)
 	return s
 }
 

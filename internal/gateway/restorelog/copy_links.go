@@ -19,7 +19,7 @@ func (l *Log) RecordCopyLinks(links []metadata.CopyLink) {
 		if id, err := objectid.Parse(link.CopyID); err == nil && id.ExpiresUnix != 0 && int64(id.ExpiresUnix) < now.Add(chunkLogRetention/2).Unix() {
 			log = l.chunkLinks
 		}
-		linesByLog[log] = appendEntry(linesByLog[log], Entry{Time: now, Object: link.CopyID, CopyOf: link.Object})
+		linesByLog[log] = appendEntry(linesByLog[log], Entry{Time: now, Object: link.CopyID, CopyOf: link.Object, Retry: link.Retry})
 	}
 	for log, lines := range linesByLog {
 		log.recordLines(now, lines)
@@ -29,7 +29,7 @@ func (l *Log) RecordCopyLinks(links []metadata.CopyLink) {
 // ListCopyLinks is ListDeletes for one of protocol.CopyLinkLogNames.
 func (l *Log) ListCopyLinks(request protocol.ListDeletesRequest) (links []metadata.CopyLink, next string, err error) {
 	next, err = l.visitEntries(request, func(entry Entry, _ objectid.ID) {
-		links = append(links, metadata.CopyLink{Object: entry.CopyOf, CopyID: entry.Object})
+		links = append(links, metadata.CopyLink{Object: entry.CopyOf, CopyID: entry.Object, Retry: entry.Retry})
 	})
 	return links, next, err
 }

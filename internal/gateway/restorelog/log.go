@@ -53,6 +53,8 @@ type Entry struct {
 	ReplacedBefore metadata.Cursor `json:"replaced_before,omitzero"`
 	// CopyOf is set in a log of copy links, where Object is the copy.
 	CopyOf cluster.NeedleKey `json:"copy_of,omitzero"`
+	// Retry is that of such a link.
+	Retry metadata.Retry `json:"retry,omitzero"`
 	// NameRows replaces Object in the name log: a []protocol.TableRow in CBOR and base64.
 	NameRows string `json:"name_rows,omitempty"`
 	// Removal replaces Object in the removal log.

@@ -29,9 +29,11 @@ type Options struct {
 	GetOwnCount func() sitetime.Count
 	// ListUnsettledNeedles returns the attempts of the uploads in progress, and of the unreported failed ones.
 	ListUnsettledNeedles func() []cluster.NeedleKey
-	FetchLeaderCount     func(context.Context) (sitetime.Count, error)
-	FetchStoreCount      func(context.Context, cluster.Endpoint) (sitetime.Count, error)
-	Logger               *slog.Logger
+	// OnResumption, unless nil, follows each detected pause or lag. It takes a lower bound of the site's time.
+	OnResumption     func(siteUnixMilli int64)
+	FetchLeaderCount func(context.Context) (sitetime.Count, error)
+	FetchStoreCount  func(context.Context, cluster.Endpoint) (sitetime.Count, error)
+	Logger           *slog.Logger
 }
 
 // Guard is safe for concurrent use. A nil one keeps no needle.
@@ -56,10 +58,15 @@ func (g *Guard) Run(ctx context.Context) {
 	g.setCheckedAt(new(g.options.Clock.Now()))
 	defer g.setCheckedAt(nil)
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, pauseCheckInterval) {
-		g.mutex.Lock()
-		g.detectPauseLocked()
-		g.mutex.Unlock()
+		g.DetectPause()
 	}
+}
+
+// DetectPause is for a caller that may be scheduled before Run.
+func (g *Guard) DetectPause() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.detectPauseLocked()
 }
 
 func (g *Guard) setCheckedAt(instant *clock.Instant) {
@@ -74,7 +81,7 @@ func (g *Guard) detectPauseLocked() {
 	}
 	now := g.options.Clock.Now()
 	if pause := now.Sub(*g.checkedAt); pause > maxLag {
-		g.keepUnsettledLocked("the process was paused", pause)
+		g.keepUnsettledLocked("the process was paused", pause, 0)
 	}
 	*g.checkedAt = now
 }
@@ -157,10 +164,13 @@ func (g *Guard) compareCountLocked(other sitetime.Count) {
 		return
 	}
 	g.knownLag = lag
-	g.keepUnsettledLocked("the monotonic clock has omitted time", lag)
+	g.keepUnsettledLocked("the monotonic clock has omitted time", lag, other.UnixMilli)
 }
 
-func (g *Guard) keepUnsettledLocked(cause string, duration time.Duration) {
+func (g *Guard) keepUnsettledLocked(cause string, duration time.Duration, siteUnixMilli int64) {
+	if g.options.OnResumption != nil {
+		g.options.OnResumption(siteUnixMilli)
+	}
 	needles := g.options.ListUnsettledNeedles()
 	for _, key := range needles {
 		g.isKept[key] = true

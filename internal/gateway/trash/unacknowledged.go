@@ -22,6 +22,10 @@ func getContentGroup(id objectid.ID) cluster.NeedleKey {
 	return metadata.NewGroupKey(metadata.ContentGroupVolume, id.Checksum)
 }
 
+func getRetryGroup(id objectid.ID) cluster.NeedleKey {
+	return metadata.NewGroupKey(metadata.RetryGroupVolume, id.Checksum)
+}
+
 func getInUseGroup(id objectid.ID) cluster.NeedleKey {
 	return metadata.NewGroupKey(metadata.InUseGroupVolume, id.Checksum)
 }
@@ -59,7 +63,7 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 	erased = append(erased, listConcatenations(erased, links)...)
 	var groups []cluster.NeedleKey
 	for _, id := range erased {
-		groups = append(append(groups, getContentGroup(id.ID), getInUseGroup(id.ID)), chunkGroups[id.Needle]...)
+		groups = append(append(groups, getRetryGroup(id.ID), getContentGroup(id.ID), getInUseGroup(id.ID)), chunkGroups[id.Needle]...)
 		groups = append(append(groups, listPartGroups(id.ID)...), markerGroups[id.Needle]...)
 	}
 	members, err := s.listGroupMembers(ctx, erased, groups)
@@ -72,6 +76,9 @@ func (s *Service) checkUnacknowledged(ctx context.Context, verified []verifiedID
 		matches := slices.DeleteFunc(slices.Clone(members[getContentGroup(owner.ID)]), func(id objectid.ID) bool {
 			return id.Needle == owner.Needle || id.Size != owner.Size || id.Tenant != owner.Tenant || slices.Contains(members[getInUseGroup(id)], id)
 		})
+		if slices.ContainsFunc(members[getRetryGroup(owner.ID)], func(id objectid.ID) bool { return id.Size == owner.Size && id.Tenant == owner.Tenant }) {
+			owner.markPending("an upload with its content was retried, and the search for the first attempt has not ended: wait")
+		}
 		for _, group := range chunkGroups[owner.Needle] {
 			matches = append(matches, members[group]...)
 		}

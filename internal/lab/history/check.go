@@ -61,7 +61,7 @@ func Check(events []Event, clockSkew time.Duration) []Violation {
 			c.intervals = append(c.intervals, event)
 		} else if event.Kind.isExit() {
 			c.exits = append(c.exits, event)
-		} else if name := event.getGroupName(); name != "" && (event.Kind == Upload || event.Kind == Repeat) {
+		} else if name := event.getGroupName(); name != "" && (event.Kind == Upload || event.Kind == Repeat || event.Kind == Ignored) {
 			c.groups[name] = append(c.groups[name], event)
 		}
 	}
@@ -69,7 +69,7 @@ func Check(events []Event, clockSkew time.Duration) []Violation {
 		switch event.Kind {
 		case Upload, Delete:
 			c.checkWrite(event)
-		case Repeat:
+		case Repeat, Ignored:
 			c.checkRepeat(event)
 		case Get, Head:
 			c.checkRead(event)

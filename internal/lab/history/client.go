@@ -63,6 +63,9 @@ func (c *Client) sendUpload(event Event) Event {
 		if event.IdempotencyKey != "" {
 			request.Header.Set("Idempotency-Key", event.IdempotencyKey)
 		}
+		if event.Attempt != "" {
+			request.Header.Set("Haystore-Attempt", event.Attempt)
+		}
 		if content.ExpectsContinue {
 			request.Header.Set("Expect", "100-continue")
 		}
@@ -179,6 +182,7 @@ func (c *Client) receiveReply(request *http.Request, event *Event) (Reply, error
 		RetryAfter:     response.Header.Get("Retry-After"),
 		Location:       response.Header.Get("Location"),
 		TypeOptions:    response.Header.Get("X-Content-Type-Options"),
+		UploadToken:    response.Header.Get("Haystore-Upload-Token"),
 		SecurityPolicy: response.Header.Get("Content-Security-Policy"),
 	}
 	if reply.Status == http.StatusOK && event.Kind != Sign || reply.Status == http.StatusPartialContent {

@@ -29,8 +29,10 @@ const (
 	Upload Kind = "upload"
 	// Repeat is an upload with the content, and the idempotency key or signed URL, of an acknowledged one.
 	Repeat Kind = "repeat"
-	Get    Kind = "get"
-	Head   Kind = "head"
+	// Ignored is a first attempt with an upload token whose response the client treats as lost.
+	Ignored Kind = "ignored"
+	Get     Kind = "get"
+	Head    Kind = "head"
 	// Delete is recorded twice: without a reply before the request is sent, and again when it ends.
 	Delete Kind = "delete"
 	// Partition is an interval in which the sites could not complete a round trip.
@@ -75,6 +77,8 @@ type Event struct {
 	URLExpiresUnix     int64  `json:"url_expires,omitempty"`
 	URLLifetimeSeconds int64  `json:"url_ttl,omitempty"`
 	IdempotencyKey     string `json:"idempotency_key,omitempty"`
+	// Attempt is the header Haystore-Attempt.
+	Attempt string `json:"attempt,omitempty"`
 	// token, if set, replaces the client's. An empty one is not sent.
 	token *string
 	// ExpectedStatus is the answer that a Forbidden request must get.
@@ -125,6 +129,7 @@ type Reply struct {
 	Location       string `json:"location,omitempty"`
 	TypeOptions    string `json:"type_options,omitempty"`
 	SecurityPolicy string `json:"security_policy,omitempty"`
+	UploadToken    string `json:"upload_token,omitempty"`
 	// BodyBytes and Digest describe the body that a read received, or that an acknowledged upload sent.
 	BodyBytes int64  `json:"body_bytes,omitempty"`
 	Digest    uint64 `json:"digest,omitempty"`

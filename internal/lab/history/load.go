@@ -38,6 +38,8 @@ type Load struct {
 	// RepeatedPercent of the uploads have an idempotency key, and are repeated at the next gateway of the site.
 	// ResumablePercent begin by tus in the other site, and are completed in this one.
 	RepeatedPercent, ResumablePercent uint64
+	// TokenPercent of the uploads have an upload token. Some are retried or replayed at any gateway.
+	TokenPercent uint64
 	// SignedPercent of the uploads and of the reads use a signed URL, which is also altered, reused, and sent after its expiry.
 	SignedPercent uint64
 	// ReadOnlyToken, if set, has only the scope read. Requests that need another are then sent with it, and without a token.
@@ -55,6 +57,7 @@ type loadRun struct {
 
 	mutex         sync.Mutex
 	pendingCounts map[string]int
+	tokens        map[string]uploadToken
 	// deleted holds the uploads for which a delete was sent, and live the others.
 	live, deleted []Event
 	liveBytes     int64
@@ -69,7 +72,7 @@ func (c *Client) RunLoad(ctx context.Context, load Load) {
 			load.PickSize = pickEdgeCaseSize
 		}
 	}
-	run := &loadRun{Load: load, client: c, done: ctx.Done(), random: newRandom(load.Seed), pendingCounts: map[string]int{}}
+	run := &loadRun{Load: load, client: c, done: ctx.Done(), random: newRandom(load.Seed), pendingCounts: map[string]int{}, tokens: map[string]uploadToken{}}
 	run.adoptObjects(c.Recorder.getSnapshot())
 	defer run.requests.Wait()
 	ticker := time.NewTicker(time.Second / time.Duration(load.RequestsPerSecond))
@@ -160,6 +163,8 @@ func (r *loadRun) uploadObject(url, otherSiteURL string, content Content) []Even
 		return r.uploadWithKey(newRandom(content.Seed), url, content)
 	case percentile < r.RepeatedPercent+r.ResumablePercent && content.isResumable():
 		return []Event{r.client.uploadResumably(otherSiteURL, url, uploadsPath, content)}
+	case percentile-r.RepeatedPercent-r.ResumablePercent < r.TokenPercent && content.TTLSeconds == 0:
+		return r.uploadWithToken(newRandom(content.Seed), url, content)
 	case percentile+r.SignedPercent >= 100:
 		return r.uploadWithSignedURL(newRandom(content.Seed), url, content)
 	}

@@ -101,7 +101,7 @@ func (c *checker) checkSingleObject(upload Event) {
 	}
 	c.checkURLUnexpired(upload)
 	for _, first := range c.groups[upload.getGroupName()] {
-		if first.ID != "" && first.ID != upload.ID && !first.End.After(upload.End) && !c.mayBeForgotten(upload) {
+		if first.ID != "" && first.ID != upload.ID && !first.End.After(upload.End) && c.countRegisteredIDs(upload) > 1 && !c.mayBeForgotten(upload) {
 			c.report(Protocol, upload, "idempotency key or signed URL gave a second ID after %s", first.ID)
 			return
 		}

@@ -60,6 +60,20 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 	}
 }
 
+func TestOneFirstAttemptMayHaveItsOwnID(t *testing.T) {
+	const first, retry, secondID = "token=T, first=1", "token=T, first=1, retry=2", "gave a second ID"
+	newAttempt := func(id string, seconds float64, attempt string) Event {
+		return modifyEvent(newUploadWithID(id, seconds, seconds), func(e *Event) { e.IdempotencyKey, e.Attempt = "key", attempt })
+	}
+	ignored := modifyEvent(newAttempt("volume-a", 10, first), func(e *Event) { e.Kind = Ignored })
+	runRuleScenarios(t, map[string]ruleScenario{
+		"retry":            {[]Event{ignored, newAttempt("volume-b", 11, retry)}, ""},
+		"replay":           {[]Event{ignored, newAttempt("volume-b", 11, first)}, ""},
+		"two retries":      {[]Event{newAttempt("volume-b", 11, retry), newAttempt("volume-c", 12, retry)}, secondID},
+		"replay and retry": {[]Event{ignored, newAttempt("volume-b", 11, first), newAttempt("volume-c", 12, retry)}, secondID},
+	})
+}
+
 func TestEmptyObjectsWithDifferentSeedsAreEquivalent(t *testing.T) {
 	require.True(t, Content{Seed: 4}.isEquivalent(Content{Seed: 8}))
 	require.False(t, Content{Seed: 4}.isEquivalent(Content{Seed: 5}), "the seeds select different media types")

@@ -1,0 +1,92 @@
+package native
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/uploadtoken"
+	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// newTokenFixture returns a token of the gateway, and counts the calls of registers. The directory commits no retry record.
+func newTokenFixture(t *testing.T) (f *fixture, token string, registerCallCount *atomic.Int64) {
+	f, registerCallCount = newIdempotencyFixture(t), &atomic.Int64{}
+	f.Objects.RecordClusterVersion(cluster.Version6)
+	f.setDirectoryFailing(true)
+	f.setRegisterFault(func(_ protocol.RegisterRequest, serve func() error) error {
+		registerCallCount.Add(1)
+		return serve()
+	})
+	return f, f.Objects.IssueUploadToken(cluster.DefaultTenant), registerCallCount
+}
+
+func (f *fixture) sendAttempt(attempt string) response {
+	return f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("12"), headerIdempotencyKey, localKey, uploadtoken.AttemptHeader, attempt)
+}
+
+func (f *fixture) listUnreportedRetries() []metadata.CopyLink {
+	unreported, err := f.Objects.Ledger.ListUnreportedNeedles(f.t.Context(), protocol.Empty{})
+	require.NoError(f.t, err)
+	return unreported.Retries
+}
+
+func TestFirstAttemptCallsNoRegisterAndItsRetryHasARecord(t *testing.T) {
+	f, token, registerCallCount := newTokenFixture(t)
+	first := f.sendAttempt(uploadtoken.FormatFirstAttempt(token, 0))
+	require.Equal(t, http.StatusCreated, first.status)
+	require.NotEmpty(t, first.header.Get(uploadtoken.TokenHeader))
+	require.Zero(t, registerCallCount.Load())
+	require.Empty(t, f.listUnreportedRetries())
+
+	retry := f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(token, 0, time.Millisecond)), []byte("12"))
+	require.NotZero(t, registerCallCount.Load())
+	records := f.listUnreportedRetries()
+	require.Len(t, records, 1)
+	require.Equal(t, retry.id.FormatUnsigned(), records[0].CopyID)
+	require.Equal(t, f.readAppend(1).Origin, records[0].Retry.Origin)
+	require.True(t, records[0].Retry.Supersedes)
+	require.False(t, f.isUnacknowledged(1))
+}
+
+func TestMisroutedFirstAttemptUsesTheRegisterAndGetsNoToken(t *testing.T) {
+	f, _, _ := newTokenFixture(t)
+	other := uploadtoken.Token{Process: f.Node.Process + 1, IssuedUnixMilli: time.Now().UnixMilli()}
+	misrouted := f.sendAttempt(uploadtoken.FormatFirstAttempt(other.String(), 0))
+	require.Empty(t, misrouted.header.Get(uploadtoken.TokenHeader))
+	require.Equal(t, f.parseCreated(misrouted, []byte("12")).id, f.uploadWithKey().id)
+	require.False(t, f.listUnreportedRetries()[0].Retry.Supersedes)
+}
+
+func TestFullTenantGetsNoTokenAndAddsNoRecord(t *testing.T) {
+	f, token, _ := newTokenFixture(t)
+	f.Objects.FirstAttempts.RecordHeartbeat([]cluster.TenantID{cluster.DefaultTenant})
+	require.Equal(t, http.StatusServiceUnavailable, f.sendAttempt(uploadtoken.FormatRetry(token, 0, 0)).status)
+	keyed := f.sendWithKey()
+	require.Equal(t, http.StatusCreated, keyed.status)
+	require.Empty(t, keyed.header.Get(uploadtoken.TokenHeader))
+	require.Empty(t, f.listUnreportedRetries())
+}
+
+func TestInvalidAttemptIsRefused(t *testing.T) {
+	f, token, _ := newTokenFixture(t)
+	withoutKey := f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("12"), uploadtoken.AttemptHeader, uploadtoken.FormatFirstAttempt(token, 0))
+	for _, refused := range []response{withoutKey, f.sendAttempt("1")} {
+		require.Equal(t, http.StatusBadRequest, refused.status)
+		require.Contains(t, string(refused.body), "invalid_attempt")
+	}
+	require.Zero(t, f.fakeWriter.appendCount.Load())
+}
+
+func TestEligibleUploadIsOneNeedleThatOutlastsItsKey(t *testing.T) {
+	require.EqualValues(t, manifest.PartSize, uploadtoken.MaxObjectSize)
+	require.Equal(t, register.KeyLifetime, uploadtoken.MinTTL)
+}

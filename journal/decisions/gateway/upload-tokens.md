@@ -1,0 +1,43 @@
+# Upload tokens
+
+**Problem.** The Go client sent a random `Idempotency-Key` with every upload, so every upload ran Paxos on three more nodes, took six more syncs and hashed its body twice. Only about one in 500 is ever retried.
+A waiting third holder also set the tail on noisy machines.
+
+**Decision.** A `201` carries a token that names the gateway process. A first attempt that returns to that process skips the register. Everything else uses the register as before, and commits a record
+that sends the directories to that one process. [The design](../../../docs/design/upload-tokens.md) has the rules.
+
+## Options
+
+The first design was a client's random token with an attempt number, a row for each retry, and a broadcast of all rows to all writers. Its model passed, but left two cases open. It was not built.
+
+| | broadcast rows | a token that names the process (chosen) |
+|---|---|---|
+| finding the first attempt | every writer gets every row for 75 minutes, and each row searches the volumes of every dead writer | one call, or one process's volumes |
+| two retries | their numbers order them | the register, unchanged |
+| a proxy replays the first attempt | an unrecorded duplicate and a false `erased` | The replay cannot skip the register, so it leaves a record. Both objects stay, as `pending`. |
+| a resumed client's orphan is deleted | the accepted object is lost | The retry is late, and supersedes nothing. |
+| version 5 | a gateway would ignore the token, and store silent duplicates | It issues none, so the client sends plain keys. |
+| rows | need a feed, cursors, and a watermark across both sites before they expire | are copy links, which already reach both sites, backups and the check. They end with their resolution, after about two seconds. |
+| behind a balancer over several gateways | works | **gains nothing**, and costs a record at each trial of the token |
+| a client's first upload to a gateway | no register | a register |
+
+The balancer is the price of closing the replay: if any gateway may skip the register, two can, and nothing but an exchange of all keys would connect them. A balancer that routes by the token's process would get the gain back.
+
+| also rejected, by argument | why |
+|---|---|
+| sending every key to the leader in the outcome reports | 45 million entries for two minutes at the benchmark's 375,000 uploads/s |
+| holding the settled count back for the window of retries | each restart would record minutes of acknowledged uploads as unacknowledged |
+| the client confirms the ID that it has accepted | a resumed client confirms both |
+| a fixed lifetime of tokens instead of their stated age | The leader would wait that long for a silent writer, and a client with many gateways would rarely have a valid token. |
+| expiry of unresolved records | the model then reports a false `erased` |
+
+## The model
+
+`token_model_test.go` searches 24 million states with `-full-token-model`, and single faults in CI. It catches 16 wrong rules. One of them was the first implementation's: it committed a record in the writer's
+site only, with the outcome report, and a rollback of that directory lost it. The model omits the loss of registers, after which the first attempt stays and is `pending`, and it takes the check as atomic.
+
+## What failed
+
+- The first version wrote the record only 3 to 6 s after the response. `admin erase` can purge a needle sooner, so a crash could lose the record. The retry now commits it beside its proposal.
+- Matching by key alone let a resumed client's second "first" attempt, with a fresh token, supersede the accepted one. The time of the first attempt is now part of the match.
+- The process test deleted every object of the winner's volume, which was then dropped. The search for winners waited for that volume's settled count for ever, as it would have for a crashed keyed upload. It now asks the delete history.
