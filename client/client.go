@@ -74,6 +74,7 @@ type Client struct {
 	sites    [siteCount]siteHealth
 
 	uploadHedges, deleteHedges *writeHedges
+	tokens                     tokenCache
 	// retries is the budget of retries in an overload, and answerCount counts the requests that got a final answer.
 	retries     hedge.Policy
 	answerCount atomic.Uint64

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/sys/contextio"
 )
 
@@ -21,7 +22,7 @@ const maxBufferedSize = 8 << 20
 //
 // A body that implements io.ReaderAt and io.Seeker, such as a file, is read once for its checksum, is then streamed, and
 // can always be retried. Any other body can be retried until more than 8 MiB of it have been read. A retry after a lost
-// acknowledgement has the same idempotency key, and so gets the first ID in either site.
+// acknowledgement has the same idempotency key. It gets the first ID, or a new one whose delete also removes the first object.
 //
 // A failed call leaves the offset of a file unchanged, but may have consumed any other body.
 // Put returns when ctx ends, even if a Read of body is blocked. Close body to release that Read.
@@ -41,6 +42,7 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 		call: call{client: c, isWrite: true}, settings: settings, source: source,
 		info: Info{ContentType: cmp.Or(contentType, "application/octet-stream"), storedHeaders: settings.storedHeaders},
 	}
+	defer func() { u.tokens.pauses.stop() }()
 	if source.stream == nil && !settings.hasCallerKey { // no attempt follows one that has sent a whole stream
 		u.settings.idempotencyKey = c.gateways.keys.generateKey()
 	}
@@ -64,13 +66,17 @@ type upload struct {
 	source   uploadSource
 	info     Info
 	keys     keyTracker
+	tokens   tokenTracker
 }
 
 // buildHeader returns the header of the next attempt.
-func (u *upload) buildHeader() http.Header {
+func (u *upload) buildHeader(gateway gateway) http.Header {
 	header := u.settings.header.Clone()
 	if u.settings.idempotencyKey != "" {
 		header.Set("Idempotency-Key", u.settings.idempotencyKey)
+	}
+	if attempt := u.formatAttempt(gateway); attempt != "" {
+		header.Set(uploadtoken.AttemptHeader, attempt)
 	}
 	if u.source.stream == nil {
 		header.Set("Content-Digest", formatContentDigest(u.source.checksum))
@@ -86,6 +92,9 @@ func (u *upload) runAttempt(ctx, attemptCtx context.Context, gateway gateway) er
 	err := u.sendAttempt(ctx, attemptCtx, gateway, content)
 	sentBytes, _, _ := content.getProgress()
 	isBodySent := sentBytes >= u.source.getSize()
+	if err != nil {
+		u.recordTokenFailure(gateway, err, !isBodySent && attemptCtx.Err() == nil) // a canceled HTTP/2 stream may still be sending
+	}
 	if call.hasFreeRetry = u.keys.replaceRefusedKey(&u.settings, err, isBodySent); !call.hasFreeRetry {
 		err = call.recordOutcome(gateway, err)
 	}
@@ -107,10 +116,13 @@ func (u *upload) sendAttempt(ctx, attemptCtx context.Context, gateway gateway, c
 	// net/http replays a request by itself only if it has no body, since GetBody is unset. So it may replay an empty upload:
 	// over HTTP/1.1 if that has an Idempotency-Key, and over HTTP/2 after the server's PROTOCOL_ERROR.
 	c, post := u.call.client, request{
-		method: http.MethodPost, path: u.settings.path, header: u.buildHeader(), contentType: u.info.ContentType,
+		method: http.MethodPost, path: u.settings.path, header: u.buildHeader(gateway), contentType: u.info.ContentType,
 		body: contextio.NewReader(attemptCtx, content), size: u.source.getSize(),
 	}
 	reply, err := c.fetchUploadReply(attemptCtx, gateway, post)
+	if err == nil && u.settings.idempotencyKey != "" && !u.settings.hasUploadURL {
+		c.tokens.recordToken(gateway.url, reply.token, u.tokens.isFirst && reply.token == "")
+	}
 	size, checksum, readError := content.getProgress()
 	switch status, isStatus := errors.AsType[*StatusError](err); {
 	case readError != nil:

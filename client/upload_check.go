@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path"
 
+	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/sys/contextio"
 )
 
@@ -33,8 +34,9 @@ func formatContentDigest(checksum uint32) string {
 }
 
 type uploadReply struct {
-	ID   ID
-	ETag string
+	ID    ID
+	ETag  string
+	token string
 }
 
 // fetchUploadReply compares the response's two copies of the ID, whose checksum covers only the content.
@@ -46,6 +48,7 @@ func (c *Client) fetchUploadReply(ctx context.Context, gateway gateway, upload r
 	if err != nil {
 		return reply, err
 	}
+	reply.token = response.Header.Get(uploadtoken.TokenHeader)
 	location := response.Header.Get("Location")
 	if location != "" && path.Base(location) != string(reply.ID) {
 		return reply, fmt.Errorf("%w: the ID in the reply of %s differs from its Location", ErrChecksum, gateway.url)

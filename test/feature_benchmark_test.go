@@ -75,7 +75,7 @@ func BenchmarkFeatureCost(b *testing.B) {
 	config.PreloadCount = 200
 	for _, load := range loads {
 		target := bench.NewHaystoreTarget(description.Sites, description.Token)
-		target.OmitsIdempotencyKeys = !load.sendsKeys
+		target.OmitsIdempotencyKeys, target.OmitsUploadTokens = !load.sendsKeys, true
 		if target.EditUpload = load.editUpload; load.signsReads {
 			load.generator = c.newTargetGenerator(config, signedReadTarget{target, secret})
 		} else {

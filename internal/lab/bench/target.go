@@ -5,11 +5,14 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/valyala/fasthttp"
+
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/format/registerkey"
+	"github.com/mipic/haystore/internal/format/uploadtoken"
 )
 
 // Target is what differs between object stores that serve plain GET and HEAD. It must be safe for concurrent use.
@@ -48,6 +51,8 @@ type HaystoreTarget struct {
 	EditUpload func(*Request)
 	// OmitsIdempotencyKeys sends uploads without the key that the Go client adds by default.
 	OmitsIdempotencyKeys bool
+	// OmitsUploadTokens sends each key to its register, as a caller's key is.
+	OmitsUploadTokens bool
 	// gatewaySites maps a *Server to its cluster.Site, once it has acknowledged an upload.
 	gatewaySites sync.Map
 	sites        [][]string
@@ -86,6 +91,13 @@ func (t *HaystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 	request := Request{Method: http.MethodPost, Path: "/v1/objects", Header: t.header, Payload: &payload}
 	if !t.OmitsIdempotencyKeys {
 		request.Header += "Idempotency-Key: " + t.generateIdempotencyKey(gateway) + "\r\n"
+	}
+	if !t.OmitsIdempotencyKeys && !t.OmitsUploadTokens && uploadtoken.IsEligible(payload.Size, 0) {
+		line := gateway.uploadToken.formatHeaderLine()
+		request.Header += line
+		request.onSuccess = func(header *fasthttp.ResponseHeader) {
+			gateway.uploadToken.recordResponse(header.Peek(uploadtoken.TokenHeader), line != "")
+		}
 	}
 	if t.EditUpload != nil {
 		t.EditUpload(&request)

@@ -37,6 +37,8 @@ type Request struct {
 	// Header holds extra header lines, each ending in CRLF.
 	Header  string
 	Payload *Payload
+	// onSuccess, if set, reads the response's header for Server.Call.
+	onSuccess func(*fasthttp.ResponseHeader)
 }
 
 // StatusError is an unexpected HTTP status.
@@ -56,8 +58,9 @@ type Server struct {
 	// isAvoided is set while the server is excluded or fails health checks.
 	isAvoided atomic.Bool
 	// goClient, if set, sends the requests instead, to gateways of its choice.
-	goClient *client.Client
-	dialer   Dialer
+	goClient    *client.Client
+	dialer      Dialer
+	uploadToken serverToken
 
 	mutex sync.Mutex
 	idle  []idleConnection // most recently used last
@@ -102,7 +105,9 @@ func (s *Server) fetchBody(request Request) ([]byte, error) {
 	var body limitedBuffer
 	var status int
 	err := s.send(request, func(header *fasthttp.ResponseHeader) (io.Writer, error) {
-		status = header.StatusCode()
+		if status = header.StatusCode(); request.onSuccess != nil && status/100 == 2 {
+			request.onSuccess(header)
+		}
 		return &body, nil
 	})
 	if err == nil && status/100 != 2 {

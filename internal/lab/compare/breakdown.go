@@ -30,7 +30,7 @@ const (
 // mixModes are the workloads that share the objects of the mix.
 var mixModes = map[string]bench.Mode{"uploads": bench.ModeUpload, "reads": bench.ModeRead, "mix": bench.ModeMix}
 
-var workloadNames = []string{"uploads", "reads", "mix", "mix-any", "hot-clip", "tiny", "tiny-random-keys"}
+var workloadNames = []string{"uploads", "reads", "mix", "mix-any", "hot-clip", "tiny", "tiny-keys", "tiny-random-keys"}
 
 // phase is a fixed number of requests, sent by clientCount clients in a closed loop or at rate in an open one.
 type phase struct {
@@ -197,7 +197,8 @@ func (b *breakdown) createGenerator(ctx context.Context, workload string) (*benc
 		target.OmitsIdempotencyKeys = true
 		target.EditUpload = func(request *bench.Request) { request.Header += "Idempotency-Key: " + rand.Text() + "\r\n" }
 		fallthrough
-	case "tiny":
+	case "tiny", "tiny-keys":
+		target.OmitsUploadTokens = workload != "tiny"
 		config.Mode, config.ObjectSize = bench.ModeUpload, tinyObjectSize
 	}
 	return bench.NewGenerator(ctx, config, target, nil)

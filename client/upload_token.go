@@ -1,0 +1,141 @@
+package client
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/format/uploadtoken"
+)
+
+const (
+	// maxTokenAge limits the drift between the clocks, and the tokens of gateways that have restarted.
+	maxTokenAge = 10 * time.Minute
+	// A URL that leads to several gateways gets no token for a time that doubles from minTokenSuspension.
+	minTokenSuspension, maxTokenSuspension = 10 * time.Second, time.Hour
+	pauseCheckInterval                     = time.Second
+)
+
+// uploadToken lets the first attempt of an upload skip the register of its key, at the gateway that issued it.
+type uploadToken struct {
+	text       string
+	receivedAt time.Time
+}
+
+// urlTokenState is that of one configured URL.
+type urlTokenState struct {
+	latest         uploadToken
+	suspendedUntil time.Time
+	suspension     time.Duration
+}
+
+// tokenCache is safe for concurrent use. Its zero value is empty.
+type tokenCache struct {
+	mutex  sync.Mutex
+	states map[string]urlTokenState
+}
+
+func (c *tokenCache) findToken(url string) (_ uploadToken, isUsable bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := c.states[url]
+	return state.latest, state.latest.text != "" && time.Since(state.latest.receivedAt) < maxTokenAge && time.Until(state.suspendedUntil) <= 0
+}
+
+// recordToken takes "" for a response without a token. After a first attempt, that means that another process has answered.
+func (c *tokenCache) recordToken(url, text string, isMisrouted bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state, now := c.states[url], time.Now()
+	if isMisrouted && !now.Before(state.suspendedUntil) {
+		if now.Sub(state.suspendedUntil) > maxTokenSuspension {
+			state.suspension = 0
+		}
+		state.suspension = min(max(2*state.suspension, minTokenSuspension), maxTokenSuspension)
+		state.suspendedUntil = now.Add(state.suspension)
+	}
+	if state.latest = (uploadToken{text, now}); c.states == nil {
+		c.states = map[string]urlTokenState{}
+	}
+	c.states[url] = state
+}
+
+// tokenTracker follows the attempts of one Put, of which at most one is a first attempt with a token.
+type tokenTracker struct {
+	token    uploadToken
+	firstAge time.Duration
+	// key is that of the first attempt, for as long as that may have stored an object.
+	key string
+	// isFirst is set while the first attempt runs.
+	isFirst bool
+	pauses  *pauseDetector
+}
+
+// pauseDetector notices that the process did not run for uploadtoken.MaxLag, as after a snapshot whose gap the monotonic clock counts.
+type pauseDetector struct {
+	mutex                sync.Mutex
+	timer                *time.Timer
+	checkedAt            time.Time
+	hasPaused, isStopped bool
+}
+
+func startPauseDetector() *pauseDetector {
+	d := &pauseDetector{checkedAt: time.Now()}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.timer = time.AfterFunc(pauseCheckInterval, func() { d.detectPause() })
+	return d
+}
+
+func (d *pauseDetector) detectPause() (hasPaused bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.hasPaused, d.checkedAt = d.hasPaused || time.Since(d.checkedAt) > uploadtoken.MaxLag, time.Now()
+	if !d.isStopped {
+		d.timer.Reset(pauseCheckInterval)
+	}
+	return d.hasPaused
+}
+
+// stop accepts a nil detector.
+func (d *pauseDetector) stop() {
+	if d != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.isStopped = true
+		d.timer.Stop()
+	}
+}
+
+// formatAttempt returns the value of uploadtoken.AttemptHeader for the next attempt, or "".
+func (u *upload) formatAttempt(gateway gateway) string {
+	t, settings := &u.tokens, &u.settings
+	if t.isFirst = false; t.key != "" && t.key == settings.idempotencyKey {
+		if t.pauses.detectPause() { // an earlier run may have accepted the first attempt, and a replay does not supersede it
+			return uploadtoken.FormatFirstAttempt(t.token.text, t.firstAge)
+		}
+		return uploadtoken.FormatRetry(t.token.text, t.firstAge, time.Since(t.token.receivedAt))
+	}
+	isOwnKey := settings.idempotencyKey != "" && !settings.hasCallerKey && !settings.hasUploadURL
+	if !isOwnKey || t.token.text != "" || u.keys.mayBeRecorded || !uploadtoken.IsEligible(u.source.getSize(), settings.ttl) {
+		return ""
+	}
+	token, isUsable := u.call.client.tokens.findToken(gateway.url)
+	if !isUsable {
+		return ""
+	}
+	*t = tokenTracker{token: token, firstAge: time.Since(token.receivedAt), key: settings.idempotencyKey, isFirst: true, pauses: startPauseDetector()}
+	return uploadtoken.FormatFirstAttempt(token.text, t.firstAge)
+}
+
+// recordTokenFailure follows a failed attempt. isUnsent means that the gateway cannot have the whole body.
+func (u *upload) recordTokenFailure(gateway gateway, err error, isUnsent bool) {
+	status, isStatus := errors.AsType[*StatusError](err)
+	isOverloaded := isStatus && status.Code == codeOverloaded
+	if u.tokens.isFirst && (isUnsent || isOverloaded) {
+		u.tokens.key = ""
+	}
+	if u.tokens.isFirst && !isOverloaded && isRetryable(err) && !errors.Is(err, errOverdue) { // the process may have ended
+		u.call.client.tokens.recordToken(gateway.url, "", false)
+	}
+}

@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"encoding/json"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/uploadtoken"
+)
+
+func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
+	const token, noToken, lost, overloaded, refused = "token", "no token", "lost", "overloaded", "idempotency_key_unavailable"
+	const none, first, retry = "", "token=T, first=N", "token=T, first=N, retry=N"
+	for name, test := range map[string]struct {
+		options []client.PutOption
+		// replies answer as many calls of Put as they have successes.
+		replies, expectedAttempts []string
+	}{
+		"gateway of version 5":         {nil, []string{noToken, lost, noToken, noToken}, []string{none, none, none, none}},
+		"lost responses":               {nil, []string{token, lost, lost, token, token}, []string{none, first, retry, retry, first}},
+		"overloaded first attempt":     {nil, []string{token, overloaded, token, token}, []string{none, first, none, first}},
+		"overloaded retry":             {nil, []string{token, lost, overloaded, token}, []string{none, first, retry, retry}},
+		"refused key of a retry":       {nil, []string{token, lost, refused, token}, []string{none, first, retry, retry}},
+		"replaced key":                 {nil, []string{token, refused, token}, []string{none, first, none}},
+		"balancer":                     {nil, []string{token, noToken, token, token}, []string{none, first, none, none}},
+		"caller's key":                 {[]client.PutOption{client.WithIdempotencyKey("key")}, []string{token, token}, []string{none, none}},
+		"ttl below the key's lifetime": {[]client.PutOption{client.WithTTL(uploadtoken.MinTTL / 2)}, []string{token, token}, []string{none, none}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var mutex sync.Mutex
+			var attempts []string
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method != http.MethodPost { // a probe
+					return
+				}
+				content, _ := io.ReadAll(r.Body)
+				mutex.Lock()
+				defer mutex.Unlock()
+				attempts = append(attempts, regexp.MustCompile(`\d+`).ReplaceAllString(r.Header.Get(uploadtoken.AttemptHeader), "N"))
+				switch reply := test.replies[len(attempts)-1]; reply {
+				case lost:
+					panic(http.ErrAbortHandler)
+				case overloaded, refused:
+					writeInjectedError(w, http.StatusServiceUnavailable, reply)
+					return
+				case token:
+					w.Header().Set(uploadtoken.TokenHeader, "T")
+				}
+				w.WriteHeader(http.StatusCreated)
+				id := objectid.ID{Needle: cluster.NeedleKey{Volume: 1}, Size: int64(len(content)), Checksum: crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)), MediaCode: 1}
+				_ = json.NewEncoder(w).Encode(map[string]string{"id": id.String()}) // the client reports a failure
+			}))
+			defer server.Close()
+			c, err := client.New(client.Options{URLs: []string{server.URL}})
+			require.NoError(t, err)
+			for _, reply := range test.replies {
+				if reply == token || reply == noToken {
+					_, err = c.Put(t.Context(), strings.NewReader("content"), "", test.options...)
+					require.NoError(t, err)
+				}
+			}
+			server.Close() // waits for the handlers
+			require.Equal(t, test.expectedAttempts, attempts)
+		})
+	}
+}
