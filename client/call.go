@@ -46,9 +46,10 @@ type call struct {
 	// monitor belongs to the running attempt. nextGateway, if set, has answered the probe that ended the last one.
 	monitor     *overdueMonitor
 	nextGateway *gateway
-	// hasReadSlot is set while the call counts toward MaxReadsInFlight, for which it began to wait at queuedAt.
-	hasReadSlot bool
-	queuedAt    time.Time
+	// hasSlot is set while the call has a slot of queue, for which it began to wait at queuedAt.
+	queue    *callQueue
+	hasSlot  bool
+	queuedAt time.Time
 }
 
 // clone returns a copy that another goroutine may read.
@@ -137,34 +138,39 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 // retry calls attempt until it succeeds, fails for good or has used up the attempts.
 // An overdue attempt is canceled and replaced; see overdueMonitor.
 func (c *call) retry(ctx context.Context, attempt func(context.Context, gateway) error) error {
-	return c.retryAfterFailure(ctx, nil, func(gateway gateway) error { return c.runMonitored(ctx, gateway, attempt) })
+	if c.writeHedges != nil { // other writes may wait for their sources, or for long transfers
+		c.queue = c.writeHedges.queue
+	}
+	defer c.releaseSlot()
+	return c.retryAfterFailure(ctx, c.acquireSlot(ctx), func(gateway gateway) error { return c.runMonitored(ctx, gateway, attempt) })
 }
 
 // retryAfterFailure is retry without a monitor, for a call whose previous attempt ended with err, if that is not nil.
 func (c *call) retryAfterFailure(ctx context.Context, err error, attempt func(gateway) error) error {
-	for {
+	for err == nil || isRetryable(err) {
 		gateway := c.pickGateway()
 		if err != nil {
 			if err := c.waitForRetry(ctx, gateway, err); err != nil {
 				return err
 			}
 		}
+		if err = c.acquireSlot(ctx); err != nil {
+			continue
+		}
 		if err = attempt(gateway); err == nil {
 			return nil
 		}
 	}
+	return err
 }
 
 // waitForRetry waits until gateway may be tried, or returns the error that ends the call.
 func (c *call) waitForRetry(ctx context.Context, gateway gateway, lastError error) error {
-	if !isRetryable(lastError) {
-		return lastError
-	}
 	if c.hasFreeRetry && ctx.Err() == nil && c.getDelay(gateway) == 0 {
 		c.hasFreeRetry = false
 		return nil
 	}
-	c.releaseReadSlot()
+	c.releaseSlot()
 	backoff := min(initialBackoff<<min(c.failureCount, 16), maxBackoff)
 	delay := c.getDelay(gateway) + backoff/2 + rand.N(backoff/2)
 	if c.takeAttempt(ctx, lastError) && delay <= maxRetryAfter {

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,8 +46,9 @@ type Options struct {
 	DisableDirectReads bool
 	// DisableHedging never has two reads in flight for one call, and never repeats a write only because it is slow.
 	DisableHedging bool
-	// MaxReadsInFlight bounds the reads that wait for a gateway's response. Further ones are queued. The default is 1,024.
-	MaxReadsInFlight int
+	// MaxRequestsInFlight bounds the reads that wait for a response, and separately the deletes, and the uploads of
+	// up to 1 MiB. Further ones are queued. The default is 1,024.
+	MaxRequestsInFlight int
 	// TLSConfig configures HTTPS, for example to trust a private certificate authority. It excludes Transport.
 	TLSConfig *tls.Config
 	// Transport replaces the default, whose reads need less CPU time than an http.Transport's.
@@ -69,10 +71,11 @@ type Client struct {
 	http     *http.Client
 	gateways *gatewaySet
 	direct   *directReads
-	reads    *readLimiter
+	reads    *callQueue
 	hedges   hedge.Policy
 	sites    [siteCount]siteHealth
 
+	gatewayLimits              sync.Map // URL to *gatewayLimit
 	uploadHedges, deleteHedges *writeHedges
 	tokens                     tokenCache
 	// retries is the budget of retries in an overload, and answerCount counts the requests that got a final answer.
@@ -85,21 +88,22 @@ func New(options Options) (*Client, error) {
 	if len(options.URLs) == 0 {
 		return nil, errors.New("client option URLs is empty")
 	}
-	if options.MaxAttempts < 0 || options.StallTimeout < 0 || options.MaxReadsInFlight < 0 {
-		return nil, fmt.Errorf("client options MaxAttempts (%d), StallTimeout (%v) and MaxReadsInFlight (%d) must not be negative",
-			options.MaxAttempts, options.StallTimeout, options.MaxReadsInFlight)
+	if options.MaxAttempts < 0 || options.StallTimeout < 0 || options.MaxRequestsInFlight < 0 {
+		return nil, fmt.Errorf("client options MaxAttempts (%d), StallTimeout (%v) and MaxRequestsInFlight (%d) must not be negative",
+			options.MaxAttempts, options.StallTimeout, options.MaxRequestsInFlight)
 	}
 	if options.TLSConfig != nil && options.Transport != nil {
 		return nil, errors.New("client options TLSConfig and Transport are both set, expected at most one")
 	}
 	options.MaxAttempts = cmp.Or(options.MaxAttempts, 8)
+	options.MaxRequestsInFlight = cmp.Or(options.MaxRequestsInFlight, defaultMaxRequestsInFlight)
 	options.StallTimeout = cmp.Or(options.StallTimeout, 10*time.Second)
 	if options.Transport == nil {
 		options.Transport = newDefaultTransport(options)
 	}
 	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: checkRedirect}}
 	c.gateways = &gatewaySet{isConfigured: map[string]bool{}, health: newGatewayHealth(c.sendProbe)}
-	c.uploadHedges, c.deleteHedges = newWriteHedges(), newWriteHedges()
+	c.uploadHedges, c.deleteHedges = newWriteHedges(options.MaxRequestsInFlight), newWriteHedges(options.MaxRequestsInFlight)
 	c.hedges = hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
 	c.retries = hedge.Policy{Percent: retryPercent, Burst: retryBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
@@ -115,7 +119,7 @@ func New(options Options) (*Client, error) {
 		c.gateways.isConfigured[url] = true
 	}
 	c.gateways.sortURLs()
-	c.direct, c.reads = newDirectReads(), newReadLimiter(cmp.Or(options.MaxReadsInFlight, defaultMaxReadsInFlight))
+	c.direct, c.reads = newDirectReads(), newCallQueue(options.MaxRequestsInFlight)
 	return c, nil
 }
 

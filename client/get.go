@@ -86,13 +86,10 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: &call{client: c}, needle: decoded.Needle, method: method, offset: offset, end: end}
+	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: &call{client: c, queue: c.reads}, needle: decoded.Needle, method: method, offset: offset, end: end}
 	// The route is chosen after the wait, with what the reads ahead have learned.
-	queueError := r.call.acquireReadSlot(ctx)
-	if queueError != nil && !isRetryable(queueError) {
-		return nil, queueError
-	}
-	defer r.call.releaseReadSlot()
+	queueError := r.call.acquireSlot(ctx)
+	defer r.call.releaseSlot()
 	if holders, isDirect := c.direct.findHolders(r.needle); isDirect && !c.options.DisableDirectReads && !decoded.IsManifest {
 		r.call.holders, r.rerouteBudget = holders, maxRerouteCount
 	}
@@ -110,9 +107,6 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 
 // requestRemainder opens a response for the bytes not yet read.
 func (r *Reader) requestRemainder(first gateway) error {
-	if err := r.call.acquireReadSlot(r.ctx); err != nil {
-		return err
-	}
 	read := request{method: r.method, path: r.ID.getPath()}
 	expectedLength, expectedRange := r.end-r.offset, ""
 	if expectedLength != r.Size {
@@ -169,7 +163,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 			err = r.call.recordOutcome(r.attempt.gateway, err)
 		}
 		r.err = r.call.retryAfterFailure(r.ctx, err, r.requestRemainder)
-		r.call.releaseReadSlot()
+		r.call.releaseSlot()
 	}
 	return 0, r.err
 }

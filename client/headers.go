@@ -38,6 +38,9 @@ func selectStoredHeaders(response http.Header) storedheaders.Fields {
 			selected[name] = values
 		}
 	}
+	if len(selected) == 0 {
+		return ""
+	}
 	fields, _ := storedheaders.Encode(selected) // the gateway has applied the same checks
 	return fields
 }

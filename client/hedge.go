@@ -80,8 +80,8 @@ func (h *hedgedRead) runAttempt(attempt *readAttempt, queuedAt time.Time) {
 	client := h.call.client
 	if h.isPaced {
 		key := attempt.gateway.getHealthKey()
-		limit, previousState := client.reads.getGatewayLimit(key.url), attempt.gateway.state
-		hasWaited, err := client.acquireGatewaySlot(attempt.ctx, limit, queuedAt)
+		limit, previousState := client.getGatewayLimit(key.url), attempt.gateway.state
+		hasWaited, err := h.call.acquireGatewaySlot(attempt.ctx, limit, queuedAt)
 		if attempt.err = err; err != nil {
 			return
 		}

@@ -32,14 +32,18 @@ var (
 	errUnresponsive = errors.New("the gateway answered neither the request nor a probe")
 )
 
-// writeHedges holds the latency and the hedge budget of one kind of write.
+// writeHedges holds the latency, the hedge budget and the queue of one kind of small write.
 type writeHedges struct {
 	policy      hedge.Policy
 	sampleCount atomic.Int64
+	queue       *callQueue
 }
 
-func newWriteHedges() *writeHedges {
-	return &writeHedges{policy: hedge.Policy{Quantile: 0.95, MinDelay: minOverdueDelay / writeDelayFactor, Percent: writeHedgePercent, Burst: writeHedgeBurst}}
+func newWriteHedges(slotCount int) *writeHedges {
+	return &writeHedges{
+		policy: hedge.Policy{Quantile: 0.95, MinDelay: minOverdueDelay / writeDelayFactor, Percent: writeHedgePercent, Burst: writeHedgeBurst},
+		queue:  newCallQueue(slotCount),
+	}
 }
 
 // overdueMonitor cancels an attempt that should be replaced: for free if its gateway is unresponsive and another is not,

@@ -202,6 +202,15 @@ func TestWriteHedgesAreBudgetedAndFollowTheLatency(t *testing.T) {
 	})
 }
 
+func TestSmallWritesInFlightAreBounded(t *testing.T) {
+	runOnWriteFleet(t, 4, func(t *testing.T, fleet *writeFleet) {
+		for _, call := range []func(context.Context) error{fleet.putImage, fleet.deleteObject} {
+			require.Equal(t, normalLatency, fleet.runCalls(1024, 0, call))
+			require.Equal(t, 2*normalLatency, fleet.runCalls(1025, 0, call))
+		}
+	})
+}
+
 func TestSlowNetworkReplacesNoAttempt(t *testing.T) {
 	runOnWriteFleet(t, 4, func(t *testing.T, fleet *writeFleet) {
 		fleet.setLatency(3*time.Second, func(*http.Request) bool { return true })

@@ -46,6 +46,7 @@ func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, err
 	}
 	maxTaskCount := max(1, machine.GetDescriptorLimit()/descriptorsPerTask-1)
 	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token, Transport: newTransferTransport(maxTaskCount)}
+	options.MaxRequestsInFlight = min(f.parallelism, maxTaskCount)
 	if f.usesAdminToken {
 		options.Token = cluster.AdminToken
 	}

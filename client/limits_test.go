@@ -69,7 +69,7 @@ func readConcurrently(t *testing.T, store *client.Client, readCount int) {
 }
 
 func TestQueuedReadsAreNeitherSentNorHedged(t *testing.T) {
-	runOnCountingGateway(t, 20*time.Millisecond, client.Options{MaxReadsInFlight: 4}, func(t *testing.T, store *client.Client, gateway *countingGateway) {
+	runOnCountingGateway(t, 20*time.Millisecond, client.Options{MaxRequestsInFlight: 4}, func(t *testing.T, store *client.Client, gateway *countingGateway) {
 		readConcurrently(t, store, 200)
 		require.Equal(t, []int{4, 200}, []int{gateway.peakCount, gateway.requestCount})
 	})
@@ -89,7 +89,7 @@ func TestGatewayLimitGrowsWhileReadsWaitAndThenShrinks(t *testing.T) {
 }
 
 func TestOpenReadersHoldNoSlot(t *testing.T) {
-	runOnCountingGateway(t, time.Millisecond, client.Options{MaxReadsInFlight: 1}, func(t *testing.T, store *client.Client, _ *countingGateway) {
+	runOnCountingGateway(t, time.Millisecond, client.Options{MaxRequestsInFlight: 1}, func(t *testing.T, store *client.Client, _ *countingGateway) {
 		start := time.Now()
 		for range 200 {
 			reader, err := store.Get(t.Context(), oneByteID)
@@ -103,7 +103,7 @@ func TestOpenReadersHoldNoSlot(t *testing.T) {
 func TestGoodputStaysConstantBeyondSaturation(t *testing.T) {
 	// The capacity is 400 reads/s, and the queue holds 160 ms of them.
 	for timeout, expected := range map[time.Duration]error{100 * time.Millisecond: context.DeadlineExceeded, time.Second: client.ErrUnavailable} {
-		runOnCountingGateway(t, 10*time.Millisecond, client.Options{MaxReadsInFlight: 4}, func(t *testing.T, store *client.Client, gateway *countingGateway) {
+		runOnCountingGateway(t, 10*time.Millisecond, client.Options{MaxRequestsInFlight: 4}, func(t *testing.T, store *client.Client, gateway *countingGateway) {
 			var reads sync.WaitGroup
 			var successCount atomic.Int64
 			for range 1600 {

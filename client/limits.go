@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	defaultMaxReadsInFlight = 1024
-	// With queuedReadsPerSlot waiting for each slot, a read whose deadline is within maxRefusedTimeout fails at once.
-	queuedReadsPerSlot = 16
+	defaultMaxRequestsInFlight = 1024
+	// With queuedCallsPerSlot waiting for each slot, a call whose deadline is within maxRefusedTimeout fails at once.
+	queuedCallsPerSlot = 16
 	maxRefusedTimeout  = time.Minute
 	// One gateway gets initialGatewayLimit reads of up to maxPacedReadBytes at once, so that a burst, such as the backlog
 	// of a failover, does not open a connection for each. See journal/decisions/gateway/dark-site.md.
@@ -24,8 +24,8 @@ const (
 )
 
 var (
-	errQueueTimeout = errors.New("the read waited for StallTimeout behind the client's other reads")
-	errQueueFull    = finalError{fmt.Errorf("%w: the client has queued %d times MaxReadsInFlight reads", ErrUnavailable, queuedReadsPerSlot)}
+	errQueueTimeout = errors.New("the call waited for StallTimeout behind the client's other calls")
+	errQueueFull    = finalError{fmt.Errorf("%w: the client has queued %d times MaxRequestsInFlight calls", ErrUnavailable, queuedCallsPerSlot)}
 )
 
 // semaphore has an element for each slot that is taken. Waiters are served in their order.
@@ -42,26 +42,23 @@ func (s semaphore) tryAcquire() bool {
 
 func (s semaphore) release() { <-s }
 
-// readLimiter bounds the reads that wait for a response's header, in all and for each gateway. A queued read has no
-// timer, goroutine or connection, so a backlog costs no CPU time. See journal/decisions/tools/client-read-cost.md.
-type readLimiter struct {
-	queuedCount atomic.Int64
+// callQueue bounds the calls of one kind that wait for a response's header. A queued call has no timer, goroutine or
+// connection, so a backlog costs no CPU time. See journal/decisions/tools/client-read-cost.md.
+type callQueue struct {
 	slots       semaphore
-	gateways    sync.Map // URL to *gatewayLimit
+	queuedCount atomic.Int64
 }
 
-func newReadLimiter(maxReadCount int) *readLimiter {
-	return &readLimiter{slots: make(semaphore, maxReadCount)}
-}
+func newCallQueue(slotCount int) *callQueue { return &callQueue{slots: make(semaphore, slotCount)} }
 
-func (l *readLimiter) getGatewayLimit(url string) *gatewayLimit {
-	found, isKnown := l.gateways.Load(url)
+func (c *Client) getGatewayLimit(url string) *gatewayLimit {
+	found, isKnown := c.gatewayLimits.Load(url)
 	if !isKnown {
-		created := &gatewayLimit{slots: make(semaphore, max(cap(l.slots), initialGatewayLimit)), limit: initialGatewayLimit}
+		created := &gatewayLimit{slots: make(semaphore, max(c.options.MaxRequestsInFlight, initialGatewayLimit)), limit: initialGatewayLimit}
 		for range cap(created.slots) - initialGatewayLimit {
 			created.slots.tryAcquire()
 		}
-		found, _ = l.gateways.LoadOrStore(url, created)
+		found, _ = c.gatewayLimits.LoadOrStore(url, created)
 	}
 	return found.(*gatewayLimit)
 }
@@ -108,55 +105,63 @@ func (g *gatewayLimit) adjustLimit() {
 	}
 }
 
-// waitForSlot acquires one of slots for a read that has been queued since queuedAt. It refuses a read that is about to
-// expire: in a lasting overload every read would, and each would cost its request and its connection.
-func (c *Client) waitForSlot(ctx context.Context, slots semaphore, queuedAt time.Time) error {
+// waitForSlot acquires one of slots for a call that has been queued since queuedAt. It refuses a call that is about to
+// expire: in a lasting overload every call would, and each would cost its request and its connection.
+func (c *call) waitForSlot(ctx context.Context, slots semaphore, queuedAt time.Time) error {
 	select {
 	case slots <- struct{}{}:
 	case <-ctx.Done():
 		return finalError{ctx.Err()}
 	}
 	waitTime := time.Since(queuedAt)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < min(waitTime, c.getHedgeDelay()) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < min(waitTime, c.getExpectedLatency()) {
 		slots.release()
 		return finalError{context.DeadlineExceeded}
 	}
-	if waitTime > c.options.StallTimeout {
+	if waitTime > c.client.options.StallTimeout {
 		slots.release()
 		return errQueueTimeout
 	}
 	return nil
 }
 
-// acquireReadSlot takes one of the client's slots, unless the call has one. Its hedges and redirects share that slot.
-func (c *call) acquireReadSlot(ctx context.Context) error {
-	if c.hasReadSlot {
+// acquireSlot takes a slot of the call's queue, unless it has one or needs none. Its hedges and redirects share that slot.
+func (c *call) acquireSlot(ctx context.Context) error {
+	if c.hasSlot || c.queue == nil {
 		return nil
 	}
-	c.queuedAt = time.Now()
-	if reads := c.client.reads; !reads.slots.tryAcquire() {
-		isFull := reads.queuedCount.Add(1) > int64(queuedReadsPerSlot*cap(reads.slots))
-		defer reads.queuedCount.Add(-1)
-		if deadline, hasDeadline := ctx.Deadline(); isFull && hasDeadline && time.Until(deadline) <= maxRefusedTimeout && !hasBatchPriority(ctx) {
+	if c.queuedAt = time.Now(); !c.queue.slots.tryAcquire() {
+		// A retry is not refused, because an upload that may be stored needs it to learn the ID.
+		isRefusable := c.queue.queuedCount.Add(1) > int64(queuedCallsPerSlot*cap(c.queue.slots)) && len(c.usedURLs) == 0 && !hasBatchPriority(ctx)
+		defer c.queue.queuedCount.Add(-1)
+		if deadline, hasDeadline := ctx.Deadline(); isRefusable && hasDeadline && time.Until(deadline) <= maxRefusedTimeout {
 			return errQueueFull
 		}
-		if err := c.client.waitForSlot(ctx, reads.slots, c.queuedAt); err != nil {
+		if err := c.waitForSlot(ctx, c.queue.slots, c.queuedAt); err != nil {
 			return err
 		}
 	}
-	c.hasReadSlot = true
+	c.hasSlot = true
 	return nil
 }
 
-func (c *call) releaseReadSlot() {
-	if c.hasReadSlot {
-		c.hasReadSlot = false
-		c.client.reads.slots.release()
+func (c *call) releaseSlot() {
+	if c.hasSlot {
+		c.hasSlot = false
+		c.queue.slots.release()
 	}
 }
 
+// getExpectedLatency returns a time within which nearly all calls of this kind are answered.
+func (c *call) getExpectedLatency() time.Duration {
+	if c.writeHedges != nil {
+		return 2 * c.writeHedges.policy.GetDelay()
+	}
+	return c.client.getHedgeDelay()
+}
+
 // acquireGatewaySlot takes one of limit's slots, and reports whether it had to wait.
-func (c *Client) acquireGatewaySlot(ctx context.Context, limit *gatewayLimit, queuedAt time.Time) (hasWaited bool, _ error) {
+func (c *call) acquireGatewaySlot(ctx context.Context, limit *gatewayLimit, queuedAt time.Time) (hasWaited bool, _ error) {
 	if limit.slots.tryAcquire() {
 		return false, nil
 	}
