@@ -2,6 +2,7 @@ package services
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -156,25 +157,27 @@ func TestJobKeepsTheTrashOfItsOwnSiteAndMissesNone(t *testing.T) {
 func TestJobCopiesTheNeedleThatEmbeddedRecordsHide(t *testing.T) {
 	// One embedded record makes the salt ambiguous, and two confirm their own salt.
 	for embeddedCount := 1; embeddedCount <= 2; embeddedCount++ {
-		c := newTestCluster(t)
-		content := make([]byte, needle.Alignment-needle.HeaderSize)
-		for index := range embeddedCount {
-			content = append(content, needletest.BuildRecord(getKey(index+1), testSalt+1, []byte("embedded"))...)
-		}
-		c.records = append(c.records, needletest.BuildRecord(getKey(0), testSalt, content))
-		c.addRecord(100)
-		holder := c.addReplica(siteA)
-		dataPath, indexPath := holder.getPath(volume.DataSuffix), holder.getPath(volume.IndexSuffix)
-		c.destroyNode(holder)
-		file, err := holder.memory.Open(dataPath, vfs.ReadWrite)
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(file.WriteAt(0, make([]byte, superblockBytes+needle.HeaderSize)), file.Close(), holder.memory.Remove(indexPath)))
-		holder = c.startNode(siteA, holder.memory)
-		waittest.WaitUntil(t, "the shard is mounted", func() bool { return len(holder.store.ListShards(testVolume)) == 1 })
+		t.Run(fmt.Sprint(embeddedCount), func(t *testing.T) {
+			c := newTestCluster(t)
+			content := make([]byte, needle.Alignment-needle.HeaderSize)
+			for index := range embeddedCount {
+				content = append(content, needletest.BuildRecord(getKey(index+1), testSalt+1, []byte("embedded"))...)
+			}
+			c.records = append(c.records, needletest.BuildRecord(getKey(0), testSalt, content))
+			c.addRecord(100)
+			holder := c.addReplica(siteA)
+			dataPath, indexPath := holder.getPath(volume.DataSuffix), holder.getPath(volume.IndexSuffix)
+			c.destroyNode(holder)
+			file, err := holder.memory.Open(dataPath, vfs.ReadWrite)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(file.WriteAt(0, make([]byte, superblockBytes+needle.HeaderSize)), file.Close(), holder.memory.Remove(indexPath)))
+			holder = c.startNode(siteA, holder.memory)
+			waittest.WaitUntil(t, "the shard is mounted", func() bool { return len(holder.store.ListShards(testVolume)) == 1 })
 
-		c.deleteNeedles(0)
-		target := c.addNodes(siteA, 1)[0]
-		require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
-		c.requireNeedles(target.getShard(), 0)
+			c.deleteNeedles(0)
+			target := c.addNodes(siteA, 1)[0]
+			require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
+			c.requireNeedles(target.getShard(), 0)
+		})
 	}
 }
