@@ -29,6 +29,10 @@ type attempt struct {
 	startedAt, stallsAt time.Time
 	maxLatency          time.Duration
 	refusesHot          bool
+	// isRedundant means that another call was running at its start.
+	isRedundant bool
+	// cancel is nil if the call has ended on the read's goroutine.
+	cancel context.CancelFunc
 	// needsReplacement is set once by the call if a peer in the other site is silent, and cleared by the read.
 	needsReplacement atomic.Bool
 	// isFinished is set once the read has received the attempt. Until then the call owns the fields below.
@@ -58,7 +62,7 @@ func (a *attempt) String() string {
 	return fmt.Sprintf("%s: %v", name, a.err)
 }
 
-// startAttempt calls next. The call outlives the read, since only its end tells a slow source from a stalled one.
+// startAttempt calls next.
 func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 	// Under load every call is slow, and the hedge delay grows with them.
 	stallDelay := stallTimeout + 4*(h.hedges.GetDelay()+h.transferTime)
@@ -67,6 +71,7 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 	}
 	now := time.Now()
 	a := &attempt{source: next, startedAt: now, stallsAt: now.Add(stallDelay), maxLatency: maxLatency, refusesHot: h.scope.refusesHot, location: h.location}
+	a.isRedundant = h.findLatestRunning() != nil
 	h.attempts = append(h.attempts, a)
 	if h.callInline(a) {
 		h.answered = a
@@ -75,13 +80,19 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 	if h.outcomes == nil {
 		h.outcomes, h.ended, h.timer = make(chan *attempt), make(chan struct{}), time.NewTimer(stallTimeout)
 	}
+	deadline := h.deadline
+	if !a.isRedundant && deadline.Before(a.stallsAt) {
+		deadline = a.stallsAt.Add(stallTimeout) // a caller with a short timeout does not hide a stall
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	a.cancel = cancel
 	go func() {
+		defer cancel()
 		stall := time.AfterFunc(time.Until(a.stallsAt), func() {
 			if a.kind.isDirect() {
 				h.options.Peers.RecordStatus(a.node, peerstats.Failed)
 			}
 		})
-		ctx, cancel := context.WithTimeout(context.Background(), h.getTimeout())
 		a.err = panics.Catch("read", func() error {
 			if a.kind == kindRemote {
 				return h.callRemotePeer(ctx, h.query, a)
@@ -92,15 +103,32 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 			}
 			return h.callSource(ctx, h.query, a)
 		})
-		cancel()
 		stall.Stop()
-		h.recordFailure(a)
+		h.recordFailure(ctx, a)
 		select {
 		case h.outcomes <- a:
 		case <-h.ended:
 			a.record.Release()
 		}
 	}()
+}
+
+// endAttempts cancels the redundant calls. Any other continues until it has stalled, since only that tells a failed source from a slow one.
+func (h *hedgedRead) endAttempts() {
+	if h.ended == nil {
+		return
+	}
+	close(h.ended)
+	h.timer.Stop()
+	for _, a := range h.attempts {
+		switch {
+		case !a.isRunning():
+		case a.isRedundant:
+			a.cancel()
+		default:
+			time.AfterFunc(time.Until(a.stallsAt)+stallTimeout, a.cancel)
+		}
+	}
 }
 
 // callInline makes the first call to a holder on the read's goroutine, until a hedge is due, and reports whether it has
@@ -114,7 +142,7 @@ func (h *hedgedRead) callInline(a *attempt) bool {
 		return false
 	}
 	a.record, a.isHot, a.err = a.inline.FinishRead(context.Background())
-	h.recordFailure(a)
+	h.recordFailure(context.Background(), a)
 	return true
 }
 
@@ -132,12 +160,27 @@ func (a *attempt) newReadRequest(query Query) protocol.ReadRequest {
 	return request
 }
 
-// recordFailure marks a node as failed after a transport error. An error reply is fast, and concerns one disk or another node.
-func (r *Reader) recordFailure(a *attempt) {
-	if a.kind == kindRemote && a.err != nil {
+// isInterrupted reports whether the end of the read has ended a, whose error then says nothing about its source.
+func (a *attempt) isInterrupted(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline() // the call may notice it before ctx does
+	return (ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0) && time.Since(a.startedAt) < readTimeout/2
+}
+
+// isTransportError is false for an error reply, which is fast, and concerns one disk or another node.
+func isTransportError(err error) bool {
+	_, isReply := errors.AsType[*errcode.Error](err)
+	return err != nil && !isReply
+}
+
+// recordFailure marks a node as failed after a transport error.
+func (r *Reader) recordFailure(ctx context.Context, a *attempt) {
+	if a.err == nil || a.isInterrupted(ctx) {
+		return
+	}
+	if a.kind == kindRemote {
 		r.peerErrors.recordError(a.node.Name, a.err)
 	}
-	if _, isReply := errors.AsType[*errcode.Error](a.err); a.err == nil || isReply || a.kind == kindLocal || a.kind.isDirectory() {
+	if !isTransportError(a.err) || a.kind == kindLocal || a.kind.isDirectory() {
 		return
 	}
 	r.options.Peers.RecordStatus(a.node, peerstats.Failed)

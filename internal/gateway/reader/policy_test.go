@@ -37,7 +37,7 @@ func TestClipGetsTimeAndIsChargedByItsSize(t *testing.T) {
 
 		site.setReplicas(0, readTimeout+2*time.Second)
 		site.runReads(t, 1, 0)
-		require.Equal(t, hedgeBurst-8, site.takeAllTokens())
+		require.Equal(t, hedgeBurst-8-2, site.takeAllTokens(), "each directory costs one token")
 	})
 }
 

@@ -36,6 +36,10 @@ type hedgedRead struct {
 	query        Query
 	scope        scope
 	transferTime time.Duration
+	// deadline is that of the calls: the request's, or the read's own if that is sooner.
+	deadline time.Time
+	// failoverTokens are those that the read has taken from Reader.failovers.
+	failoverTokens int
 
 	location routes.Location
 	// plan has the sources that can be called next, cheapest first.
@@ -58,15 +62,14 @@ func (r *Reader) readFromSources(ctx context.Context, query Query, allowed scope
 		Reader: r, query: query, scope: allowed, transferTime: time.Duration(query.LocateRecord().Length) * transferTimePerByte,
 		location: r.options.Routes.LocateNeedle(query.Needle),
 	}
-	defer func() {
-		if h.ended != nil {
-			close(h.ended)
-			h.timer.Stop()
-		}
-	}()
+	defer h.endAttempts()
 	defer requesttrace.RecordStage(ctx, time.Now(), h.describeAttempts)
 	h.plan = r.planSources(h.location, allowed)
-	deadline := time.Now().Add(h.getTimeout())
+	expiresAt := time.Now().Add(h.getTimeout())
+	h.deadline = expiresAt
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Before(expiresAt) {
+		h.deadline = deadline
+	}
 	for h.callNextSource(); slices.ContainsFunc(h.attempts, (*attempt).isRunning); h.callNextSource() {
 		if finished := h.answered; finished != nil {
 			if h.answered = nil; h.handleOutcome(finished, result) {
@@ -80,11 +83,13 @@ func (r *Reader) readFromSources(ctx context.Context, query Query, allowed scope
 			if h.handleOutcome(finished, result) {
 				return finished.err
 			}
-		case now := <-h.timer.C:
-			if now.After(deadline) {
-				return h.describeFailure(errReadTimeout)
-			}
+		case <-h.timer.C:
 		case <-ctx.Done():
+		}
+		if now := time.Now(); !now.Before(expiresAt) {
+			return h.describeFailure(errReadTimeout)
+		} else if ctx.Err() != nil || !now.Before(h.deadline) {
+			<-ctx.Done()
 			return context.Cause(ctx)
 		}
 	}
@@ -159,7 +164,7 @@ func (h *hedgedRead) callNextSource() {
 		case alternative >= 0 && !next.hasRefused:
 			maxLatency = min(maxLatency, max(h.plan[index+alternative].cost-next.cost, next.cost, protocol.IdleDiskLatency))
 		}
-		h.checkedDelay = 0
+		h.checkedDelay, maxLatency = 0, min(maxLatency, max(time.Until(h.deadline), protocol.IdleDiskLatency))
 		h.startAttempt(next, maxLatency)
 		return
 	}
@@ -178,28 +183,6 @@ func (h *hedgedRead) isOptional(next source) bool {
 	return next.kind.isDegraded() && (slices.ContainsFunc(h.plan, source.isWorkingHolder) || slices.ContainsFunc(h.attempts, func(a *attempt) bool {
 		return a.isFinished && a.isWorkingHolder() && errcode.GetExpectedLatency(a.err) > h.getMaxLatency(a.source)
 	}))
-}
-
-// chargeBudget reports whether next may be called. A call that is redundant if a holder works is charged to the
-// hedge budget, so that load never causes more load. Failover is not charged.
-func (h *hedgedRead) chargeBudget(next *source) bool {
-	isDuplicate := slices.ContainsFunc(h.attempts, func(a *attempt) bool {
-		return a.isRunning() && !a.kind.isDirectory() && !a.isFaulty && time.Now().Before(a.stallsAt)
-	})
-	if next.kind.isDirectory() || next.isCharged || !isDuplicate && !h.isOptional(*next) {
-		return true
-	}
-	if h.scope.isBatch {
-		return false
-	}
-	needsHandshake := next.kind != kindLocal && !h.isConnected(next.node.Endpoint)
-	if needsHandshake && !h.handshakeHedges.TakeTokens(1) || !h.hedges.TakeTokens(next.getWeight()*(1+h.query.LocateRecord().Length/tokenBytes)) {
-		h.metrics.deniedHedges.Inc()
-		return false
-	}
-	h.metrics.hedges.Inc()
-	next.isCharged = true
-	return true
 }
 
 // handleOutcome reports whether the read has its answer: verified bytes in result, or errcode.ErrDeleted or
@@ -258,6 +241,9 @@ func (h *hedgedRead) replanSources(location routes.Location) {
 
 func (h *hedgedRead) recordWinner(winner *attempt) {
 	h.metrics.reads[winner.kind].Inc()
+	if h.failovers.RecordSuccess(); h.failoverTokens > 0 && time.Since(winner.startedAt) < stallTimeout+h.transferTime {
+		h.failovers.ReturnTokens(h.failoverTokens)
+	}
 	if winner.kind.isDirect() {
 		h.hedges.RecordLatency(time.Since(winner.startedAt) - h.transferTime)
 		h.handshakeHedges.RecordSuccess()

@@ -28,7 +28,8 @@ type fakeSource struct {
 	record             metadata.NodeRecord
 	predicted, latency time.Duration
 	err                error
-	readCount          atomic.Int64
+	// readCount includes the runningCount reads that have not ended.
+	readCount, runningCount atomic.Int64
 }
 
 // fakeSite has two replicas, or one data fragment and a decoder, and one peer in the other site. It runs in virtual time.
@@ -77,7 +78,18 @@ func (f *fakeInlineRead) FinishRead(ctx context.Context) (data buffer.Ref, isHot
 	return f.call.record, f.call.isHot, f.call.err
 }
 
+// runOnSite passes a gateway whose budgets are full.
 func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
+	runOnNewSite(t, isStriped, func(t *testing.T, site *fakeSite) {
+		for range hedgeBurst {
+			site.hedges.RecordSuccess()
+			site.failovers.RecordSuccess()
+		}
+		test(t, site)
+	})
+}
+
+func runOnNewSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 	getViralRecord()
 	synctest.Test(t, func(t *testing.T) {
 		site := &fakeSite{isStriped: isStriped}
@@ -103,6 +115,8 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 				return errcode.BusyError(source.predicted)
 			}
 			source.readCount.Add(1)
+			source.runningCount.Add(1)
+			defer source.runningCount.Add(-1)
 			select {
 			case <-time.After(source.latency):
 				span := query.LocateRecord()

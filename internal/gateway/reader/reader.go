@@ -42,6 +42,10 @@ const (
 	// handshakeHedgeBurst is for the hedges that need a new connection, which costs as much CPU time as ten reads. In a large
 	// site that has just started, they would otherwise make the reads slow enough to be hedged.
 	handshakeHedgeBurst = 4
+	// failoverBurst covers the calls that replace stalled ones at one time.
+	failoverBurst = 64
+	// initialBurst is that of both budgets at the start, when all reads of a site may be slow at once.
+	initialBurst = 8
 )
 
 // Routes is the part of routes.Map that reads use.
@@ -81,8 +85,8 @@ type Reader struct {
 	options Options
 	deleted *deletedSet
 	cache   *cache
-	// handshakeHedges is used only as a budget.
-	hedges, handshakeHedges hedge.Policy
+	// handshakeHedges and failovers are used only as budgets.
+	hedges, handshakeHedges, failovers hedge.Policy
 	// Except in tests, callSource is sendCall, and beginRead, isConnected and pingPeer use the client.
 	beginRead     func(Query, *attempt, time.Time) inlineRead
 	pingPeer      func(context.Context, cluster.Endpoint) error
@@ -98,8 +102,9 @@ type Reader struct {
 func New(options Options) *Reader {
 	r := &Reader{
 		options: options, deleted: &deletedSet{},
-		hedges:          hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.Config.MinHedgeDelay.Get(), Percent: options.Config.HedgePercent, Burst: hedgeBurst},
+		hedges:          hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.Config.MinHedgeDelay.Get(), Percent: options.Config.HedgePercent, Burst: hedgeBurst, WarmupCount: hedgeBurst - initialBurst},
 		handshakeHedges: hedge.Policy{Percent: options.Config.HedgePercent, Burst: handshakeHedgeBurst},
+		failovers:       hedge.Policy{Percent: options.Config.HedgePercent, Burst: failoverBurst, WarmupCount: failoverBurst - initialBurst},
 		reportLimiter:   rate.NewLimiter(reportsPerSecond, reportBurst),
 	}
 	r.callSource, r.isConnected, r.pingPeer = r.sendCall, options.Client.IsConnected, sitelink.RPCNetwork{Client: options.Client}.PingNode

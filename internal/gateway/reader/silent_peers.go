@@ -2,7 +2,6 @@ package reader
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -42,8 +41,11 @@ func (r *Reader) callRemotePeer(ctx context.Context, query Query, a *attempt) er
 			conclusion.Do(recordSilence)
 		}
 	}).Stop()
-	err = r.callSource(ctx, query, a)
-	if _, isReply := errors.AsType[*errcode.Error](err); err != nil && !isReply {
+	// The reply takes its share of the link even after a cancellation, so the call keeps its permit until the deadline.
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	defer cancel()
+	if err = r.callSource(ctx, query, a); isTransportError(err) && !a.isInterrupted(ctx) {
 		conclusion.Do(recordSilence)
 	}
 	return err

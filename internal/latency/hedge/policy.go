@@ -24,11 +24,15 @@ type Policy struct {
 	// The budget holds Burst tokens, and gains Percent tokens for every hundred successful requests. So it gains
 	// nothing while requests fail.
 	Percent, Burst int
+	// WarmupCount tokens of Burst become available only with the first successful requests, one with each.
+	WarmupCount int
 
 	mutex    sync.Mutex
 	estimate time.Duration
 	// debt counts, in hundredths, the tokens that have been taken and not regained.
 	debt int
+	// successCount stops at WarmupCount.
+	successCount int
 }
 
 // RecordLatency takes the latency of the attempt that answered a request, from that attempt's own start. Losers do
@@ -49,7 +53,7 @@ func (p *Policy) RecordLatency(latency time.Duration) {
 func (p *Policy) RecordSuccess() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.debt = max(p.debt-p.Percent, 0)
+	p.debt, p.successCount = max(p.debt-p.Percent, 0), min(p.successCount+1, p.WarmupCount)
 }
 
 // GetDelay returns the time after which a request is overdue.
@@ -63,9 +67,16 @@ func (p *Policy) GetDelay() time.Duration {
 func (p *Policy) TakeTokens(tokenCount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.debt+100*tokenCount > 100*p.Burst {
+	if p.debt+100*tokenCount > 100*(p.Burst-p.WarmupCount+p.successCount) {
 		return false
 	}
 	p.debt += 100 * tokenCount
 	return true
+}
+
+// ReturnTokens undoes TakeTokens.
+func (p *Policy) ReturnTokens(tokenCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.debt = max(p.debt-100*tokenCount, 0)
 }
