@@ -37,6 +37,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 |---|---|
 | [rpc-transport](decisions/transport/rpc-transport.md) | How do object bytes travel between processes at the least CPU? |
 | [multiplexing](decisions/transport/multiplexing.md) | Why do control calls share one connection? |
+| [one-connection-per-pair](decisions/transport/one-connection-per-pair.md) | When does a pair of nodes get a second connection, and what bounds redundant reads? |
 | [link-transport](decisions/transport/link-transport.md) | How do uploads keep their latency on a link that loses packets? |
 | [link-sharing](decisions/transport/link-sharing.md) | How do clips, repairs and other TCP flows share a narrow link? |
 

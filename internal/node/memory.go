@@ -39,7 +39,7 @@ type memoryPlan struct {
 	registerLimit units.Bytes
 	// freeBufferLimit bounds the pooled buffers that are not in use.
 	freeBufferLimit units.Bytes
-	// idleConnectionLimit bounds the pooled connections that are not in use.
+	// idleConnectionLimit bounds the connections that are not in use.
 	idleConnectionLimit units.Bytes
 }
 

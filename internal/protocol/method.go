@@ -15,7 +15,7 @@ const (
 	AllowRemoteNode
 	AllowLocalDirectory
 	AllowRemoteDirectory
-	// BulkData marks calls that carry object bytes. Their handlers may not notice a cancellation.
+	// BulkData marks calls that carry object bytes. Their handlers may notice only their deadline, not a cancellation.
 	BulkData
 	// Multiplexed is for the transport, which sets it to dial a multiplexed connection. No method has it.
 	Multiplexed

@@ -18,7 +18,7 @@ import (
 
 const (
 	mountTimeout = time.Second
-	// maxQueueTime ends a read whose caller has timed out, since BulkData handlers do not notice that.
+	// maxQueueTime ends a read whose caller has left without a deadline, since BulkData handlers may not notice that.
 	maxQueueTime = time.Minute
 )
 

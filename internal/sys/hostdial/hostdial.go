@@ -54,6 +54,19 @@ func (r *Resolver) Dial(ctx context.Context, dialer net.Dialer, address string) 
 	return dialAddresses(ctx, dialer, promoteFallbackFamily(addresses), port)
 }
 
+// HasAddress reports whether Dial of address may connect to ip. It is false if the lookup fails.
+func (r *Resolver) HasAddress(ctx context.Context, address string, ip netip.Addr) bool {
+	host, _, _ := net.SplitHostPort(address)
+	addresses := []string{host}
+	if _, err := netip.ParseAddr(host); err != nil {
+		addresses, _ = r.resolveHost(ctx, host)
+	}
+	return slices.ContainsFunc(addresses, func(text string) bool {
+		candidate, err := netip.ParseAddr(text)
+		return err == nil && candidate.Unmap() == ip.Unmap()
+	})
+}
+
 // promoteFallbackFamily returns addresses with the first one of the other IP family at index 1.
 func promoteFallbackFamily(addresses []string) []string {
 	index := slices.IndexFunc(addresses, func(address string) bool {

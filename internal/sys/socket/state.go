@@ -58,6 +58,17 @@ func (c *Conn) HasInput() bool {
 	return c.getQueueLength(unix.SIOCINQ) > 0
 }
 
+// IsWritable reports whether the kernel would take a packet's worth of bytes at once. It is false for a connection in memory.
+func (c *Conn) IsWritable() (isWritable bool) {
+	_ = c.raw.Control(func(descriptor uintptr) {
+		var timeout unix.Timespec
+		request := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLOUT}
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		isWritable = request.Revents == unix.POLLOUT
+	})
+	return isWritable
+}
+
 // SetUnacknowledgedTimeout makes the kernel end the connection once written bytes have been unacknowledged for timeout.
 func (c *Conn) SetUnacknowledgedTimeout(timeout time.Duration) {
 	if c.emulated != nil {

@@ -50,7 +50,19 @@ func BenchmarkControlCall(b *testing.B) {
 	}
 }
 
-// BenchmarkIdleConnection reports the memory of both ends of a pooled connection that has carried an image.
+// BenchmarkHandshake times both ends of a new connection and its first call.
+func BenchmarkHandshake(b *testing.B) {
+	testCluster := rpctest.NewCluster(b)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, registerEcho)
+	client := testCluster.NewClient(cluster.SiteB, cluster.NodeRole)
+	for b.Loop() {
+		stream, err := rpc.OpenStream(b.Context(), client, endpoint, echoControl, "text")
+		require.NoError(b, err)
+		require.NoError(b, stream.Close())
+	}
+}
+
+// BenchmarkIdleConnection reports the memory of both ends of a connection that has carried an image.
 func BenchmarkIdleConnection(b *testing.B) {
 	getUsedBytes := func() float64 {
 		runtime.GC()
@@ -71,4 +83,32 @@ func BenchmarkIdleConnection(b *testing.B) {
 		require.NoError(b, err)
 	}
 	b.ReportMetric((getUsedBytes()-initialBytes)/float64(b.N), "B/connection")
+}
+
+// BenchmarkMultiplexedRead times both ends of an image's read on the multiplexed connection, and its latency while
+// that connection also carries clips without a pause.
+func BenchmarkMultiplexedRead(b *testing.B) {
+	testCluster, content := rpctest.NewCluster(b), make([]byte, 4<<20)
+	method := protocol.NewNodeMethod[int, protocol.Empty]("ReadPrefix", protocol.AllowNodes) // without BulkData, it gets no pool
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.HandlePayload(server, method, func(_ context.Context, length int) (protocol.Empty, buffer.Ref, error) {
+			return protocol.Empty{}, buffer.Ref{Bytes: content[:length]}, nil
+		})
+	})
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
+	for _, clipCount := range []int{0, 1, 8} {
+		b.Run(fmt.Sprintf("clips=%d", clipCount), func(b *testing.B) {
+			for range clipCount {
+				go func() {
+					for ctx := b.Context(); ctx.Err() == nil; {
+						_, _ = rpc.Call(ctx, client, endpoint, method, len(content))
+					}
+				}()
+			}
+			for b.Loop() {
+				_, err := rpc.Call(b.Context(), client, endpoint, method, 150<<10)
+				require.NoError(b, err)
+			}
+		})
+	}
 }

@@ -18,6 +18,8 @@ var versionProtocol = fmt.Sprintf(versionProtocolFormat, cluster.NewestVersion)
 type remoteCaller struct {
 	identity.Identity
 	newestVersion cluster.Version
+	// address is that of a node which serves calls on the connection, or empty.
+	address string
 }
 
 // parseNewestVersion returns cluster.Version4 for the builds that state none.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
@@ -24,14 +26,18 @@ type Client struct {
 	// lifetime ends the dials and reads that have outlasted their calls.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
+	// server is set by the Serve of a server that shares its connections.
+	server           atomic.Pointer[runningServer]
+	handshakeLimiter *rate.Limiter
 
 	handshakeCount, handshakeWaitCount, pooledCallCount, multiplexedCallCount atomic.Int64
 }
 
 // NewClient returns a client, which one process shares among its roles.
 func NewClient(options Options) *Client {
-	client := &Client{options: options, peers: peerTable{peers: map[peerKey]*peer{}, maxIdleCount: machine.GetDescriptorLimit() / 4}}
-	client.LimitIdleMemory(defaultIdleMemory)
+	client := &Client{options: options, handshakeLimiter: rate.NewLimiter(handshakesPerSecond, handshakeBurst)}
+	client.peers = peerTable{client: client, peers: map[peerKey]*peer{}, maxPeerCount: machine.GetDescriptorLimit() / 4}
+	client.LimitIdleMemory(maxIdleMemory)
 	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())
 	return client
 }
@@ -131,35 +137,31 @@ func (c *Client) callPeer(ctx context.Context, key peerKey, flags protocol.Flags
 
 func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (frame, error) {
 	return c.callPeer(ctx, key, flags, func(target *peer) (reply frame, isReused bool, err error) {
-		var stream *Stream
+		var conn *pooledConn
 		if flags&protocol.BulkData != 0 {
-			if stream, isReused, err = c.acquirePooled(ctx, target); err != nil {
+			if conn, isReused, err = c.acquirePooled(ctx, target); err != nil {
 				return frame{}, false, err
 			}
 		}
-		if stream == nil {
+		if conn == nil {
 			return c.callMultiplexed(ctx, target, flags, request)
 		}
-		reply, err = c.callPooled(ctx, target, stream, request)
+		timed := request // the server of a pooled connection learns of no cancellation
+		timed.code = encodeTimeout(ctx)
+		reply, err = c.callPooled(ctx, target, conn, timed)
 		return reply, isReused, err
 	})
 }
 
 func (c *Client) openStream(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (stream *Stream, err error) {
-	_, err = c.callPeer(ctx, key, flags, func(target *peer) (reply frame, isReused bool, err error) {
-		stream = nil
-		if flags&(protocol.BulkData|protocol.Unpaced) == protocol.BulkData {
-			stream = c.peers.removeIdle(target)
-		}
-		if isReused = stream != nil; !isReused {
-			if stream, err = c.dialStream(ctx, key, flags); err != nil {
-				return frame{}, false, err
-			}
+	_, err = c.callPeer(ctx, key, flags, func(*peer) (reply frame, isReused bool, err error) {
+		if stream, err = c.dialStream(ctx, key, flags); err != nil {
+			return frame{}, false, err
 		}
 		if reply, _, err = stream.performRoundTrip(ctx, request); err != nil || reply.code != errcode.OK {
 			_ = stream.Close()
 		}
-		return reply, isReused, err
+		return reply, false, err
 	})
 	return stream, err
 }

@@ -11,9 +11,11 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/hostdial"
 	"github.com/mipic/haystore/internal/sys/socket"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
 
@@ -62,6 +64,8 @@ const (
 	protocolEncrypted   = "haystore/2"
 	protocolPlain       = "haystore-plain/2"
 	protocolMultiplexed = "haystore-multiplexed/2"
+	// protocolQuiet is protocolMultiplexed without traffic while no call runs, and with calls from both ends.
+	protocolQuiet = "haystore-multiplexed/3"
 )
 
 const (
@@ -69,13 +73,17 @@ const (
 	connectTimeout = 3 * time.Second
 	// handshakeTimeout is long, because a busy peer that had to repeat handshakes would never catch up.
 	handshakeTimeout = 10 * time.Second
+	// A process begins handshakes with the nodes of its site at this rate, which takes about a fifth of a core.
+	// Leases and the link's probes have few peers, and do not wait.
+	handshakesPerSecond = 500
+	handshakeBurst      = 250
 )
 
 // keepAlive drops a connection to a dead machine after two minutes.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
 
 // dialStream returns a connection that suits calls with flags.
-func (c *Client) dialStream(ctx context.Context, target peerKey, flags protocol.Flags) (stream *Stream, err error) {
+func (c *Client) dialStream(ctx context.Context, target peerKey, flags protocol.Flags, extraProtocols ...string) (stream *Stream, err error) {
 	credentials := c.options.Credentials
 	peerLifetime, isFenceable := credentials.WatchPeerGeneration(), target.endpoint.Site != credentials.Identity.Site && !target.isAnyGeneration
 	if isFenceable && credentials.IsStandby() {
@@ -85,11 +93,15 @@ func (c *Client) dialStream(ctx context.Context, target peerKey, flags protocol.
 	if err != nil {
 		return nil, err
 	}
+	if err := c.waitForHandshake(ctx, target); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
 	c.handshakeCount.Add(1)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	err = runInterruptibly(ctx, conn, func() (err error) {
-		stream, err = c.options.handshakeAsClient(conn, target, flags)
+		stream, err = c.options.handshakeAsClient(conn, target, flags, extraProtocols...)
 		return err
 	})
 	if err != nil {
@@ -100,6 +112,23 @@ func (c *Client) dialStream(ctx context.Context, target peerKey, flags protocol.
 		stream.closeAtEnd(peerLifetime)
 	}
 	return stream, nil
+}
+
+// waitForHandshake follows the TCP connect, so that dials to dead nodes delay no others.
+func (c *Client) waitForHandshake(ctx context.Context, target peerKey) error {
+	if !target.isLocalNode(c.GetIdentity()) {
+		return nil
+	}
+	reservation := c.handshakeLimiter.Reserve()
+	delay := reservation.Delay()
+	if delay > handshakeTimeout/2 {
+		reservation.Cancel()
+		return errcode.Errorf(errcode.Overloaded, "a handshake would wait %v at the limit of %d per second", delay, handshakesPerSecond)
+	}
+	if delay > 0 {
+		wakeup.Sleep(ctx, delay)
+	}
+	return context.Cause(ctx)
 }
 
 func (o Options) connectSocket(ctx context.Context, target peerKey, flags protocol.Flags) (conn net.Conn, err error) {
@@ -149,7 +178,7 @@ func requestTunnel(conn net.Conn, address string) error {
 	return nil
 }
 
-func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol.Flags) (*Stream, error) {
+func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol.Flags, extraProtocols ...string) (*Stream, error) {
 	config := o.Credentials.NewTLSConfig()
 	config.ServerName = identity.Identity{
 		Cluster: o.Credentials.Identity.Cluster, Site: target.endpoint.Site, Role: target.role,
@@ -163,7 +192,7 @@ func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol
 	} else if flags&protocol.BulkData != 0 && o.PlaintextSiteData && target.endpoint.Site == o.Credentials.Identity.Site {
 		config.NextProtos = append(config.NextProtos, protocolPlain)
 	}
-	config.NextProtos = append(config.NextProtos, versionProtocol)
+	config.NextProtos = append(append(config.NextProtos, extraProtocols...), versionProtocol)
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
 	encrypted := tls.Client(batcher, config)
 	if err := encrypted.Handshake(); err != nil {
@@ -182,10 +211,10 @@ func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol
 func (o Options) handshakeAsServer(conn net.Conn) (_ *Stream, caller remoteCaller, err error) {
 	config := o.Credentials.NewTLSConfig()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		caller.newestVersion = parseNewestVersion(hello.SupportedProtos)
+		caller.newestVersion, caller.address = parseNewestVersion(hello.SupportedProtos), parseCallerAddress(hello.SupportedProtos)
 		return config, nil
 	}
-	config.NextProtos = []string{protocolPlain, protocolEncrypted, protocolMultiplexed}
+	config.NextProtos = []string{protocolPlain, protocolEncrypted, protocolQuiet, protocolMultiplexed}
 	if !o.PlaintextSiteData {
 		config.NextProtos = config.NextProtos[1:]
 	}

@@ -9,53 +9,84 @@ import (
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
-// InlineRead is a call of protocol.ReadNeedle that began on its caller's goroutine, without a context or a timer.
+// InlineRead is a call of protocol.ReadNeedle that began on its caller's goroutine, without a context.
 type InlineRead struct {
 	client  *Client
 	target  *peer
 	request protocol.ReadRequest
 	reply   frame
 	err     error
-	// awaited is set if no part of the reply was read by the deadline.
-	awaited *Stream
+	// awaitReply is set if the call can continue after its deadline.
+	awaitReply func(context.Context) (frame, error)
 }
 
-// BeginRead sends request on an idle connection, and waits for the reply until deadline. It returns nil if there is no
-// such connection. Otherwise the caller must call FinishRead once, on any goroutine.
+// BeginRead sends request on an established connection, and waits for the reply until deadline. It returns nil if there
+// is no such connection. Otherwise the caller must call FinishRead once, on any goroutine.
 func (c *Client) BeginRead(endpoint cluster.Endpoint, request protocol.ReadRequest, deadline time.Time) *InlineRead {
 	call, err := encodeRequest(protocol.ReadNeedle, request)
 	if err != nil {
 		return nil
 	}
-	target, stream := c.peers.takeIdleOf(c.getPeerKey(endpoint, protocol.ReadNeedle.Descriptor))
-	if stream == nil {
+	target, err := c.peers.beginCall(c.getPeerKey(endpoint, protocol.ReadNeedle.Descriptor))
+	if err != nil {
 		return nil
 	}
-	c.pooledCallCount.Add(1)
 	read := &InlineRead{client: c, target: target, request: request}
-	var isReplyPending bool
-	if read.err = writeFrame(stream, call); read.err == nil { // it fits into the buffer of an idle socket
-		_ = stream.SetDeadline(deadline)
-		read.reply, isReplyPending, read.err = stream.exchangeFrames(frame{})
-		_ = stream.SetDeadline(time.Time{})
-	}
-	if isReplyPending && stream.unreadFrame.N == 0 {
-		read.awaited = stream
+	if conn := c.peers.takeIdle(target); conn != nil {
+		read.beginPooled(conn, call, deadline)
+	} else if m, _ := c.acquireMultiplexed(target); m.isOpen() {
+		read.beginMultiplexed(m, call, deadline)
 	} else {
-		c.returnPooled(target, stream, isReplyPending, read.err)
+		c.peers.endCall(target)
+		return nil
 	}
 	return read
 }
 
+func (r *InlineRead) beginPooled(conn *pooledConn, call frame, deadline time.Time) {
+	r.client.pooledCallCount.Add(1)
+	var isReplyPending bool
+	if r.err = writeFrame(conn.Stream, call); r.err == nil { // it fits into the buffer of an idle socket
+		_ = conn.SetDeadline(deadline)
+		r.reply, isReplyPending, r.err = conn.exchangeFrames(frame{})
+		_ = conn.SetDeadline(time.Time{})
+	}
+	if isReplyPending && conn.unreadFrame.N == 0 {
+		r.awaitReply = func(ctx context.Context) (frame, error) { return r.client.callPooled(ctx, r.target, conn, frame{}) }
+	} else {
+		r.client.returnPooled(r.target, conn, r.reply, isReplyPending, r.err)
+	}
+}
+
+func (r *InlineRead) beginMultiplexed(m *multiplexedConn, request frame, deadline time.Time) {
+	r.client.multiplexedCallCount.Add(1)
+	call := m.startCall(request, false)
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case r.reply = <-call.replies:
+		r.client.recordTraffic(r.target, r.reply, time.Since(call.startedAt))
+		return
+	case <-timer.C:
+	case <-m.lifetime.Done():
+	}
+	r.awaitReply = func(ctx context.Context) (reply frame, err error) {
+		if reply, err = call.awaitReply(ctx); err == nil {
+			r.client.recordTraffic(r.target, reply, time.Since(call.startedAt))
+		}
+		return reply, err
+	}
+}
+
 // IsAnswered reports whether FinishRead returns at once.
-func (r *InlineRead) IsAnswered() bool { return r.err == nil }
+func (r *InlineRead) IsAnswered() bool { return r.err == nil && r.awaitReply == nil }
 
 // FinishRead returns what CallRead would. It repeats a request whose reply was interrupted or whose connection was stale.
 func (r *InlineRead) FinishRead(ctx context.Context) (data buffer.Ref, isHot bool, err error) {
-	if r.awaited != nil {
-		r.reply, r.err = r.client.callPooled(ctx, r.target, r.awaited, frame{})
+	if r.awaitReply != nil {
+		r.reply, r.err = r.awaitReply(ctx)
 	}
-	if r.err != nil {
+	if r.client.peers.endCall(r.target); r.err != nil {
 		return CallRead(ctx, r.client, r.target.endpoint, protocol.ReadNeedle, r.request)
 	}
 	var response protocol.ReadResponse
@@ -67,14 +98,4 @@ func (r *InlineRead) FinishRead(ctx context.Context) (data buffer.Ref, isHot boo
 		return data, false, wrapError(protocol.ReadNeedle.Descriptor, r.target.endpoint, err)
 	}
 	return convertReadResponse(response, r.reply.payload, nil)
-}
-
-// takeIdleOf is takeIdle for a caller that never dials.
-func (t *peerTable) takeIdleOf(key peerKey) (*peer, *Stream) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if target := t.peers[key]; target != nil && len(target.idle) > 0 {
-		return target, t.unlinkIdleLocked(target, len(target.idle)-1)
-	}
-	return nil, nil
 }

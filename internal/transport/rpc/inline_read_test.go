@@ -19,6 +19,11 @@ import (
 )
 
 func TestInlineReadContinuesAfterItsDeadline(t *testing.T) {
+	t.Run("multiplexed", func(t *testing.T) { testInlineRead(t, false) })
+	t.Run("pooled", func(t *testing.T) { testInlineRead(t, true) })
+}
+
+func testInlineRead(t *testing.T, isPooled bool) {
 	const delayedLength = 77
 	var callCount atomic.Int32
 	testCluster, release := rpctest.NewCluster(t), make(chan struct{})
@@ -37,6 +42,15 @@ func TestInlineReadContinuesAfterItsDeadline(t *testing.T) {
 	require.Nil(t, client.BeginRead(endpoint, protocol.ReadRequest{}, time.Now()))
 	_, _, err := rpc.CallRead(t.Context(), client, endpoint, protocol.ReadNeedle, protocol.ReadRequest{Length: 1})
 	require.NoError(t, err)
+	if isPooled {
+		waittest.WaitUntil(t, "a call has used a pooled connection", func() bool {
+			data, _, err := rpc.CallRead(t.Context(), client, endpoint, protocol.ReadNeedle, protocol.ReadRequest{Length: 1})
+			data.Release()
+			require.NoError(t, err)
+			return client.CountPooledCalls() > 0
+		})
+	}
+	callCount.Store(1)
 	beginRead := func(length int, timeout time.Duration) (read *rpc.InlineRead) {
 		waittest.WaitUntil(t, "a connection is idle", func() bool {
 			read = client.BeginRead(endpoint, protocol.ReadRequest{Length: length}, time.Now().Add(timeout))

@@ -2,109 +2,107 @@ package rpc
 
 import (
 	"context"
-	"net"
-	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// multiplexedConn is a client's end of the connection that its control calls to one peer share.
-type multiplexedConn struct {
-	// lifetime ends with the cause of the connection's failure.
-	lifetime context.Context
-	fail     context.CancelCauseFunc
-	// dialled is closed once writer is set.
-	dialled chan struct{}
-	writer  *segmentWriter
-
-	mutex      sync.Mutex
-	lastCallID uint64
-	// replies has a channel with room for one frame for each call that waits.
-	replies map[uint64]chan frame
-
-	// The peerTable's mutex guards these.
-	callCount int
-	idleSince time.Time
-}
-
 func (c *Client) callMultiplexed(ctx context.Context, target *peer, flags protocol.Flags, request frame) (reply frame, isReused bool, err error) {
 	c.multiplexedCallCount.Add(1)
-	c.peers.mutex.Lock()
-	if isReused = target.hasMultiplexed(); !isReused {
-		target.multiplexed = c.dialMultiplexed(target.peerKey)
+	m, isReused := c.acquireMultiplexed(target)
+	if !m.isOpen() {
+		if flags&protocol.BulkData != 0 {
+			c.handshakeWaitCount.Add(1)
+		}
+		select {
+		case <-m.opened:
+		case <-m.lifetime.Done():
+			return frame{}, isReused, context.Cause(m.lifetime)
+		case <-ctx.Done():
+			return frame{}, isReused, ctx.Err()
+		}
 	}
-	shared := target.multiplexed
-	shared.callCount++
-	c.peers.mutex.Unlock()
-
-	reply, err = shared.performCall(ctx, request, flags&protocol.OneWay != 0)
-
-	c.peers.mutex.Lock()
-	defer c.peers.mutex.Unlock()
-	shared.callCount, shared.idleSince = shared.callCount-1, time.Now()
+	call := m.startCall(request, flags&protocol.OneWay != 0)
+	if reply, err = call.awaitReply(ctx); err == nil && flags&protocol.BulkData != 0 {
+		c.recordTraffic(target, reply, time.Since(call.startedAt))
+	}
 	return reply, isReused, err
 }
 
-// dialMultiplexed does not wait for the connection.
+// acquireMultiplexed does not wait for a dial.
+func (c *Client) acquireMultiplexed(target *peer) (m *multiplexedConn, isReused bool) {
+	c.peers.mutex.Lock()
+	defer c.peers.mutex.Unlock()
+	if target.multiplexed.isAlive() {
+		target.multiplexed.markUsed()
+		return target.multiplexed, true
+	}
+	target.multiplexed = c.dialMultiplexed(target.peerKey)
+	return target.multiplexed, false
+}
+
 func (c *Client) dialMultiplexed(key peerKey) *multiplexedConn {
-	m := &multiplexedConn{dialled: make(chan struct{}), replies: map[uint64]chan frame{}}
-	m.lifetime, m.fail = context.WithCancelCause(c.lifetime)
+	m, own := newMultiplexedConn(c.lifetime, 0), c.getOwnServer(key)
+	m.isProvisional = own == nil
 	go func() {
-		stream, err := c.dialStream(m.lifetime, key, protocol.Multiplexed)
-		if err == nil {
-			m.writer = newSegmentWriter(stream)
-			context.AfterFunc(m.lifetime, m.writer.close)
-			close(m.dialled)
-			err = receiveFrames(stream, m.deliverReply, func(uint64) {})
+		stream, err := c.dialStream(m.lifetime, key, protocol.Multiplexed, own.listProtocols(key)...)
+		switch {
+		case err != nil:
+			m.fail(err)
+		case own != nil && stream.getProtocol() == protocolQuiet && key.isLocalNode(c.GetIdentity()):
+			own.serveDialled(m, stream)
+		default:
+			m.runConnection(stream, nil)
 		}
-		m.fail(err)
 	}()
 	return m
 }
 
-func (m *multiplexedConn) close() { m.fail(net.ErrClosed) }
+// multiplexedCall is a call whose request has been queued. Its owner must call awaitReply, unless it has received from replies.
+type multiplexedCall struct {
+	conn      *multiplexedConn
+	id        uint64
+	replies   chan frame
+	startedAt time.Time
+}
 
-// performCall returns an empty reply to a one-way request once that has been written, or dropped with its connection.
-func (m *multiplexedConn) performCall(ctx context.Context, request frame, isOneWay bool) (frame, error) {
-	select {
-	case <-m.dialled:
-	case <-m.lifetime.Done():
-		return frame{}, context.Cause(m.lifetime)
-	case <-ctx.Done():
-		return frame{}, ctx.Err()
+// startCall does not block. A one-way request gets an empty reply once it has been written, or dropped with its connection.
+func (m *multiplexedConn) startCall(request frame, isOneWay bool) multiplexedCall {
+	call := multiplexedCall{conn: m, replies: make(chan frame, 1), startedAt: time.Now()}
+	m.mutex.Lock()
+	m.lastCallID++
+	call.id, m.replies[m.lastCallID] = m.lastCallID, call.replies
+	if !m.hasReadDeadline {
+		m.setReadDeadlineLocked(true)
 	}
-	callID, replies := m.registerCall()
+	m.mutex.Unlock()
 	var onWritten func()
-	if isOneWay {
+	if callID := call.id; isOneWay {
 		onWritten = func() { m.deliverReply(callID, frame{}) }
 	}
-	m.writer.sendFrame(newOutgoingFrame(callID, request, onWritten))
-	var err error
+	m.writer.sendFrame(newOutgoingFrame(call.id, request, onWritten))
+	return call
+}
+
+// awaitReply aborts the call if ctx ends first.
+func (c multiplexedCall) awaitReply(ctx context.Context) (_ frame, err error) {
+	m := c.conn
 	select {
-	case reply := <-replies:
+	case reply := <-c.replies:
 		return reply, nil
 	case <-m.lifetime.Done():
 		err = context.Cause(m.lifetime)
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	if m.removeCall(callID) == nil {
-		return <-replies, nil // it arrived at the same time
+	if m.removeCall(c.id) == nil {
+		return <-c.replies, nil // it arrived at the same time
 	}
-	if !m.writer.withdrawFrame(callID) {
-		m.writer.sendFrame(&outgoingFrame{callID: callID})
+	// On a quiet connection, the peer's answer to the abort ends the silence timeout.
+	if !m.writer.withdrawFrame(c.id) || m.isQuiet {
+		m.writer.sendFrame(&outgoingFrame{callID: c.id})
 	}
 	return frame{}, err
-}
-
-func (m *multiplexedConn) registerCall() (callID uint64, replies chan frame) {
-	replies = make(chan frame, 1)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.lastCallID++
-	m.replies[m.lastCallID] = replies
-	return m.lastCallID, replies
 }
 
 // removeCall returns nil if the call has been removed before.
@@ -113,6 +111,7 @@ func (m *multiplexedConn) removeCall(callID uint64) chan frame {
 	defer m.mutex.Unlock()
 	replies := m.replies[callID]
 	delete(m.replies, callID)
+	m.usedAt = time.Now()
 	return replies
 }
 

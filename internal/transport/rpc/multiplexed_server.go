@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,99 +12,85 @@ import (
 // permitTimeout is ample for a handler to return once its context has ended.
 const permitTimeout = 3 * time.Second
 
-// multiplexedSession is a server's end of a multiplexed connection.
+// multiplexedSession is what an end of a multiplexed connection needs to serve calls.
 type multiplexedSession struct {
 	server *Server
 	caller remoteCaller
-	writer *segmentWriter
-	// close ends the connection and the contexts of its calls.
-	close func()
 	// A call holds one of permits until its reply has been written or dropped.
 	permits *semaphore.Weighted
-
-	mutex sync.Mutex
-	// cancels has an element for each call whose handler runs and has not been cancelled.
-	cancels map[uint64]context.CancelFunc
 }
 
 // serveMultiplexed returns once the connection has ended and its handlers have returned.
-func (s *Server) serveMultiplexed(ctx context.Context, stream *Stream, caller remoteCaller) {
-	session := &multiplexedSession{
-		server: s, caller: caller, writer: newSegmentWriter(stream),
-		permits: semaphore.NewWeighted(maxCallsPerPeer), cancels: map[uint64]context.CancelFunc{},
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	session.close = func() {
-		session.writer.close()
-		cancel()
-	}
-	err := receiveFrames(stream, func(callID uint64, request frame) { session.startCall(ctx, callID, request) }, session.abortCall)
-	s.logger.Debug("multiplexed connection ended", "caller", caller, "error", err)
-	session.close()
-	_ = session.permits.Acquire(context.Background(), maxCallsPerPeer)
+func (s *Server) serveMultiplexed(m *multiplexedConn, stream *Stream, caller remoteCaller) {
+	m.runConnection(stream, &multiplexedSession{server: s, caller: caller, permits: semaphore.NewWeighted(maxCallsPerPeer)})
+	s.logger.Debug("multiplexed connection ended", "caller", caller, "error", context.Cause(m.lifetime))
+}
+
+func (s *multiplexedSession) waitForHandlers() {
+	_ = s.permits.Acquire(context.Background(), maxCallsPerPeer)
 }
 
 // acquirePermit blocks the connection, aborts included, while the handlers of cancelled calls hold all permits. After
 // permitTimeout it closes the connection, so that handlers which wait for one hung disk do not stop all other calls.
-func (s *multiplexedSession) acquirePermit(ctx context.Context) bool {
-	if s.permits.TryAcquire(1) {
+func (m *multiplexedConn) acquirePermit() bool {
+	if m.session.permits.TryAcquire(1) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, permitTimeout)
+	ctx, cancel := context.WithTimeout(m.lifetime, permitTimeout)
 	defer cancel()
-	err := s.permits.Acquire(ctx, 1)
+	err := m.session.permits.Acquire(ctx, 1)
 	if err != nil {
-		s.close()
+		m.close()
 	}
 	return err == nil
 }
 
-func (s *multiplexedSession) startCall(ctx context.Context, callID uint64, request frame) {
-	if s.server.handlers[request.name].Flags&protocol.OneWay != 0 {
-		reply, _ := s.server.dispatchCall(ctx, request, s.caller, nil)
+func (m *multiplexedConn) serveCall(callID uint64, request frame) {
+	server, caller := m.session.server, m.session.caller
+	if server.handlers[request.name].Flags&protocol.OneWay != 0 {
+		reply, _ := server.dispatchCall(m.lifetime, request, caller, nil)
 		if err := reply.getError(); err != nil {
-			s.server.logger.Debug("one-way call failed", "method", request.name, "error", err)
+			server.logger.Debug("one-way call failed", "method", request.name, "error", err)
+		}
+		if m.isQuiet { // as for an abort
+			m.writer.sendFrame(&outgoingFrame{callID: keepAliveID})
 		}
 		return
 	}
-	if !s.acquirePermit(ctx) {
+	if !m.acquirePermit() {
 		request.payload.Release()
 		return
 	}
-	callCtx, cancel := context.WithCancel(ctx)
-	s.mutex.Lock()
-	s.cancels[callID] = cancel
-	s.mutex.Unlock()
+	ctx, cancel := context.WithCancel(m.lifetime)
+	m.mutex.Lock()
+	m.cancels[callID] = cancel
+	m.mutex.Unlock()
+	m.writer.scheduleKeepAlive()
 	go func() {
-		endWatch := s.server.hungHandlers.watchHandler(callCtx, request.name)
-		reply, _ := s.server.dispatchCall(callCtx, request, s.caller, nil)
+		endWatch := server.hungHandlers.watchHandler(ctx, request.name)
+		reply, _ := server.dispatchCall(ctx, request, caller, nil)
 		endWatch()
 		outgoing := newOutgoingFrame(callID, reply, func() {
 			reply.payload.Release()
-			s.permits.Release(1)
+			m.session.permits.Release(1)
 		})
-		if !s.cancelHandler(callID) {
+		if !m.cancelHandler(callID) {
 			finishFrames(outgoing)
-		} else if s.writer.enqueueFrame(outgoing) {
-			s.writer.drainQueue()
+		} else if m.writer.enqueueFrame(outgoing) {
+			m.writer.drainQueue()
 		}
 	}()
 }
 
 // cancelHandler reports whether it was the first to end the call's context.
-func (s *multiplexedSession) cancelHandler(callID uint64) bool {
-	s.mutex.Lock()
-	cancel, isRunning := s.cancels[callID]
-	delete(s.cancels, callID)
-	s.mutex.Unlock()
+func (m *multiplexedConn) cancelHandler(callID uint64) bool {
+	m.mutex.Lock()
+	cancel, isRunning := m.cancels[callID]
+	delete(m.cancels, callID)
+	m.usedAt = time.Now()
+	m.mutex.Unlock()
 	if isRunning {
 		cancel()
 	}
 	return isRunning
-}
-
-func (s *multiplexedSession) abortCall(callID uint64) {
-	if callID != keepAliveID && !s.cancelHandler(callID) {
-		s.writer.withdrawFrame(callID)
-	}
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/wakeup"
-	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -54,8 +53,8 @@ func TestSlowPeerGetsFewHandshakes(t *testing.T) {
 	}{
 		"handshake-storm":   {sleepInDirectory, cluster.SiteA, cluster.NodeRole, 100, 1, 200 * time.Millisecond, 15 * time.Second, 2 * time.Second},
 		"allocation-storm":  {sleepInDirectory, cluster.SiteB, cluster.DirectoryRole, 1000, 1, 0, 2 * time.Second, 1500 * time.Millisecond},
-		"stall-collapse":    {sleepInStore, cluster.SiteA, cluster.NodeRole, 300, 3, time.Millisecond, 300 * time.Millisecond, 301 * time.Millisecond},
-		"admission-control": {sleepInStore, cluster.SiteA, cluster.NodeRole, 3000, 33, 10 * time.Millisecond, 3 * time.Second, 2 * time.Second},
+		"stall-collapse":    {sleepInStore, cluster.SiteA, cluster.NodeRole, 300, 1, time.Millisecond, 300 * time.Millisecond, 301 * time.Millisecond},
+		"admission-control": {sleepInStore, cluster.SiteA, cluster.NodeRole, 3000, 1, 10 * time.Millisecond, 3 * time.Second, 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -131,7 +130,8 @@ func TestFewReadsFromThreeThousandPeersNeedAHandshake(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		testCluster := rpctest.NewMemoryCluster(t)
-		endpoints, client := startStores(testCluster, peerCount, registerEcho), testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
+		endpoints, client := startStores(testCluster, peerCount, registerEcho), startNode(testCluster, cluster.SiteA).Client
+		synctest.Wait()
 		for index := range peerCount + readCount {
 			if index >= peerCount {
 				index = rand.IntN(peerCount)
@@ -155,6 +155,7 @@ func TestIdleLimitEvictsTheLeastRecentlyUsedConnection(t *testing.T) {
 			for _, endpoint := range []cluster.Endpoint{cold, endpoints[0]} {
 				_, err := rpc.Call(t.Context(), client, endpoint, echoBulk, "")
 				require.NoError(t, err)
+				time.Sleep(time.Second)
 			}
 		}
 		require.EqualValues(t, len(endpoints), testCluster.Network.DialCount.Load())
@@ -218,8 +219,7 @@ func TestPanicEndsOnlyItsCall(t *testing.T) {
 		require.ErrorContains(t, err, "panic in rpc "+method.Name)
 		require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
 	}
-	waittest.WaitUntil(t, "the background dial for bulk calls has ended", func() bool { return testCluster.Network.DialCount.Load() >= 3 })
-	require.EqualValues(t, 3, testCluster.Network.DialCount.Load())
+	require.EqualValues(t, 2, testCluster.Network.DialCount.Load())
 }
 
 func TestStalledHandshakesDoNotBlockOthers(t *testing.T) {

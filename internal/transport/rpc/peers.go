@@ -1,7 +1,7 @@
 package rpc
 
 import (
-	"container/list"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -9,22 +9,22 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 const (
 	// maxCallsPerPeer bounds the goroutines and buffers that one stalled peer can hold.
 	maxCallsPerPeer = 1024
-	// A peer's pool gains a connection at most once per dialInterval, so that a burst of calls, or a peer that falls
-	// behind, causes no burst of handshakes.
-	maxPooledPerPeer = 32
-	dialInterval     = 250 * time.Millisecond
-	// idleTimeout applies to all of a peer's connections but the last pooled one. A gateway in a large site reads from
-	// a given store only every few seconds at the peak, and every few minutes at night.
+	// idleTimeout applies to all connections but the multiplexed one between two nodes. A gateway in a large site
+	// reads from a given store only every few seconds at the peak, and every few minutes at night.
 	idleTimeout     = time.Minute
-	lastIdleTimeout = time.Hour
-	// idleConnectionBytes is the memory of both ends of an idle connection, since a node serves as many as it dials.
+	nodeIdleTimeout = time.Hour
+	// idleConnectionBytes is the memory for an average peer. One end of an idle connection takes 50 KB, and a node of the other
+	// site dials one of its own.
 	idleConnectionBytes = 80 << 10
-	defaultIdleMemory   = 512 << 20
+	maxIdleMemory       = 1 << 30
+	// evictionSampleSize is the number of peers of which the least recently used one is evicted.
+	evictionSampleSize = 16
 )
 
 type peerKey struct {
@@ -36,45 +36,38 @@ type peerKey struct {
 	isAnyGeneration bool
 }
 
+func (k peerKey) isLocalNode(own identity.Identity) bool {
+	return k.role == cluster.NodeRole && k.endpoint.Site == own.Site
+}
+
 // peer holds the connections to one process. The peerTable's mutex guards all fields but peerKey.
 type peer struct {
 	peerKey
-	callCount int
-	// pooledCount includes the pooled connections that are being dialled, used or drained.
-	pooledCount int
-	nextDialAt  time.Time
-	// idle holds elements of peerTable.idle, oldest first.
-	idle        []*list.Element
+	callCount   int
 	multiplexed *multiplexedConn
-}
-
-// hasMultiplexed reports whether the multiplexed connection is established or being dialled.
-func (p *peer) hasMultiplexed() bool {
-	return p.multiplexed != nil && p.multiplexed.lifetime.Err() == nil
-}
-
-type idleStream struct {
-	owner  *peer
-	stream *Stream
-	since  time.Time
+	pool
 }
 
 // peerTable tracks a client's connections.
 type peerTable struct {
+	client *Client
+
 	mutex sync.Mutex
 	peers map[peerKey]*peer
-	// idle lists each idleStream, oldest first.
-	idle         list.List
-	maxIdleCount int
-	sweeper      *time.Timer // set while peers is not empty
-	isClosed     bool
+	// retired connections take no new call of this end, and are closed once they are idle.
+	retired      []*multiplexedConn
+	maxPeerCount int
+	// pooledCount is the sum over peers.
+	pooledCount int
+	sweeper     *time.Timer // set while peers or retired has an element
+	isClosed    bool
 }
 
-// LimitIdleMemory lowers the number of idle pooled connections to what fits into byteCount.
+// LimitIdleMemory lowers the number of peers with idle connections to what fits into byteCount.
 func (c *Client) LimitIdleMemory(byteCount int64) {
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
-	c.peers.maxIdleCount = min(c.peers.maxIdleCount, int(byteCount/idleConnectionBytes))
+	c.peers.maxPeerCount = min(c.peers.maxPeerCount, int(byteCount/idleConnectionBytes))
 }
 
 // IsConnected reports whether a connection that can carry reads to a node exists, or is being dialled.
@@ -82,7 +75,7 @@ func (c *Client) IsConnected(endpoint cluster.Endpoint) bool {
 	c.peers.mutex.Lock()
 	defer c.peers.mutex.Unlock()
 	target := c.peers.peers[peerKey{endpoint: endpoint, role: cluster.NodeRole}]
-	return target != nil && (target.pooledCount > 0 || target.hasMultiplexed())
+	return target != nil && (len(target.idle) > 0 || target.multiplexed.isAlive())
 }
 
 func (t *peerTable) beginCall(key peerKey) (*peer, error) {
@@ -91,14 +84,7 @@ func (t *peerTable) beginCall(key peerKey) (*peer, error) {
 	if t.isClosed {
 		return nil, net.ErrClosed
 	}
-	target := t.peers[key]
-	if target == nil {
-		target = &peer{peerKey: key}
-		t.peers[key] = target
-		if t.sweeper == nil {
-			t.sweeper = time.AfterFunc(idleTimeout/2, t.sweepIdle)
-		}
-	}
+	target := t.findOrAddPeerLocked(key)
 	if target.callCount >= maxCallsPerPeer {
 		return nil, errcode.Errorf(errcode.Overloaded, "%d calls are in progress", target.callCount)
 	}
@@ -112,86 +98,77 @@ func (t *peerTable) endCall(target *peer) {
 	target.callCount--
 }
 
-// takeIdle returns the most recently used idle connection, or else whether the caller has to dial one for the pool,
-// and whether a multiplexed connection exists. Both kinds of pooled connection end in releasePooled.
-func (t *peerTable) takeIdle(target *peer) (stream *Stream, mustDial, hasMultiplexed bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(target.idle) > 0 {
-		return t.unlinkIdleLocked(target, len(target.idle)-1), false, false
+func (t *peerTable) findOrAddPeerLocked(key peerKey) *peer {
+	if target := t.peers[key]; target != nil {
+		return target
 	}
-	if now := time.Now(); target.isBudgeted || target.pooledCount < maxPooledPerPeer && !now.Before(target.nextDialAt) {
-		target.pooledCount, target.nextDialAt, mustDial = target.pooledCount+1, now.Add(dialInterval), true
+	for len(t.peers) >= t.maxPeerCount && t.evictPeerLocked() {
 	}
-	return nil, mustDial, target.hasMultiplexed()
-}
-
-// removeIdle takes a connection out of the pool for good. It returns nil if none is idle.
-func (t *peerTable) removeIdle(target *peer) *Stream {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(target.idle) == 0 {
-		return nil
+	if t.sweeper == nil {
+		t.sweeper = time.AfterFunc(idleTimeout/2, t.sweepIdle)
 	}
-	target.pooledCount--
-	return t.unlinkIdleLocked(target, len(target.idle)-1)
+	t.peers[key] = &peer{peerKey: key}
+	return t.peers[key]
 }
 
-func (t *peerTable) unlinkIdleLocked(target *peer, index int) *Stream {
-	stream := t.idle.Remove(target.idle[index]).(idleStream).stream
-	target.idle = slices.Delete(target.idle, index, index+1)
-	return stream
-}
-
-func (t *peerTable) closeOldestIdleLocked(target *peer) {
-	target.pooledCount--
-	_ = t.unlinkIdleLocked(target, 0).Close()
-}
-
-// releasePooled keeps stream for a later call if err is nil. stream is nil after a failed dial.
-func (t *peerTable) releasePooled(target *peer, stream *Stream, err error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err != nil || t.isClosed {
-		if target.pooledCount--; stream != nil {
-			_ = stream.Close()
+// evictPeerLocked returns false if all peers of its sample are in use.
+func (t *peerTable) evictPeerLocked() bool {
+	var victim *peer
+	var longest time.Duration
+	remainingCount := evictionSampleSize
+	for _, target := range t.peers {
+		if idleTime := target.getIdleTime(); target.callCount == 0 && target.pooledCount == 0 && idleTime > longest {
+			victim, longest = target, idleTime
 		}
-		return
+		if remainingCount--; remainingCount == 0 {
+			break
+		}
 	}
-	target.idle = append(target.idle, t.idle.PushBack(idleStream{target, stream, time.Now()}))
-	if t.idle.Len() > t.maxIdleCount {
-		t.closeOldestIdleLocked(t.idle.Front().Value.(idleStream).owner)
+	if victim == nil {
+		return false
 	}
+	if delete(t.peers, victim.peerKey); victim.multiplexed != nil {
+		victim.multiplexed.close()
+	}
+	return true
 }
 
-// dropIdle closes a peer's idle pooled connections after one of its connections proved stale.
-func (t *peerTable) dropIdle(target *peer) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for len(target.idle) > 0 {
-		t.closeOldestIdleLocked(target)
+// getIdleTime returns that of the multiplexed connection, which is unbounded if there is none.
+func (p *peer) getIdleTime() time.Duration {
+	if !p.multiplexed.isAlive() {
+		return math.MaxInt64
 	}
+	return p.multiplexed.getIdleTime()
 }
 
 func (t *peerTable) sweepIdle() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for key, target := range t.peers {
-		for len(target.idle) > 0 {
-			if age := time.Since(target.idle[0].Value.(idleStream).since); age < idleTimeout || age < lastIdleTimeout && len(target.idle) == 1 {
-				break
-			}
-			t.closeOldestIdleLocked(target)
+		t.shrinkPoolLocked(target)
+		timeout := idleTimeout
+		if key.role == cluster.NodeRole && t.client.GetIdentity().Role == cluster.NodeRole {
+			timeout = nodeIdleTimeout
 		}
-		if shared := target.multiplexed; shared != nil && shared.callCount == 0 && time.Since(shared.idleSince) >= idleTimeout {
-			shared.close()
+		switch m := target.multiplexed; {
+		case m == nil:
+		case target.getIdleTime() >= timeout:
+			m.close()
 			target.multiplexed = nil
+		case m.isProvisional && t.client.getOwnServer(key) != nil:
+			t.retired, target.multiplexed = append(t.retired, m), nil
 		}
 		if target.pooledCount == 0 && target.callCount == 0 && target.multiplexed == nil {
 			delete(t.peers, key)
 		}
 	}
-	if len(t.peers) == 0 || t.isClosed {
+	t.retired = slices.DeleteFunc(t.retired, func(m *multiplexedConn) bool {
+		if m.getIdleTime() >= idleTimeout/4 {
+			m.close()
+		}
+		return !m.isAlive()
+	})
+	if len(t.peers)+len(t.retired) == 0 || t.isClosed {
 		t.sweeper = nil
 		return
 	}
@@ -202,7 +179,7 @@ func (t *peerTable) close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isClosed = true
-	for t.idle.Len() > 0 {
-		t.closeOldestIdleLocked(t.idle.Front().Value.(idleStream).owner)
+	for _, target := range t.peers {
+		t.closeIdleLocked(target, func(*pooledConn) bool { return true })
 	}
 }

@@ -1,115 +1,151 @@
 package rpc
 
 import (
-	"context"
-	"errors"
-	"io"
-	"os"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// A pooled connection carries one BulkData call at a time, so that its payload is read straight into its buffer and
-// delays no other call.
+// A pooled connection carries one BulkData call at a time, and so saves the wake-ups of a multiplexed one, and adds a
+// core and a TCP window. A peer gets another once the calls that found none idle would have paid for its handshake.
+// See journal/decisions/transport/one-connection-per-pair.md.
 
-// acquirePooled returns nil if the call has to use the multiplexed connection.
-func (c *Client) acquirePooled(ctx context.Context, target *peer) (stream *Stream, isReused bool, err error) {
-	stream, mustDial, hasMultiplexed := c.peers.takeIdle(target)
-	if !mustDial {
-		return stream, true, nil
+// Traffic is measured in bytes of encrypted replies within a site.
+const (
+	// A pool gains a connection for connectionTraffic within trafficWindow, and keeps it while it carries half that rate.
+	connectionTraffic = 64 << 20
+	trafficWindow     = 10 * time.Second
+	keptTraffic       = connectionTraffic * int(idleTimeout/trafficWindow) / 2
+	// A call counts as callTraffic in addition, unless it took longer than promptLatency: a slow peer gains no connections.
+	callTraffic   = 1 << 20
+	promptLatency = 10 * time.Millisecond
+	// costlyByteWeight applies where a pooled connection is plaintext, or where a round trip limits a TCP connection.
+	costlyByteWeight = 64
+
+	maxPooledPerPeer = 32
+	dialInterval     = 250 * time.Millisecond
+)
+
+type pool struct {
+	// pooledCount includes the connections that are being dialled, used or drained.
+	pooledCount int
+	// idle ends with the most recently used connection.
+	idle       []*pooledConn
+	nextDialAt time.Time
+	// overflow is the traffic of the multiplexed connection.
+	overflow trafficCount
+}
+
+type trafficCount struct {
+	traffic int
+	since   time.Time
+}
+
+type pooledConn struct {
+	*Stream
+	trafficCount
+}
+
+func (c *Client) weighReply(key peerKey, reply frame) int {
+	byteCount := len(reply.message) + len(reply.payload.Bytes)
+	if c.options.PlaintextSiteData || key.endpoint.Site != c.GetIdentity().Site {
+		return costlyByteWeight * byteCount
 	}
-	type outcome struct {
-		stream *Stream
-		err    error
+	return byteCount
+}
+
+// recordTraffic counts a BulkData call on the multiplexed connection, and may dial a pooled connection in the background.
+func (c *Client) recordTraffic(target *peer, reply frame, latency time.Duration) {
+	traffic, t, now := c.weighReply(target.peerKey, reply), &c.peers, time.Now()
+	if latency <= promptLatency {
+		traffic += callTraffic
 	}
-	dialled, returned := make(chan outcome), make(chan struct{})
-	defer close(returned)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(target.overflow.since) > trafficWindow {
+		target.overflow = trafficCount{since: now}
+	}
+	target.overflow.traffic += traffic
+	if target.overflow.traffic < connectionTraffic || now.Before(target.nextDialAt) || target.pooledCount >= maxPooledPerPeer ||
+		t.pooledCount >= t.maxPeerCount/2 || c.handshakeLimiter.TokensAt(now) < handshakeBurst/2 {
+		return
+	}
+	target.overflow, target.nextDialAt = trafficCount{since: now}, now.Add(dialInterval)
+	t.countPooledLocked(target, 1)
 	go func() {
-		stream, err := c.dialStream(c.lifetime, target.peerKey, protocol.BulkData)
-		select {
-		case dialled <- outcome{stream, err}:
-		case <-returned:
-			c.peers.releasePooled(target, stream, err)
-		}
+		conn, err := c.dialPooled(target)
+		t.releasePooled(target, conn, err)
 	}()
-	if hasMultiplexed {
-		return nil, false, nil
-	}
-	c.handshakeWaitCount.Add(1)
-	select {
-	case result := <-dialled:
-		return result.stream, false, result.err
-	case <-ctx.Done():
-		return nil, false, ctx.Err()
-	}
 }
 
-func (c *Client) callPooled(ctx context.Context, target *peer, stream *Stream, request frame) (frame, error) {
-	if request.name != "" {
-		c.pooledCallCount.Add(1)
+// dialPooled returns a connection that countPooledLocked has counted. Its results belong to releasePooled.
+func (c *Client) dialPooled(target *peer) (*pooledConn, error) {
+	stream, err := c.dialStream(c.lifetime, target.peerKey, protocol.BulkData)
+	if err != nil {
+		return nil, err
 	}
-	reply, isReplyPending, err := stream.performRoundTrip(ctx, request)
-	c.returnPooled(target, stream, isReplyPending, err)
-	return reply, err
+	return &pooledConn{stream, trafficCount{since: time.Now()}}, nil
 }
 
-func (c *Client) returnPooled(target *peer, stream *Stream, isReplyPending bool, err error) {
-	if isReplyPending {
-		go func() {
-			c.peers.releasePooled(target, stream, runInterruptibly(c.lifetime, stream, stream.discardReply))
-		}()
-	} else {
-		c.peers.releasePooled(target, stream, err)
-	}
+func (t *peerTable) countPooledLocked(target *peer, change int) {
+	target.pooledCount += change
+	t.pooledCount += change
 }
 
-// performRoundTrip returns as soon as ctx ends. After an error the stream is unusable, unless isReplyPending is set and
-// discardReply succeeds.
-func (s *Stream) performRoundTrip(ctx context.Context, request frame) (reply frame, isReplyPending bool, err error) {
-	stopInterrupt := context.AfterFunc(ctx, func() {
-		_ = s.SetDeadline(expiredDeadline)
-		s.interrupted <- struct{}{}
-	})
-	reply, isReplyPending, err = s.exchangeFrames(request)
-	if !stopInterrupt() {
-		<-s.interrupted
-		_ = s.SetDeadline(time.Time{})
-	}
-	return reply, isReplyPending, err
-}
-
-// exchangeFrames sends request and reads the reply. With an empty request, it reads the reply to the previous one.
-func (s *Stream) exchangeFrames(request frame) (reply frame, isReplyPending bool, err error) {
-	if request.name != "" {
-		if err = writeFrame(s, request); err != nil {
-			return reply, false, err
+// takeIdle returns nil if no connection is idle. A Budgeted call then has to dial one.
+func (t *peerTable) takeIdle(target *peer) *pooledConn {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(target.idle) == 0 {
+		if target.isBudgeted {
+			t.countPooledLocked(target, 1)
 		}
-	}
-	if err = s.awaitFrame(); err == nil {
-		reply, err = readFrame(&s.unreadFrame)
-	}
-	return reply, errors.Is(err, os.ErrDeadlineExceeded), err
-}
-
-// awaitFrame sets unreadFrame to the next frame, unless it holds the rest of one.
-func (s *Stream) awaitFrame() error {
-	if s.unreadFrame.N > 0 {
 		return nil
 	}
-	header, err := s.reader.Peek(frameHeaderSize)
-	if err == nil {
-		nameLength, messageLength, payloadLength := parseFrameLengths(header)
-		s.unreadFrame = io.LimitedReader{R: s.reader, N: int64(frameHeaderSize + nameLength + messageLength + payloadLength)}
-	}
-	return err
+	last := len(target.idle) - 1
+	conn := target.idle[last]
+	target.idle = slices.Delete(target.idle, last, last+1)
+	return conn
 }
 
-func (s *Stream) discardReply() error {
-	_ = s.SetDeadline(time.Now().Add(replyTimeout))
-	if err := s.awaitFrame(); err != nil {
-		return err
+// releasePooled keeps conn for a later call if err is nil. conn is nil after a failed dial.
+func (t *peerTable) releasePooled(target *peer, conn *pooledConn, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err == nil && !t.isClosed {
+		target.idle = append(target.idle, conn)
+	} else if t.countPooledLocked(target, -1); conn != nil {
+		_ = conn.Close()
 	}
-	_, err := io.CopyN(io.Discard, &s.unreadFrame, s.unreadFrame.N)
-	return errors.Join(err, s.SetDeadline(time.Time{}))
+}
+
+// dropIdle closes a peer's idle pooled connections after one of its connections proved stale.
+func (t *peerTable) dropIdle(target *peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.closeIdleLocked(target, func(*pooledConn) bool { return true })
+}
+
+// shrinkPoolLocked closes the connections that have carried too little for idleTimeout.
+func (t *peerTable) shrinkPoolLocked(target *peer) {
+	t.closeIdleLocked(target, func(conn *pooledConn) bool {
+		if time.Since(conn.since) < idleTimeout {
+			return false
+		}
+		isNeeded := conn.traffic >= keptTraffic || target.isBudgeted && conn.traffic > 0
+		conn.trafficCount = trafficCount{since: time.Now()}
+		return !isNeeded
+	})
+}
+
+func (t *peerTable) closeIdleLocked(target *peer, isUnneeded func(*pooledConn) bool) {
+	target.idle = slices.DeleteFunc(target.idle, func(conn *pooledConn) bool {
+		if !isUnneeded(conn) {
+			return false
+		}
+		t.countPooledLocked(target, -1)
+		_ = conn.Close()
+		return true
+	})
 }

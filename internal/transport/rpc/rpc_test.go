@@ -179,9 +179,9 @@ func TestOnlyBulkDataWithinASiteCanBePlaintext(t *testing.T) {
 			proxyAddress, sent := recordFirstConnection(t, listener.Addr().String())
 			testCluster.PlaintextSiteData = !test.isClientDefault
 			client := testCluster.NewClient(test.callerSite, cluster.NodeRole)
-			_, err = rpc.Call(t.Context(), client, cluster.Endpoint{Address: proxyAddress}, test.method, "secret marker")
+			stream, err := rpc.OpenStream(t.Context(), client, cluster.Endpoint{Address: proxyAddress}, test.method, "secret marker")
 			require.NoError(t, err)
-			client.Close()
+			require.NoError(t, stream.Close())
 			require.Equal(t, test.isPlaintext, strings.Contains(<-sent, "secret marker"))
 		})
 	}

@@ -20,14 +20,18 @@ const (
 	segmentHeaderSize = 12
 	maxSegmentLength  = 64 << 10
 	keepAliveID       = 0
+	// maxShortFrameBytes covers most images.
+	maxShortFrameBytes = 1 << 20
+	// maxIncompleteFrames covers the calls of both ends. An abort may follow the first segment of the next call.
+	maxIncompleteFrames = 4 * maxCallsPerPeer
 
-	// An end that has written nothing for keepAliveInterval sends a keepalive. One that has read nothing for
-	// silenceTimeout closes the connection.
-	silenceTimeout    = 30 * time.Second
-	keepAliveInterval = silenceTimeout / 2
 	// unacknowledgedTimeout ends a multiplexed connection whose packets are lost. All calls would otherwise wait for TCP's
 	// exponential backoff after a partition has healed. The kernel of a slow or paused peer still acknowledges.
 	unacknowledgedTimeout = 3 * time.Second
+	// maxUnsentBytes bounds the segments of large frames that a small one waits for in the sender's kernel.
+	maxUnsentBytes = 256 << 10
+	// maxInlineBytes fit into any socket that is writable.
+	maxInlineBytes = 1 << 10
 )
 
 // outgoingFrame is an element of a segmentWriter's queue. Without unsent bytes it stands for an abort.
@@ -41,6 +45,10 @@ type outgoingFrame struct {
 
 func newOutgoingFrame(callID uint64, f frame, onDone func()) *outgoingFrame {
 	return &outgoingFrame{callID: callID, unsent: [3][]byte{f.encodeHeader(), f.message, f.payload.Bytes}, onDone: onDone}
+}
+
+func (f *outgoingFrame) isShort() bool {
+	return len(f.unsent[1])+len(f.unsent[2]) <= maxShortFrameBytes
 }
 
 // appendSegment moves the next segment to pieces.
@@ -64,8 +72,9 @@ func finishFrames(frames ...*outgoingFrame) {
 	}
 }
 
-// segmentWriter writes one segment of each queued frame in turn. It has no goroutine while its queue is empty. After a
-// failed write it closes the stream, so that the reader reports the failure.
+// segmentWriter writes one segment of each queued frame in turn. While a short frame is queued, the others get only the
+// first segment of a write. It has no goroutine while its queue is empty. After a failed write it closes the stream, so
+// that the reader reports the failure.
 type segmentWriter struct {
 	stream *Stream
 
@@ -73,21 +82,57 @@ type segmentWriter struct {
 	queue               []*outgoingFrame
 	keepAlive           *time.Timer
 	isWriting, isClosed bool
+	// isKeepAliveScheduled is cleared if needsKeepAlive has returned false.
+	isKeepAliveScheduled bool
 }
 
-func newSegmentWriter(stream *Stream) *segmentWriter {
+func newSegmentWriter(stream *Stream, needsKeepAlive func() bool) *segmentWriter {
 	stream.socket.SetUnacknowledgedTimeout(unacknowledgedTimeout)
-	w := &segmentWriter{stream: stream}
+	stream.socket.LimitUnsentBytes(maxUnsentBytes)
+	w := &segmentWriter{stream: stream, isKeepAliveScheduled: true}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.keepAlive = time.AfterFunc(keepAliveInterval, func() { w.sendFrame(&outgoingFrame{callID: keepAliveID}) })
+	w.keepAlive = time.AfterFunc(keepAliveInterval, func() {
+		w.mutex.Lock()
+		w.isKeepAliveScheduled = false
+		w.mutex.Unlock()
+		if needsKeepAlive() {
+			w.sendFrame(&outgoingFrame{callID: keepAliveID})
+		}
+	})
 	return w
 }
 
-// sendFrame does not block.
+// scheduleKeepAlive must be called after needsKeepAlive has become true.
+func (w *segmentWriter) scheduleKeepAlive() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isKeepAliveScheduled {
+		w.resetKeepAliveLocked()
+	}
+}
+
+func (w *segmentWriter) resetKeepAliveLocked() {
+	if w.isKeepAliveScheduled = true; !w.isClosed {
+		w.keepAlive.Reset(keepAliveInterval)
+	}
+}
+
+// sendFrame does not block. It writes small frames on the caller's goroutine while the socket has room.
 func (w *segmentWriter) sendFrame(outgoing *outgoingFrame) {
-	if w.enqueueFrame(outgoing) {
-		go w.drainQueue()
+	if !w.enqueueFrame(outgoing) {
+		return
+	}
+	for pieces, finished := w.takeBatch(); len(pieces) > 0; pieces, finished = w.takeBatch() {
+		byteCount := 0
+		for _, piece := range pieces {
+			byteCount += len(piece)
+		}
+		if byteCount > maxInlineBytes || !w.stream.socket.IsWritable() {
+			go w.drainQueueAfter(pieces, finished)
+			return
+		}
+		w.writeBatch(pieces, finished)
 	}
 }
 
@@ -100,14 +145,20 @@ func (w *segmentWriter) enqueueFrame(outgoing *outgoingFrame) (mustDrain bool) {
 	return mustDrain
 }
 
-func (w *segmentWriter) drainQueue() {
-	for pieces, finished := w.takeBatch(); len(pieces) > 0; pieces, finished = w.takeBatch() {
-		_ = w.stream.socket.SetWriteDeadline(time.Now().Add(replyTimeout))
-		if w.stream.WriteBuffers(pieces...) != nil {
-			w.close()
-		}
-		finishFrames(finished...)
+func (w *segmentWriter) drainQueue() { w.drainQueueAfter(w.takeBatch()) }
+
+func (w *segmentWriter) drainQueueAfter(pieces [][]byte, finished []*outgoingFrame) {
+	for ; len(pieces) > 0; pieces, finished = w.takeBatch() {
+		w.writeBatch(pieces, finished)
 	}
+}
+
+func (w *segmentWriter) writeBatch(pieces [][]byte, finished []*outgoingFrame) {
+	_ = w.stream.socket.SetWriteDeadline(time.Now().Add(replyTimeout))
+	if w.stream.WriteBuffers(pieces...) != nil {
+		w.close()
+	}
+	finishFrames(finished...)
 }
 
 // takeBatch returns the bytes of the next write, and the frames that end in it.
@@ -115,13 +166,17 @@ func (w *segmentWriter) takeBatch() (pieces [][]byte, finished []*outgoingFrame)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.queue) == 0 {
-		if w.queue, w.isWriting = nil, false; !w.isClosed {
-			w.keepAlive.Reset(keepAliveInterval)
-		}
+		w.queue, w.isWriting = nil, false
+		w.resetKeepAliveLocked()
 		return nil, nil
 	}
 	pieces = make([][]byte, 0, 4)
 	for byteCount := 0; len(w.queue) > 0 && byteCount < batchSize-maxSegmentLength; {
+		if index := slices.IndexFunc(w.queue, (*outgoingFrame).isShort); index > 0 && byteCount > 0 {
+			short := w.queue[index]
+			copy(w.queue[1:], w.queue[:index])
+			w.queue[0] = short
+		}
 		next := w.queue[0]
 		var length int
 		var isLast bool
@@ -179,17 +234,10 @@ type segmentReader struct {
 	handleAbort func(callID uint64)
 }
 
-// receiveFrames reads from stream until it fails.
-func receiveFrames(stream *Stream, handleFrame func(callID uint64, received frame), handleAbort func(callID uint64)) (err error) {
-	reader := segmentReader{source: stream, incomplete: map[uint64]*incomingFrame{}, handleFrame: handleFrame, handleAbort: handleAbort}
-	for err == nil {
-		_ = stream.socket.SetReadDeadline(time.Now().Add(silenceTimeout))
-		err = reader.readSegment()
-	}
-	for _, incoming := range reader.incomplete {
+func (r *segmentReader) releaseIncomplete() {
+	for _, incoming := range r.incomplete {
 		incoming.payload.Release()
 	}
-	return err
 }
 
 func (r *segmentReader) readSegment() error {
@@ -208,8 +256,8 @@ func (r *segmentReader) readSegment() error {
 	case incoming != nil:
 	case length < frameHeaderSize:
 		return fmt.Errorf("first segment of call %d has %d bytes, expected at least %d", callID, length, frameHeaderSize)
-	case len(r.incomplete) > 2*maxCallsPerPeer: // an abort may follow the first segment of the next call
-		return fmt.Errorf("peer has begun %d frames, limit is %d", len(r.incomplete), 2*maxCallsPerPeer)
+	case len(r.incomplete) > maxIncompleteFrames:
+		return fmt.Errorf("peer has begun %d frames, limit is %d", len(r.incomplete), maxIncompleteFrames)
 	default:
 		buffers, err := readFrameHeader(r.source)
 		if err != nil {

@@ -69,6 +69,18 @@ func TestSmallFrameOvertakesALargeOne(t *testing.T) {
 	require.Equal(t, []*outgoingFrame{small}, finished)
 }
 
+func TestImageOvertakesManyClipsWhichStillProgress(t *testing.T) {
+	writer, clip := &segmentWriter{isClosed: true}, make([]byte, 4<<20)
+	for callID := range uint64(20) {
+		writer.enqueueFrame(newOutgoingFrame(1+callID, frame{message: clip}, nil))
+	}
+	first, image := writer.queue[0], newOutgoingFrame(100, frame{message: clip[:100<<10]}, nil)
+	writer.enqueueFrame(image)
+	_, finished := writer.takeBatch()
+	require.Equal(t, []*outgoingFrame{image}, finished)
+	require.True(t, first.isStarted)
+}
+
 const pinnedSegment = "\x07\x00\x00\x00\x00\x00\x00\x00\x0d\x00\x00\x00" + "\x00\x01\x01\x00\x00\x00\x01\x00\x00\x00nmp"
 
 func TestSegmentLayoutIsPinned(t *testing.T) {

@@ -38,6 +38,9 @@ type Server struct {
 	handlers     map[string]handler
 	hungHandlers hungHandlerCounts
 	refusal      atomic.Pointer[errcode.Error]
+	// client and address are set by ShareConnections.
+	client  *Client
+	address string
 }
 
 type handler struct {
@@ -61,7 +64,7 @@ func (s *Server) ListMethods() []protocol.Descriptor {
 	return methods
 }
 
-// Handle registers a handler. Its context ends when the call is cancelled, except on a pooled connection.
+// Handle registers a handler. Its context ends when the call is cancelled, or on a pooled connection at the call's deadline.
 func Handle[Request, Response any](server *Server, method protocol.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
 	HandlePayload(server, method, func(ctx context.Context, request Request) (Response, buffer.Ref, error) {
 		response, err := handle(ctx, request)
@@ -102,6 +105,13 @@ func HandleStream[Request any](server *Server, method protocol.Method[Request, p
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
+	if s.client != nil {
+		lifetime, endLifetime := context.WithCancel(ctx)
+		running := &runningServer{Server: s, lifetime: lifetime}
+		s.client.server.Store(running)
+		defer running.connections.Lock() // for good
+		defer endLifetime()
+	}
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	// The other descriptors are left to files and to outgoing connections.
 	permits := make(chan struct{}, min(machine.GetDescriptorLimit()/2, maxAcceptedConnections))
@@ -139,9 +149,14 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	if credentials := s.options.Credentials; caller.Site != credentials.Identity.Site {
 		defer context.AfterFunc(credentials.WatchPeerGeneration(), cancel)()
 	}
-	if stream.encrypted != nil && stream.encrypted.ConnectionState().NegotiatedProtocol == protocolMultiplexed {
-		s.serveMultiplexed(ctx, stream, caller)
-	} else {
+	switch stream.getProtocol() {
+	case protocolQuiet:
+		m := newMultiplexedConn(ctx, acceptorIDBit)
+		go s.adoptConnection(m, socket, caller) // it may have to look up a name
+		s.serveMultiplexed(m, stream, caller)
+	case protocolMultiplexed:
+		s.serveMultiplexed(newMultiplexedConn(ctx, acceptorIDBit), stream, caller)
+	default:
 		s.serveSequentially(ctx, stream, caller)
 	}
 }
@@ -199,6 +214,11 @@ func (s *Server) runHandler(ctx context.Context, request frame, caller remoteCal
 		err = errcode.Errorf(errcode.Overloaded, "%d handlers of %s have not returned after their calls ended", maxHungHandlers, request.name)
 	default:
 		defer panics.Recover("rpc "+request.name, &err)
+		if request.code != 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, decodeTimeout(request.code))
+			defer cancel()
+		}
 		return registered.serve(ctx, request.message)
 	}
 	return reply, nil, err

@@ -48,6 +48,14 @@ func newEncryptedStream(batcher *batchingSocket, encrypted *tls.Conn) *Stream {
 	}
 }
 
+// getProtocol returns the negotiated ALPN name.
+func (s *Stream) getProtocol() string {
+	if s.encrypted == nil {
+		return protocolPlain
+	}
+	return s.encrypted.ConnectionState().NegotiatedProtocol
+}
+
 func (s *Stream) Read(destination []byte) (int, error) { return s.reader.Read(destination) }
 
 func (s *Stream) Write(source []byte) (int, error) {

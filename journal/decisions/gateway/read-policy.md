@@ -39,3 +39,14 @@ Stores count the reads of each range and mark hot needles in their replies. The 
 - That made a hung disk look overloaded, and would have limited its failover to the budget. The store tells the two apart: an overloaded disk
   still completes requests.
 - Any error reply marked its node as failed. With twelve disks per node, one bad disk would have sent the reads of the other eleven to decoders.
+
+## The late hedge
+
+The first call later moved to the read's goroutine, and returned when the hedge was due. The wait that followed skipped all due hedges, since it took them for denied, and lasted 50 ms.
+The tests had switched that path off. With one of eight nodes paused for half of the time, the read p99 was 68 ms with replicas, and 120 ms with stripes.
+
+The wait now skips only the hedges that were due at the last check. A decode follows after 1.5 times the percentile: it may take half of the elapsed time, so hard disks refuse it,
+and it is repeated after twice their prediction. The p99s became 17.6 and 28.5 ms (one run each, all nodes on one core). At first the repeat was charged again,
+which emptied the budget within 32 reads of a paused hard disk.
+
+[one-connection-per-pair](../transport/one-connection-per-pair.md) gave the calls after a stall a budget too.

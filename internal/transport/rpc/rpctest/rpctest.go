@@ -88,13 +88,37 @@ func (c *Cluster) NewClient(site cluster.Site, role cluster.Role) *rpc.Client {
 
 // StartServer serves the handlers that register adds, until stop is called or the test ends.
 func (c *Cluster) StartServer(site cluster.Site, role cluster.Role, register func(*rpc.Server)) (endpoint cluster.Endpoint, stop func()) {
+	listener, endpoint := c.listen(site)
+	return endpoint, c.ServeListener(listener, site, role, register)
+}
+
+func (c *Cluster) listen(site cluster.Site) (net.Listener, cluster.Endpoint) {
 	if c.Network != nil {
-		endpoint = cluster.Endpoint{Site: site, Address: fmt.Sprintf("server-%d:1", c.serverCount.Add(1))}
-		return endpoint, c.ServeListener(c.Network.Listen(endpoint.Address), site, role, register)
+		address := fmt.Sprintf("server-%d:1", c.serverCount.Add(1))
+		return c.Network.Listen(address), cluster.Endpoint{Site: site, Address: address}
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
-	return cluster.Endpoint{Site: site, Address: listener.Addr().String()}, c.ServeListener(listener, site, role, register)
+	return listener, cluster.Endpoint{Site: site, Address: listener.Addr().String()}
+}
+
+// Node is a client and a server that share their connections.
+type Node struct {
+	Client   *rpc.Client
+	Endpoint cluster.Endpoint
+	Stop     func()
+}
+
+// StartNode is StartServer for a node that also calls. getVersion returns the committed cluster version.
+func (c *Cluster) StartNode(site cluster.Site, getVersion func() cluster.Version, register func(*rpc.Server)) Node {
+	listener, endpoint := c.listen(site)
+	node := Node{Client: c.NewClient(site, cluster.NodeRole), Endpoint: endpoint}
+	node.Stop = c.ServeListener(listener, site, cluster.NodeRole, func(server *rpc.Server) {
+		server.GetClusterVersion = getVersion
+		server.ShareConnections(node.Client, endpoint.Address)
+		register(server)
+	})
+	return node
 }
 
 // ServeListener is StartServer for a test that has to know the address first.

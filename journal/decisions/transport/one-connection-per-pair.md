@@ -1,0 +1,42 @@
+# One connection for each pair of nodes
+
+## Problem
+
+2 x 500 nodes made 2.15 million handshakes in 150 s, and a machine of five nodes held 32,000 sockets in the overload. After a cold start of 2 x 64 nodes at 300 requests/s,
+reads took 3 to 10 s until the run ended, with 40,000 handshakes. The causes, read in the code:
+
+- Each direction of a pair had a pooled connection, and a multiplexed one as soon as two calls overlapped. That one closed after an idle minute, and was dialled again.
+- A slow peer made calls overlap, and so got another pooled connection every 250 ms.
+- A volume's append stream took the pooled connection away.
+- Once a call had stalled, a read called every other source without a budget, and all calls ran for up to 8 s after the read's end.
+
+## Design
+
+| change | why |
+|---|---|
+| Reads use the multiplexed connection. A pooled one is dialled after 64 prompt calls or 64 MiB in 10 s. | A pooled call saves about 35 µs, and a handshake takes 1.1 to 1.7 ms, so the connection is dialled when it would have paid for itself. Slow calls count only by their bytes. |
+| Both nodes of a pair call on the same connection. | It halves handshakes, sockets and memory. |
+| An idle connection between nodes has no keepalives, and stays for an hour. | One every 15 s from each end would be 650 frames a second at 4,900 peers (computed). |
+| Frames of up to 1 MiB go before larger ones, and the kernel holds at most 256 KiB unsent. | An image would wait for a segment of each clip, and for up to 4 MB in the socket. |
+| 500 handshakes a second within the site | A limit on concurrent dials would be filled by dead and paused nodes. The token is taken after the TCP connect for the same reason. |
+| A budget for calls beside stalled ones, refunded by a prompt answer | After a fault the next source answers promptly, and in an overload it does not. So the refund tells the two apart without a detector. |
+| Both budgets start at 8 tokens. | 256 tokens are a second of a busy gateway, but two minutes at 2 requests/s. |
+
+All nodes of a site have one certificate, so the dialling node states its address in an ALPN name. The other node calls back on that connection only if the source
+address matches. Otherwise a replaced machine that still runs under its successor's name would receive its calls.
+
+## Rejected
+
+| option | why |
+|---|---|
+| only multiplexed connections | An image's hop takes 207 to 221 µs on one, and 167 to 178 µs on a pooled one (`BenchmarkMultiplexedRead`, `BenchmarkReadNeedle`; four runs each on a busy machine). Repairs across the link need the pool anyway. |
+| cancelling every call at its read's end | A paused holder would never be marked as failed, and each read of its stripes would spend four tokens. |
+| cancelling a hedge that already crosses the link | Its reply arrives anyway, outside the link's budget. |
+| X25519 without ML-KEM | ML-KEM is about a quarter of a handshake's profile, and the two runs with `GODEBUG=tlsmlkem=0` took 1.1 and 1.4 ms against 1.8 and 1.5. A pair now pays that once, which is no reason to weaken the key exchange. |
+| session tickets | Not built. Signatures and certificate chains are about a third of the profile. But only a ticket key that all nodes share helps with a new peer, and whoever holds it can forge a directory's identity. |
+
+## Wrong guesses
+
+- That the pairs' connections dominate a cold start. With them fixed, each of 2 x 16 nodes still made 93 handshakes in 30 s: 21 for probes, 17 for appends, 17 for its relays, 12 for calls across the link,
+  10 for directories, and 15 for calls within its site. Only the last two kinds of call depend on the site's size.
+- That a call's context has ended when the call returns with its deadline. The socket can notice first, and a request's short deadline then marked a healthy peer as failed.
