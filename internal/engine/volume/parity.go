@@ -2,6 +2,7 @@ package volume
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/index"
@@ -70,32 +71,55 @@ func appendStripeIndexes(trailer []byte, indexes []*index.Index) []byte {
 	return trailer
 }
 
-// readBlockChecksums returns the part of the checksum table for the blocks that start within a block-aligned range.
-func (sh *Shard) readBlockChecksums(offset, length int64) (buffer.Ref, error) {
-	firstBlock, blockCount := offset/ParityBlockSize, roundUp(length, ParityBlockSize)/ParityBlockSize
-	return sh.readUncached(areaOffset+sh.super.areaBytes+firstBlock*checksumSize, int(blockCount*checksumSize), transferUnpaced)
+// checksumReadAheadCount checksums take 4 KiB and cover 64 MiB, so a repair seeks to the trailer once for that many bytes.
+const checksumReadAheadCount = 1024
+
+// checksumRange is a part of the checksum table.
+type checksumRange struct {
+	// contents is the shard's when the range was read. A purge replaces it.
+	contents   *contents
+	firstBlock int64
+	checksums  []byte
 }
 
-// findBadBlocks returns the extents of the blocks of data, which starts at offset, that differ from their checksums.
-func findBadBlocks(offset int64, data, checksums []byte) (badBlocks []index.Extent) {
-	for start := 0; start < len(data); start += ParityBlockSize {
-		block := data[start:min(start+ParityBlockSize, len(data))]
-		if needle.UpdateChecksum(0, block) != endian.Uint32(checksums[start/ParityBlockSize*checksumSize:]) {
-			badBlocks = append(badBlocks, index.Extent{Offset: offset + int64(start), Length: int64(len(block))})
-		}
+// readChecksums reads those of blockCount blocks that exist from the disk.
+func (sh *Shard) readChecksums(firstBlock, blockCount int64) (*checksumRange, error) {
+	current, start := sh.contents.Load(), firstBlock*checksumSize
+	stored, err := sh.readUncached(areaOffset+sh.super.areaBytes+start, int(min(blockCount*checksumSize, sh.super.getChecksumTableBytes()-start)), transferUnpaced)
+	if err != nil {
+		return nil, err
 	}
-	return badBlocks
+	defer stored.Release()
+	return &checksumRange{current, firstBlock, slices.Clone(stored.Bytes)}, nil
 }
 
-// checkParity verifies whole blocks that start at offset.
+func countParityBlocks(data []byte) int64 {
+	return roundUp(int64(len(data)), ParityBlockSize) / ParityBlockSize
+}
+
+// verifyBlocks returns an error unless r has the checksum of each block of data, which starts at offset.
+func (r *checksumRange) verifyBlocks(offset int64, data []byte) error {
+	for block := range slices.Chunk(data, ParityBlockSize) {
+		position := (offset/ParityBlockSize - r.firstBlock) * checksumSize
+		if position < 0 || position >= int64(len(r.checksums)) || needle.UpdateChecksum(0, block) != endian.Uint32(r.checksums[position:]) {
+			return fmt.Errorf("%w: parity has a checksum mismatch at offset %d", ErrCorrupt, offset)
+		}
+		offset += ParityBlockSize
+	}
+	return nil
+}
+
+// checkParity verifies whole blocks that start at offset against the checksums on the disk, and keeps those that follow.
 func (sh *Shard) checkParity(offset int64, data []byte) error {
-	checksums, err := sh.readBlockChecksums(offset, int64(len(data)))
+	stored, err := sh.readChecksums(offset/ParityBlockSize, max(countParityBlocks(data), checksumReadAheadCount))
 	if err != nil {
 		return err
 	}
-	defer checksums.Release()
-	if badBlocks := findBadBlocks(offset, data, checksums.Bytes); len(badBlocks) > 0 {
-		return fmt.Errorf("%w: parity of %s has a checksum mismatch at offset %d", ErrCorrupt, sh.getName(), badBlocks[0].Offset)
+	if stored.contents.intent == nil { // otherwise the checksums are changing
+		sh.recentChecksums.Store(stored)
+	}
+	if err := stored.verifyBlocks(offset, data); err != nil {
+		return fmt.Errorf("%s: %w", sh.getName(), err)
 	}
 	return nil
 }
@@ -107,5 +131,8 @@ func (sh *Shard) readVerifiedParity(offset int64, length int, pace boundPacer) (
 	if err != nil {
 		return buffer.Ref{}, err
 	}
-	return releaseOnError(blocks.Slice(int(offset-start), int(offset-start)+length), sh.checkParity(start, blocks.Bytes))
+	if recent := sh.recentChecksums.Load(); recent == nil || recent.contents != sh.contents.Load() || recent.verifyBlocks(start, blocks.Bytes) != nil {
+		err = sh.checkParity(start, blocks.Bytes)
+	}
+	return releaseOnError(blocks.Slice(int(offset-start), int(offset-start)+length), err)
 }

@@ -29,6 +29,8 @@ type Shard struct {
 	handle atomic.Pointer[handle]
 	// stripeIndexes is loaded by a parity fragment's first degraded read.
 	stripeIndexes atomic.Pointer[StripeIndexes]
+	// recentChecksums is the part of a parity fragment's checksum table that was read last.
+	recentChecksums atomic.Pointer[checksumRange]
 
 	// writeMutex serializes changes to the files, to contents and to isClosed. It guards appender.
 	writeMutex sync.Mutex
