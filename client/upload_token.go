@@ -130,12 +130,16 @@ func (u *upload) formatAttempt(gateway gateway) string {
 
 // recordTokenFailure follows a failed attempt. isUnsent means that the gateway cannot have the whole body.
 func (u *upload) recordTokenFailure(gateway gateway, err error, isUnsent bool) {
-	status, isStatus := errors.AsType[*StatusError](err)
-	isOverloaded := isStatus && status.Code == codeOverloaded
-	if u.tokens.isFirst && (isUnsent || isOverloaded) {
-		u.tokens.key = ""
+	if !u.tokens.isFirst {
+		return
 	}
-	if u.tokens.isFirst && !isOverloaded && isRetryable(err) && !errors.Is(err, errOverdue) { // the process may have ended
+	if isUnsent {
+		u.tokens.key = ""
+	} else { // no refusal proves otherwise, because it may answer a proxy's replay
+		u.keys.mayBeRecorded = true
+	}
+	status, isStatus := errors.AsType[*StatusError](err)
+	if isOverloaded := isStatus && status.Code == codeOverloaded; !isOverloaded && isRetryable(err) && !errors.Is(err, errOverdue) { // the process may have ended
 		u.call.client.tokens.recordToken(gateway.url, "", false)
 	}
 }

@@ -29,10 +29,10 @@ func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 	}{
 		"gateway of version 5":         {nil, []string{noToken, lost, noToken, noToken}, []string{none, none, none, none}},
 		"lost responses":               {nil, []string{token, lost, lost, token, token}, []string{none, first, retry, retry, first}},
-		"overloaded first attempt":     {nil, []string{token, overloaded, token, token}, []string{none, first, none, first}},
+		"overloaded first attempt":     {nil, []string{token, overloaded, token, token}, []string{none, first, retry, first}},
 		"overloaded retry":             {nil, []string{token, lost, overloaded, token}, []string{none, first, retry, retry}},
 		"refused key of a retry":       {nil, []string{token, lost, refused, token}, []string{none, first, retry, retry}},
-		"replaced key":                 {nil, []string{token, refused, token}, []string{none, first, none}},
+		"refused key":                  {nil, []string{token, refused, token}, []string{none, first, retry}},
 		"balancer":                     {nil, []string{token, noToken, token, token}, []string{none, first, none, none}},
 		"caller's key":                 {[]client.PutOption{client.WithIdempotencyKey("key")}, []string{token, token}, []string{none, none}},
 		"ttl below the key's lifetime": {[]client.PutOption{client.WithTTL(uploadtoken.MinTTL / 2)}, []string{token, token}, []string{none, none}},

@@ -40,4 +40,6 @@ site only, with the outcome report, and a rollback of that directory lost it. Th
 
 - The first version wrote the record only 3 to 6 s after the response. `admin erase` can purge a needle sooner, so a crash could lose the record. The retry now commits it beside its proposal.
 - Matching by key alone let a resumed client's second "first" attempt, with a fresh token, supersede the accepted one. The time of the first attempt is now part of the match.
+- The client first sent a plain key after `overloaded`, to spare the directories. But that refusal can answer a proxy's replay of a stored attempt, which left a silent duplicate.
+  So each retry in an overload now costs a register and a record, within the retry budget.
 - The process test deleted every object of the winner's volume, which was then dropped. The search for winners waited for that volume's settled count for ever, as it would have for a crashed keyed upload. It now asks the delete history.
