@@ -29,10 +29,9 @@ func (m *member) trackConfirmedVersion(ctx context.Context) {
 }
 
 // listRecentPrefixes returns the keys and the scan's prefix for which the outbox may have an unconfirmed write.
-func (m *member) listRecentPrefixes(view state.View, request protocol.TableRead, rows []protocol.TableRow) (recent protocol.RecentRead, _ error) {
-	meta, err := view.GetMeta()
-	if err != nil || meta.OutboxStart == meta.OutboxEnd {
-		return recent, err
+func (m *member) listRecentPrefixes(view state.View, meta state.Meta, request protocol.TableRead, rows []protocol.TableRow) (recent protocol.RecentRead, err error) {
+	if meta.OutboxStart == meta.OutboxEnd {
+		return recent, nil
 	}
 	recent.OutboxEnd = meta.OutboxEnd
 	for index, key := range request.Keys {

@@ -36,7 +36,7 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 		return response, cmp.Or(t.checkClusterVersion(), errNotRunning)
 	}
 	var recent protocol.RecentRead
-	err := m.viewCurrentState(ctx, request, func(view state.View) (err error) {
+	err := m.viewCurrentState(ctx, request, func(view state.View, meta state.Meta) (err error) {
 		for _, key := range request.Keys {
 			row, err := view.GetRow(key)
 			if err != nil {
@@ -44,7 +44,7 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 			}
 			response.Rows = append(response.Rows, row)
 		}
-		if recent, err = m.listRecentPrefixes(view, request, response.Rows); err != nil || request.Scan == nil {
+		if recent, err = m.listRecentPrefixes(view, meta, request, response.Rows); err != nil || request.Scan == nil {
 			return err
 		}
 		rows, hasMore, err := view.ScanFilteredRows(*request.Scan, maxScanBytes, t.newRowFilter(*request.Scan))
@@ -116,7 +116,7 @@ func (m *member) findDeletedPart(ctx context.Context, keys [][]byte, rows []prot
 }
 
 // viewCurrentState calls read with a state that has every write of request.Ranges that was acknowledged before the call.
-func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRead, read func(state.View) error) error {
+func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRead, read func(state.View, state.Meta) error) error {
 	pending, active := m.limits.pendingReads, m.limits.activeLookups
 	if request.Scan != nil {
 		pending, active = m.limits.pendingScans, m.limits.activeScans
@@ -151,6 +151,6 @@ func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRea
 		if meta.Ranges != request.Ranges {
 			return newOwnershipError(meta.Ranges)
 		}
-		return read(view)
+		return read(view, meta)
 	})
 }
