@@ -90,7 +90,10 @@ func (l *leaseSimulation) checkOutgoing(sender *simulatedProcess, outgoing *enve
 
 func TestRandomFaultSchedulesWithLeases(t *testing.T) {
 	var failureCount, leasedStepCount int
-	runSchedules(*firstSeed, (*scheduleCount+5)/6, func(s *simulation) { s.enableLeases(nil) }, func(seed uint64, s *schedule, err error) bool {
+	runSchedules(*firstSeed, (*scheduleCount+5)/6, func(s *simulation) {
+		s.logger = newScheduleLogger(t)
+		s.enableLeases(nil)
+	}, func(seed uint64, s *schedule, err error) bool {
 		if leasedStepCount += s.leases.leasedStepCount; err != nil {
 			t.Errorf("-first-seed=%d -schedules=1: %v", seed, err)
 			failureCount++

@@ -295,6 +295,7 @@ func (r *nameRange) measureWrites() {
 // measureSplit times the storage's part of a split: a checkpoint of hard links, its opening, and the removal of half its keys.
 func (r *nameRange) measureSplit() {
 	childDirectory := filepath.Join(r.dataDirectory, "child")
+	r.measureStep("flush", r.group.storage.db.Flush) // otherwise the child has to replay the write-ahead log
 	r.measureStep("checkpoint", func() error {
 		return r.group.storage.db.Checkpoint(filepath.Join(childDirectory, databaseDirectoryName), pebble.WithFlushedWAL())
 	})

@@ -313,13 +313,17 @@ func runSchedules(first uint64, count int, configure func(*simulation), record f
 	workers.Wait()
 }
 
+// newScheduleLogger shows the members' logs if only one schedule runs.
+func newScheduleLogger(t *testing.T) *slog.Logger {
+	if *scheduleCount == 1 {
+		return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	return slog.New(slog.DiscardHandler)
+}
+
 func TestRandomFaultSchedules(t *testing.T) {
 	var failureCount, acknowledged, reads, snapshots, terms, losses, stallCount int
-	runSchedules(*firstSeed, *scheduleCount, func(s *simulation) {
-		if *scheduleCount == 1 {
-			s.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
-		}
-	}, func(seed uint64, s *schedule, err error) bool {
+	runSchedules(*firstSeed, *scheduleCount, func(s *simulation) { s.logger = newScheduleLogger(t) }, func(seed uint64, s *schedule, err error) bool {
 		if err != nil {
 			t.Errorf("-first-seed=%d -schedules=1: %v", seed, err)
 			failureCount++

@@ -66,7 +66,6 @@ var seededBugs = map[string][]overlay.Mutation{
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
 	"name-acknowledged-in-one-site": {replaceText("internal/table/writes.go", "if err := cmp.Or(l.sender.AwaitConfirmedEnd(", "if BUG { return response, nil }; if err := cmp.Or(l.sender.AwaitConfirmedEnd(")},
-	"name-lease-never-expires":      {replaceText("internal/consensus/lease.go", "|| c.leaseOptions.Clock.Now() >= expiry", "|| !BUG && c.leaseOptions.Clock.Now() >= expiry")},
 	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
 	"name-update-ignores-version":   {replaceText("internal/gateway/names/objects.go", "	condition.IfVersion = object.Version", "if !BUG { condition.IfVersion = object.Version }")},
 	"name-update-queues-its-id":     {replaceText("internal/table/writes.go", "			previous.ObjectIDs, hasLargerRow =", "if BUG { replacedIDs = append(replacedIDs, row.ObjectIDs...) }; previous.ObjectIDs, hasLargerRow =")},

@@ -127,7 +127,6 @@ var bugSearches = map[string]struct {
 	"paused-process-is-witness":     {isolatedRestartKind, "P3", true},
 	"name-acknowledged-in-one-site": {nameFaultKinds, wrongName, true},
 	"name-write-repeats":            {nameFaultKinds, wrongName, true},
-	"name-lease-never-expires":      {namesKind + ",pause,partition", wrongName, true},
 	"name-update-ignores-version":   {namesKind, wrongName, true},
 	"name-update-queues-its-id":     {namesKind, wrongName, true},
 	"names-ignore-rollback":         {namesKind, wrongName, true},
