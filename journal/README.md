@@ -134,6 +134,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [isolated-restart](decisions/directory/isolated-restart.md) | When may a site serve after a restart without the other site? |
 | [name-table](decisions/directory/name-table.md) | How do mutable names keep the four promises in two sites? |
 | [pair](decisions/directory/pair.md) | What can the directory and the name table share? |
+| [range-size](decisions/directory/range-size.md) | How large should a range of names be? |
 | [directory-failover](decisions/directory/directory-failover.md) | How soon do writes resume after a leader's fault? |
 | [detector-simplification](decisions/directory/detector-simplification.md) | Which of the detector's rules are needed? |
 | [partners](decisions/directory/partners.md) | Which machines should share volumes? |

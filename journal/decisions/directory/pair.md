@@ -37,4 +37,4 @@ Options for those, argued and not built:
 ## Limits of the router
 
 A blocked member holds the connection of its sender for up to 250 ms, once, before its messages are dropped. That now also delays the other groups on the connection.
-Heartbeats are not merged across groups, and each member has its own block cache. Both suit the planned four replicas on a server.
+Heartbeats are not merged across groups, and each member has its own block cache. Both suit a few replicas on a server, but not the [16 of two trillion names](range-size.md).
