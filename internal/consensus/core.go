@@ -222,7 +222,7 @@ func (c *core) receiveEnvelope(incoming *envelope) error {
 	}
 	switch {
 	case incoming.Report != nil:
-		sender.report = incoming.Report
+		sender.report, sender.reportedEntry = incoming.Report, incoming.Applied
 		if c.stuckIndex != 0 && !incoming.Query && !incoming.Report.Recovering {
 			c.confirmRead(incoming.From, incoming.ReadToken)
 		}

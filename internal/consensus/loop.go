@@ -75,13 +75,16 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 			wakeAt = dueAt
 		}
 		timer.Reset(time.Until(wakeAt))
-		task := func() error { return nil }
+		task, proposals := func() error { return nil }, g.proposals
+		if g.core.isReconfiguring {
+			proposals = nil // they wait for one commit, since the core would refuse them
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
 		case task = <-g.tasks:
-		case first := <-g.proposals:
+		case first := <-proposals:
 			g.proposeBatch(first)
 		case <-g.readRequested:
 		}

@@ -29,6 +29,8 @@ type peer struct {
 	heardAt int
 	// report is the latest one that was made after this member's start, or nil.
 	report *report
+	// reportedEntry is the last one that the process had applied at report.
+	reportedEntry entryID
 	// hasExcludedEntry is the result of excludesEntry for its latest envelope.
 	hasExcludedEntry bool
 	// The indexes are also from that envelope.

@@ -21,6 +21,9 @@ import (
 // and only then reads the envelope. These are the crash vectors of Michael et al., "Recovering Shared Objects
 // Without Stable Storage" (2017).
 //
+// A quorum of the previous membership need not include any reporter that the newest one requires. So the floor also
+// covers the entry that changed the membership, and a leader appends no command until it has applied that entry.
+//
 // The rules cover one member that has lost entries. A recovery that they do not cover starts a branch (branch.go).
 
 const (
@@ -115,7 +118,10 @@ type reportSummary struct {
 func (c *core) summarizeReports() reportSummary {
 	summary := reportSummary{isSufficient: true, isComplete: true}
 	hasLeader, areAllConfirmed := false, true
-	for _, candidate := range c.listPossibleMemberships() {
+	candidates := c.listPossibleMemberships()
+	summary.newestEntry = c.findEntryWithMembership(candidates[0].Version)
+	summary.lowestFloor = summary.newestEntry
+	for _, candidate := range candidates {
 		var lastEntries []entryID
 		voters := candidate.getConfState().GetVoters()
 		otherCount := 0
@@ -149,6 +155,18 @@ func (c *core) summarizeReports() reportSummary {
 	}
 	summary.mayBranch = summary.mayBranch || !hasLeader && !areAllConfirmed
 	return summary
+}
+
+// findEntryWithMembership returns the oldest entry that a reporter has applied along with the membership of version, or
+// zero if this member has applied that too.
+func (c *core) findEntryWithMembership(version uint64) (oldest entryID) {
+	for _, known := range c.peers {
+		hasMembership := known.report != nil && known.report.Membership.Version == version && version > c.applied.Membership.Version
+		if hasMembership && (oldest == entryID{} || compareEntries(known.reportedEntry, oldest) < 0) {
+			oldest = known.reportedEntry
+		}
+	}
+	return oldest
 }
 
 func getNewerEntry(a, b entryID) entryID {

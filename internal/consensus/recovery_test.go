@@ -60,6 +60,67 @@ func TestFloorProtectsCommittedEntry(t *testing.T) {
 	require.ErrorContains(t, runScenario(disableFloor), "committed entry lost")
 }
 
+// startPromotion returns a group of five whose leader, which is first, has just proposed to make the last member a voter.
+func startPromotion(t *testing.T) (_ *simulation, _ processList, leaderBackup simulatedDisk) {
+	s, members := startSettledGroup(t)
+	leader, added := members[0], s.addProcess(extraName)
+	added.start()
+	leader.core.addMember(added.Member, func(any, error) {})
+	leaderBackup = leader.disk
+	isPromotionPending := func() bool {
+		pending := leader.core.listPendingMemberships()
+		return len(pending) > 0 && pending[0].isVoter(added.core.id)
+	}
+	for step := 0; !isPromotionPending(); step++ {
+		require.Less(t, step, convergenceTicks*stepsPerTick)
+		s.runStep()
+	}
+	return s, append(members, added), leaderBackup
+}
+
+// Three of five voters commit the promotion, and the leader forgets that. The other two report the new membership, in
+// which the reports of the three members without the entry are sufficient.
+func TestFloorProtectsMembershipChange(t *testing.T) {
+	s, members, backup := startPromotion(t)
+	s.setLinks(linkDropping, members[:3], members[3:])
+	s.runTicks(2)
+	require.True(t, members[1].core.applied.Membership.isVoter(members[5].core.id))
+
+	members[0].restartFrom(backup)
+	s.setLinks(linkUp, members[:1], members[3:])
+	s.runElection()
+	require.NoError(t, s.violation)
+	clear(s.links)
+	s.runElection()
+	require.NoError(t, s.violation)
+	require.NotNil(t, s.findLeader())
+}
+
+// A command that followed the promotion at once would commit on three of six voters, while the others apply the promotion.
+func TestNoCommandCommitsWithQuorumOfPreviousMembership(t *testing.T) {
+	s, members, backup := startPromotion(t)
+	s.tamper = func(sent *envelope, recipient uint64) {
+		isHolder := recipient == members[1].disk.id || recipient == members[2].disk.id
+		if sent.Raft != nil && !isHolder && slices.ContainsFunc(sent.Raft.message.GetEntries(), isCommand) {
+			sent.Raft = nil
+		}
+	}
+	members[0].proposeCommand()
+	s.setLinks(linkHolding, members[:1], members[1:]) // the leader then gets the responses to both entries together
+	s.runTicks(1)
+	clear(s.links)
+	s.runTicks(2 * heartbeatTicks)
+	require.True(t, members[3].core.applied.Membership.isVoter(members[5].core.id))
+
+	s.tamper = nil
+	members[1].crash()
+	members[2].crash()
+	members[0].restartFrom(backup)
+	s.runElection()
+	require.NoError(t, s.violation)
+	require.NotNil(t, s.findLeader())
+}
+
 // The leader holds a's acknowledgement when a forgets the entry. No reporter has it yet, so the floor misses it.
 // Then b acknowledges too, which looks like a quorum.
 func TestEpochsProtectFormingQuorum(t *testing.T) {

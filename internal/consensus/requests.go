@@ -51,7 +51,7 @@ func (c *core) appendEntries(entries []*raftpb.Entry) error {
 	if status := c.node.BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
 		return errcode.ErrNotLeader
 	}
-	if len(c.proposals)+len(entries) > maxPendingProposals {
+	if c.isReconfiguring || len(c.proposals)+len(entries) > maxPendingProposals { // recovery.go explains the former
 		return errOverloaded
 	}
 	if c.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.id), Entries: entries}) != nil {

@@ -146,19 +146,23 @@ func (s *simulation) addProcess(name string) *simulatedProcess {
 
 func (s *simulation) runTicks(count int) {
 	for range count * stepsPerTick {
-		s.step++
-		s.leases.advanceClocks(s)
-		s.deliverPackets()
-		for _, process := range s.processes {
-			if process.isRunning() && s.step%stepsPerTick == process.tickPhase {
-				process.handleError(process.core.advanceTime())
-			}
-			if process.isRunning() {
-				process.handleError(process.core.flush())
-			}
-			process.checkLeadership()
-			s.leases.checkLeases(s)
+		s.runStep()
+	}
+}
+
+func (s *simulation) runStep() {
+	s.step++
+	s.leases.advanceClocks(s)
+	s.deliverPackets()
+	for _, process := range s.processes {
+		if process.isRunning() && s.step%stepsPerTick == process.tickPhase {
+			process.handleError(process.core.advanceTime())
 		}
+		if process.isRunning() {
+			process.handleError(process.core.flush())
+		}
+		process.checkLeadership()
+		s.leases.checkLeases(s)
 	}
 }
 

@@ -61,6 +61,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [One member's old disk could lose a committed entry just after a change of the voters](directory/old-disk-loses-entry-after-membership-change.md)
 - [Records in uploaded content can hide an intact needle of a file without a superblock](store/embedded-record-hides-intact-needle.md)
 - [The search for abandoned parts discarded those of a recoverable object whose holders were down](deletes/collector-discards-parts-of-unreachable-trash.md)
 - [The elapsed time could gain 75 s when a member moved to another time namespace](directory/boot-id-ignores-time-namespaces.md)
