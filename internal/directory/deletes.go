@@ -3,9 +3,11 @@ package directory
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -32,17 +34,35 @@ const (
 	// asks each gateway to keep to its share of maxCallRate.
 	busyCallRate = 2500
 	maxCallRate  = 4000
+	// maxLowPriorityUnconfirmed bounds the needles of batch traffic that other deletes may wait behind in the outbox and at
+	// the other site.
+	maxLowPriorityUnconfirmed = 8192
+	// ordinaryRateReserve is the part of the limiter's burst that batch traffic leaves to other deletes.
+	ordinaryRateReserve = protocol.MaxDeleteBatch / 4
 )
+
+// deleteQueues has a queue for each priority. Each commits one record at a time, so that an ordinary delete waits for at most one
+// record of batch traffic, and neither starves. See journal/decisions/directory/delete-priority.md.
+type deleteQueues struct {
+	ordinary, lowPriority *deleteQueue
+	callLimiter           *rate.Limiter
+
+	mutex     sync.Mutex
+	busyUntil time.Time
+}
 
 // deleteQueue merges the requests that arrive during one commit into the next. Each gateway of a large site sees
 // too few deletes to batch them, and a record costs several times as much as a tombstone.
 type deleteQueue struct {
-	limiter, callLimiter *rate.Limiter
-	signal               wakeup.Signal
+	// limiter is shared by the queues. This one leaves rateReserve of its tokens.
+	limiter     *rate.Limiter
+	rateReserve int
+	// maxUnconfirmed bounds the needles that are committed here but not in the other site, unless one record has more.
+	maxUnconfirmed int64
+	signal         wakeup.Signal
 
-	mutex     sync.Mutex
-	records   []*deleteRecord
-	busyUntil time.Time
+	mutex   sync.Mutex
+	records []*deleteRecord
 }
 
 // deleteBatch merges requests.
@@ -81,15 +101,17 @@ type deleteRecord struct {
 	err      error
 }
 
-func newDeleteQueue(needlesPerSecond int) *deleteQueue {
-	return &deleteQueue{
-		limiter: rate.NewLimiter(rate.Limit(needlesPerSecond), protocol.MaxDeleteBatch), callLimiter: rate.NewLimiter(busyCallRate, busyCallRate/10),
-		signal: wakeup.NewSignal(),
+func newDeleteQueues(needlesPerSecond int) *deleteQueues {
+	limiter := rate.NewLimiter(rate.Limit(needlesPerSecond), protocol.MaxDeleteBatch)
+	return &deleteQueues{
+		ordinary:    &deleteQueue{limiter: limiter, maxUnconfirmed: math.MaxInt64, signal: wakeup.NewSignal()},
+		lowPriority: &deleteQueue{limiter: limiter, rateReserve: ordinaryRateReserve, maxUnconfirmed: maxLowPriorityUnconfirmed, signal: wakeup.NewSignal()},
+		callLimiter: rate.NewLimiter(busyCallRate, busyCallRate/10),
 	}
 }
 
 // recordCall returns protocol.DeleteNeedlesResponse.CallInterval.
-func (q *deleteQueue) recordCall(now time.Time, nodeCount int) time.Duration {
+func (q *deleteQueues) recordCall(now time.Time, nodeCount int) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.callLimiter.AllowN(now, 1) {
@@ -108,7 +130,7 @@ func (q *deleteQueue) addRequest(request protocol.DeleteNeedlesRequest) (*delete
 	if len(q.records) == maxQueuedRecords {
 		return nil, errcode.Errorf(errcode.Overloaded, "%d records of deletes wait for their commit", maxQueuedRecords)
 	}
-	if !q.limiter.AllowN(time.Now(), len(needles)) {
+	if now := time.Now(); q.rateReserve > 0 && q.limiter.TokensAt(now) < float64(q.rateReserve+len(needles)) || !q.limiter.AllowN(now, len(needles)) {
 		return nil, errcode.Errorf(errcode.Overloaded, "deletes exceed %.0f needles per second", q.limiter.Limit())
 	}
 	if last := len(q.records) - 1; last < 0 || len(q.records[last].needles)+len(needles) > maxMergedNeedles {
@@ -161,7 +183,11 @@ func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedl
 		}
 		request.IsFromStore = !missing.IsEmpty()
 	}
-	record, err := l.deletes.addRequest(request)
+	queue := l.deletes.ordinary
+	if request.IsLowPriority {
+		queue = l.deletes.lowPriority
+	}
+	record, err := queue.addRequest(request)
 	if err != nil {
 		return response, err
 	}
@@ -174,13 +200,14 @@ func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedl
 }
 
 // commitDeletes commits one record at a time until the term ends. Their confirmations overlap.
-func (l *leader) commitDeletes() {
+func (l *leader) commitDeletes(queue *deleteQueue) {
+	unconfirmed := semaphore.NewWeighted(queue.maxUnconfirmed)
 	var confirmations sync.WaitGroup
 	defer confirmations.Wait()
 	for l.term.Err() == nil {
-		record, hasMore := l.deletes.takeRecord()
+		record, hasMore := queue.takeRecord()
 		if record == nil {
-			l.deletes.signal.WaitIndefinitely(l.term)
+			queue.signal.WaitIndefinitely(l.term)
 			continue
 		}
 		takenAt := time.Now()
@@ -189,8 +216,13 @@ func (l *leader) commitDeletes() {
 			close(record.done)
 			continue
 		}
+		needleCount := min(int64(len(record.needles)), queue.maxUnconfirmed)
+		if unconfirmed.Acquire(l.term, needleCount) != nil {
+			return
+		}
 		outboxEnd, err := l.commitTombstones(record.deleteBatch)
 		confirmations.Go(func() {
+			defer unconfirmed.Release(needleCount)
 			if record.err = err; err == nil {
 				record.err = l.sender.AwaitConfirmation(l.term, outboxEnd)
 			}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
-	queue := newDeleteQueue(1)
+	queue := newDeleteQueues(1).ordinary
 	for _, needleCount := range []int{1, 2, 2 * maxMergedNeedles, 3, maxMergedNeedles - 3, 1} {
 		_, err := queue.addRequest(protocol.DeleteNeedlesRequest{Needles: make([]cluster.NeedleKey, needleCount)})
 		require.NoError(t, err)
@@ -31,8 +31,20 @@ func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
 	require.Equal(t, errcode.Overloaded, errcode.GetCode(err))
 }
 
+func TestBatchTrafficLeavesPartOfTheRateLimitToOtherDeletes(t *testing.T) {
+	queues := newDeleteQueues(1)
+	request := protocol.DeleteNeedlesRequest{Needles: make([]cluster.NeedleKey, ordinaryRateReserve)}
+	var err error
+	for err == nil {
+		_, err = queues.lowPriority.addRequest(request)
+	}
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(err))
+	_, err = queues.ordinary.addRequest(request)
+	require.NoError(t, err)
+}
+
 func TestGatewaysArePacedOnlyWhileTheirCallsAreTooMany(t *testing.T) {
-	queue, now := newDeleteQueue(1), time.Unix(0, 0)
+	queue, now := newDeleteQueues(1), time.Unix(0, 0)
 	sendCalls := func(callsPerSecond time.Duration) (interval time.Duration) {
 		for range 2 * callsPerSecond {
 			now = now.Add(time.Second / callsPerSecond)

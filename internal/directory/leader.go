@@ -45,7 +45,7 @@ type leader struct {
 	// endTerm makes the member start over with a new leader value, if it still leads.
 	endTerm       context.CancelFunc
 	sender        *sitesync.Sender
-	deletes       *deleteQueue
+	deletes       *deleteQueues
 	writerIndex   writerIndex
 	discarder     *attempts.Discarder
 	deleteHistory deletehistory.Service
@@ -102,7 +102,8 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(l.recordOperations))
 	loops.Go(l.runWhenUpgraded(l.recordEarlierKeys))
 	loops.Go(l.runWhenUpgraded(l.logGatewayRegistrations))
-	loops.Go(l.commitDeletes)
+	loops.Go(func() { l.commitDeletes(l.deletes.ordinary) })
+	loops.Go(func() { l.commitDeletes(l.deletes.lowPriority) })
 	loops.Go(func() { l.deleteHistory.RunTrimming(term) })
 	loops.Go(func() { d.time.Lead(term) })
 	loops.Go(l.watchReach)
@@ -128,7 +129,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 	l := &leader{
 		Directory: d, term: term, placementSemaphore: make(chan struct{}, maxConcurrentPlacements), operationSemaphore: make(chan struct{}, 1),
 		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
-		deletes: newDeleteQueue(config.DeletesPerSecond),
+		deletes: newDeleteQueues(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{
 			Clock: d.options.Clock, Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize),
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,

@@ -256,6 +256,8 @@ type DeleteNeedlesRequest struct {
 	// Gateway and Process name the caller if its delete log gets any of Needles. A removed one gets errcode.Conflict.
 	Gateway string            `cbor:"Gateway,omitempty"`
 	Process cluster.ProcessID `cbor:"Process,omitempty"`
+	// IsLowPriority marks batch traffic, which no other delete waits behind.
+	IsLowPriority bool `cbor:"IsLowPriority,omitempty"`
 }
 
 // DeleteNeedlesResponse paces the caller.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,48 +36,11 @@ const (
 	orphanSaveTimeout = time.Second
 	// flushTimeout bounds the delay of a shutdown.
 	flushTimeout = 2 * time.Second
-	// maxLowPriorityNeedles bounds the needles of batch traffic that are queued or in a call. Other deletes share those calls.
+	// maxLowPriorityNeedles bounds the needles of batch traffic that are queued or in a call.
 	maxLowPriorityNeedles = 4096
 )
 
 var errQueueFull = &errcode.Error{Code: errcode.Overloaded, Message: "too many deletes are waiting"}
-
-// batch is one CommitDiscards call. err is valid once done is closed.
-type batch struct {
-	needles []cluster.NeedleKey
-	done    chan struct{}
-	err     error
-	// discards has those of needles that no client has asked to delete.
-	discards []cluster.NeedleKey
-	// isUrgent is set unless all of the deletes are batch traffic.
-	isUrgent bool
-	// requests has the deletes that clients have asked for.
-	requests []metadata.DeleteRequest
-	volumes  map[cluster.VolumeID]bool
-}
-
-// tryAddNeedles adds none of needles if the directory would then refuse the whole batch.
-func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, requests ...metadata.DeleteRequest) (isAdded bool) {
-	addedVolumes := map[cluster.VolumeID]bool{}
-	for _, key := range needles {
-		if !b.volumes[key.Volume] {
-			addedVolumes[key.Volume] = true
-		}
-	}
-	if len(b.needles)+len(needles) > protocol.MaxDeleteBatch || len(b.volumes)+len(addedVolumes) > protocol.MaxDeleteVolumes {
-		return false
-	}
-	maps.Copy(b.volumes, addedVolumes)
-	if b.needles = append(b.needles, needles...); len(requests) == 0 {
-		b.discards = append(b.discards, needles...)
-	}
-	b.requests = metadata.MergeDeleteRequests(b.requests, requests...)
-	return true
-}
-
-func (b *batch) isDue(timeSinceCall time.Duration) bool {
-	return b.isUrgent || len(b.needles) >= minLowPriorityNeedles || timeSinceCall >= lowPriorityCallInterval
-}
 
 // Batcher commits tombstones in both sites.
 type Batcher struct {
@@ -94,8 +56,8 @@ type Batcher struct {
 	directory          *rpc.DirectoryClient
 	link               *remotesite.Monitor
 	logger             *slog.Logger
-	pacer              pacer
-	batchQueued        wakeup.Signal
+	ordinary           callQueue
+	lowPriority        callQueue
 	orphansQueued      wakeup.Signal
 	linksDeferred      wakeup.Signal
 	lowPriorityNeedles *semaphore.Weighted
@@ -109,7 +71,6 @@ type Batcher struct {
 	rollbackDetected wakeup.Signal
 
 	mutex   sync.Mutex
-	next    *batch // nil if nothing waits
 	orphans []cluster.NeedleKey
 	// copyLinks has those of loadCopyLinks, until they are committed.
 	copyLinks         []metadata.CopyLink
@@ -125,7 +86,8 @@ type Batcher struct {
 func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger *slog.Logger) *Batcher {
 	return &Batcher{
 		directory: directory, link: link, logger: logger, nextSync: make(chan struct{}), rollbackDetected: wakeup.NewSignal(),
-		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(), linksDeferred: wakeup.NewSignal(),
+		ordinary: callQueue{signal: wakeup.NewSignal()}, lowPriority: callQueue{signal: wakeup.NewSignal(), isLowPriority: true},
+		orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(), linksDeferred: wakeup.NewSignal(),
 		lowPriorityNeedles: semaphore.NewWeighted(maxLowPriorityNeedles),
 	}
 }
@@ -161,18 +123,10 @@ func (b *Batcher) joinBatch(ctx context.Context, needles []cluster.NeedleKey, re
 	} else if err != nil {
 		return err
 	}
-	b.mutex.Lock()
-	if b.next == nil {
-		b.next = &batch{done: make(chan struct{}), volumes: map[cluster.VolumeID]bool{}}
-	}
-	joined := b.next
-	hasRoom := joined.tryAddNeedles(needles, requests...)
-	joined.isUrgent = joined.isUrgent || !requesttrace.IsBatch(ctx)
-	b.mutex.Unlock()
-	if !hasRoom {
+	joined := b.getQueue(requesttrace.IsBatch(ctx)).addNeedles(needles, requests...)
+	if joined == nil {
 		return errQueueFull
 	}
-	b.batchQueued.Notify()
 	select {
 	case <-joined.done:
 		return joined.err
@@ -248,7 +202,8 @@ func (b *Batcher) ListOrphanVolumes(context.Context, protocol.Empty) (protocol.V
 func (b *Batcher) Run(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	senders.Go(func() { b.sendBatches(ctx) })
+	senders.Go(func() { b.sendBatches(ctx, &b.ordinary) })
+	senders.Go(func() { b.sendBatches(ctx, &b.lowPriority) })
 	senders.Go(func() { b.runDeferredLinks(ctx) })
 	if b.file != nil {
 		senders.Go(func() { b.mirrorOrphans(ctx) })
@@ -264,38 +219,31 @@ func (b *Batcher) Run(ctx context.Context) {
 	b.sendOrphans(flushCtx)
 }
 
-func (b *Batcher) sendBatches(ctx context.Context) {
+func (b *Batcher) sendBatches(ctx context.Context, queue *callQueue) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, minCallInterval) {
-		b.batchQueued.WaitIndefinitely(ctx)
+		queue.signal.WaitIndefinitely(ctx)
 		now := time.Now()
-		if sent := b.takeBatch(now); sent != nil {
+		if sent := queue.takeBatch(now); sent != nil {
 			calls.Go(func() {
-				request := protocol.DeleteNeedlesRequest{Needles: sent.needles, Requests: sent.requests, Discards: sent.discards}
+				request := protocol.DeleteNeedlesRequest{Needles: sent.needles, Requests: sent.requests, Discards: sent.discards, IsLowPriority: queue.isLowPriority}
 				if len(sent.requests) > 0 {
 					request.Gateway, request.Process = b.Node.Name, b.Node.Process
 				}
 				sent.err = b.commitTombstones(ctx, request, len(sent.discards) > 0)
-				b.pacer.endCall(now)
+				queue.pacer.endCall(now)
 				close(sent.done)
 			})
 		}
 	}
 }
 
-// takeBatch returns nil if no batch waits, or if it has to wait longer.
-func (b *Batcher) takeBatch(now time.Time) (taken *batch) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	switch {
-	case b.next == nil:
-	case b.next.isDue(b.pacer.getTimeSinceCall(now)) && b.pacer.tryStartCall(now):
-		taken, b.next = b.next, nil
-	default:
-		b.batchQueued.Notify()
+func (b *Batcher) getQueue(isLowPriority bool) *callQueue {
+	if isLowPriority {
+		return &b.lowPriority
 	}
-	return taken
+	return &b.ordinary
 }
 
 func (b *Batcher) sendOrphans(ctx context.Context) {
@@ -323,7 +271,7 @@ func (b *Batcher) commitTombstones(ctx context.Context, request protocol.DeleteN
 	defer cancel()
 	for {
 		response, err := b.callDirectory(ctx, request, isDiscard)
-		if b.pacer.recordAnswer(response, err, time.Now()); err == nil {
+		if b.getQueue(request.IsLowPriority).pacer.recordAnswer(response, err, time.Now()); err == nil {
 			b.isCommitStalled.Store(false)
 		}
 		// While the other site's nodes answer, its directory is probably only electing a leader.

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
@@ -25,8 +26,9 @@ import (
 
 // directoryCall is a CommitDiscards call that waits for the test's answer.
 type directoryCall struct {
-	needles []cluster.NeedleKey
-	answer  chan<- error
+	needles       []cluster.NeedleKey
+	answer        chan<- error
+	isLowPriority bool
 }
 
 // fixture is a batcher that does not run yet. Its link is up until the test runs the monitor, which finds no peer.
@@ -58,7 +60,7 @@ func (f *fixture) serveSample(context.Context, protocol.SampleNodesRequest) (emp
 
 func (f *fixture) serveDelete(ctx context.Context, request protocol.DeleteNeedlesRequest) (protocol.DeleteNeedlesResponse, error) {
 	answer := make(chan error, 1)
-	f.calls <- directoryCall{request.Needles, answer}
+	f.calls <- directoryCall{request.Needles, answer, request.IsLowPriority}
 	select {
 	case err := <-answer:
 		return protocol.DeleteNeedlesResponse{}, err
@@ -73,6 +75,8 @@ func (f *fixture) startLoop(run func(context.Context)) {
 	f.t.Cleanup(running.Wait)
 }
 
+func (f *fixture) sendOrdinaryBatches(ctx context.Context) { f.sendBatches(ctx, &f.ordinary) }
+
 func (f *fixture) startDelete(needles ...cluster.NeedleKey) *errgroup.Group {
 	var group errgroup.Group
 	group.Go(func() error { return f.CommitDiscards(f.t.Context(), needles...) })
@@ -86,9 +90,9 @@ func (f *fixture) receiveCall() directoryCall {
 
 func (f *fixture) waitUntilQueued(needleCount int) {
 	waittest.WaitUntil(f.t, "the needles are queued", func() bool {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		return f.next != nil && len(f.next.needles) == needleCount
+		f.ordinary.mutex.Lock()
+		defer f.ordinary.mutex.Unlock()
+		return f.ordinary.next != nil && len(f.ordinary.next.needles) == needleCount
 	})
 }
 
@@ -157,7 +161,7 @@ func TestThrottledGatewaySpacesItsCalls(t *testing.T) {
 		require.Equal(t, answer == nil, deleting.Wait() == nil)
 	}
 	require.GreaterOrEqual(t, time.Since(startedAt), retryDelay)
-	require.True(t, f.pacer.tryStartCall(time.Now()))
+	require.True(t, f.ordinary.pacer.tryStartCall(time.Now()))
 }
 
 func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {
@@ -165,7 +169,7 @@ func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {
 	f.startDelete(make([]cluster.NeedleKey, protocol.MaxDeleteBatch-1)...)
 	f.waitUntilQueued(protocol.MaxDeleteBatch - 1)
 	require.ErrorIs(t, f.CommitDiscards(t.Context(), makeKeys(1, 2)...), errQueueFull)
-	require.Len(t, f.next.needles, protocol.MaxDeleteBatch-1, "a manifest and its parts are one record")
+	require.Len(t, f.ordinary.next.needles, protocol.MaxDeleteBatch-1, "a manifest and its parts are one record")
 
 	f.DiscardNeedles(make([]cluster.NeedleKey, protocol.MaxDeleteBatch)...)
 	f.DiscardNeedles(makeKeys(1)...)
@@ -179,7 +183,7 @@ func TestLinkOutageRefusesWaitingAndNewDeletes(t *testing.T) {
 	f.startLoop(f.link.Run)
 	require.ErrorIs(t, waiting.Wait(), remotesite.ErrLinkDown)
 	require.ErrorIs(t, f.CommitDiscards(t.Context(), makeKeys(2)...), remotesite.ErrLinkDown)
-	require.Equal(t, makeKeys(1), f.next.needles)
+	require.Equal(t, makeKeys(1), f.ordinary.next.needles)
 }
 
 func TestOrphansAreRetriedUntilTheyAreCommitted(t *testing.T) {
@@ -216,59 +220,49 @@ func TestDeleteOutlastsAnElectionInTheOtherSite(t *testing.T) {
 	require.NoError(t, deleting.Wait())
 }
 
-func TestBatchTrafficLeavesTheQueueToOtherDeletes(t *testing.T) {
+func TestBatchTrafficHasItsOwnCallsAndPacing(t *testing.T) {
 	f := newFixture(t)
 	var trace requesttrace.Trace
 	trace.IsBatch.Store(true)
-	const requestCount = protocol.MaxDeleteBatch/maxLowPriorityNeedles + 1
 	var deletes errgroup.Group
-	for range requestCount {
+	for range 2 {
 		deletes.Go(func() error {
 			return f.DeleteRequestedNeedles(&trace, metadata.DeleteRequest{}, make([]cluster.NeedleKey, maxLowPriorityNeedles)...)
 		})
 	}
-	f.waitUntilQueued(maxLowPriorityNeedles)
 	ordinary := f.startDelete(makeKeys(1)...)
-	f.waitUntilQueued(maxLowPriorityNeedles + 1)
+	f.waitUntilQueued(1)
 	f.startLoop(f.Run)
-	call := f.receiveCall()
-	require.Len(t, call.needles, maxLowPriorityNeedles+1)
-	call.answer <- nil
-	require.NoError(t, ordinary.Wait())
-	ended := make(chan error)
-	go func() { ended <- deletes.Wait() }()
-	for {
-		select {
-		case call := <-f.calls:
-			require.Len(t, call.needles, maxLowPriorityNeedles)
-			call.answer <- nil
-		case err := <-ended:
-			require.Contains(t, []error{nil, errQueueFull}, err)
-			return
-		}
+	calls := map[bool]directoryCall{}
+	for range 2 {
+		call := f.receiveCall()
+		calls[call.isLowPriority] = call
 	}
+	require.Equal(t, makeKeys(1), calls[false].needles)
+	require.Len(t, calls[true].needles, maxLowPriorityNeedles)
+	calls[false].answer <- nil
+	require.NoError(t, ordinary.Wait())
+	calls[true].answer <- errThrottled
+	second := f.receiveCall()
+	require.Len(t, second.needles, maxLowPriorityNeedles)
+	second.answer <- errThrottled
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(deletes.Wait()))
+	require.Zero(t, f.ordinary.pacer.resumeAt)
 }
 
 func TestOnlySmallBatchesOfLowPriorityWaitForMoreDeletes(t *testing.T) {
-	f, now := newFixture(t), time.Now()
-	queueDeletes := func(needleCount int, isBatch bool) {
-		var trace requesttrace.Trace
-		trace.IsBatch.Store(isBatch)
-		ctx, cancel := context.WithCancel(&trace)
-		cancel()
-		require.ErrorIs(t, f.joinBatch(ctx, make([]cluster.NeedleKey, needleCount)), context.Canceled)
-	}
-	queueDeletes(1, true)
-	require.NotNil(t, f.takeBatch(now), "the first call")
 	for _, test := range []struct {
-		needleCount int
-		isBatch     bool
-		interval    time.Duration
+		needleCount   int
+		isLowPriority bool
+		interval      time.Duration
 	}{{1, true, lowPriorityCallInterval}, {1, false, minCallInterval}, {minLowPriorityNeedles, true, minCallInterval}} {
-		queueDeletes(1, true)
-		require.Nil(t, f.takeBatch(now.Add(test.interval-1)))
-		queueDeletes(test.needleCount, test.isBatch)
-		now = now.Add(test.interval)
-		require.Len(t, f.takeBatch(now).needles, 1+test.needleCount)
+		queue, now := callQueue{isLowPriority: test.isLowPriority, signal: wakeup.NewSignal()}, time.Now()
+		queue.addNeedles(makeKeys(1))
+		require.NotNil(t, queue.takeBatch(now), "the first call")
+		queue.addNeedles(make([]cluster.NeedleKey, test.needleCount))
+		if test.interval > minCallInterval {
+			require.Nil(t, queue.takeBatch(now.Add(test.interval-1)))
+		}
+		require.Len(t, queue.takeBatch(now.Add(test.interval)).needles, test.needleCount)
 	}
 }

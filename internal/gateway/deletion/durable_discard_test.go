@@ -13,7 +13,7 @@ func TestDurableDiscardCommitsTheTombstoneAlthoughTheFileIsSynced(t *testing.T) 
 	f := newFixture(t)
 	f.LoadOrphans(vfs.NewMemory(), "/")
 	f.startLoop(f.mirrorOrphans)
-	f.startLoop(f.sendBatches) // nothing sends the queue
+	f.startLoop(f.sendOrdinaryBatches) // nothing sends the queue
 	go f.DiscardNeedlesDurably(t.Context(), sampleOrphans...)
 	require.Equal(t, sampleOrphans, f.receiveCall().needles)
 }

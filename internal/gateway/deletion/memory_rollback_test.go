@@ -56,7 +56,7 @@ func TestRolledBackProcessAndItsSuccessorDiscardNothing(t *testing.T) {
 	f, memory := newRollbackFixture(t), vfs.NewMemory()
 	f.LoadOrphans(memory, "/")
 	f.startLoop(f.mirrorOrphans)
-	f.startLoop(f.sendBatches)
+	f.startLoop(f.sendOrdinaryBatches)
 	<-f.queueOrphans(makeKeys(5))
 	f.sendOrphans(t.Context())
 	require.Zero(t, f.tombstoneCount.Load())
@@ -71,7 +71,7 @@ func TestRolledBackProcessAndItsSuccessorDiscardNothing(t *testing.T) {
 func TestDiscardIsRepeatedAfterAReportHasOvertakenIt(t *testing.T) {
 	f := newRollbackFixture(t)
 	f.isOvertaken.Store(true)
-	f.startLoop(f.sendBatches)
+	f.startLoop(f.sendOrdinaryBatches)
 	require.NoError(t, f.CommitDiscards(t.Context(), makeKeys(5)...))
 	require.EqualValues(t, 1, f.tombstoneCount.Load())
 }
@@ -80,7 +80,7 @@ func TestResumedProcessDiscardsNoNeedleOfAnUploadInProgress(t *testing.T) {
 	f, machine := newRollbackFixture(t), snapshotguardtest.NewMachine()
 	f.Resumption = machine.Guard
 	f.rememberedCount.Store(9) // no count reveals the rollback
-	f.startLoop(f.sendBatches)
+	f.startLoop(f.sendOrdinaryBatches)
 	kept := makeKeys(5)
 	machine.ResumeFromSnapshot(kept...)
 	f.DiscardNeedles(kept...)

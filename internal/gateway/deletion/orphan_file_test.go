@@ -99,7 +99,7 @@ func TestPowerLossDuringARewriteKeepsTheQueuedOrphans(t *testing.T) {
 
 func TestDurableDiscardCommitsTheTombstoneIfTheDiskStalls(t *testing.T) {
 	f, returned := newFixture(t), make(chan struct{})
-	f.startLoop(f.sendBatches) // nothing writes the file, or sends the queue
+	f.startLoop(f.sendOrdinaryBatches) // nothing writes the file, or sends the queue
 	go func() {
 		f.DiscardNeedlesDurably(t.Context(), sampleOrphans...)
 		close(returned)

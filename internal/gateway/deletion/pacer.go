@@ -12,7 +12,7 @@ import (
 const (
 	// minCallInterval separates two calls. They overlap, so that no delete waits for an earlier one's round trip.
 	minCallInterval = 5 * time.Millisecond
-	// lowPriorityCallInterval precedes a call that has only batch traffic, and fewer than minLowPriorityNeedles.
+	// lowPriorityCallInterval precedes a call of batch traffic with fewer than minLowPriorityNeedles.
 	// A commit costs the directories as much as hundreds of needles in it.
 	lowPriorityCallInterval = 200 * time.Millisecond
 	minLowPriorityNeedles   = 256

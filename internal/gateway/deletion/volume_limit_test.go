@@ -24,7 +24,7 @@ func TestBatchRefusesOnlyTheDeleteThatExceedsTheVolumeLimit(t *testing.T) {
 	require.ErrorIs(t, f.CommitDiscards(ended, keys[1:]...), context.Canceled)
 	require.ErrorIs(t, f.CommitDiscards(ended, keys[0]), errQueueFull)
 	require.ErrorIs(t, f.CommitDiscards(ended, keys[1]), context.Canceled)
-	require.Len(t, f.next.needles, protocol.MaxDeleteVolumes+1)
+	require.Len(t, f.ordinary.next.needles, protocol.MaxDeleteVolumes+1)
 }
 
 func TestOrphansOfTooManyVolumesTakeSeveralCalls(t *testing.T) {
