@@ -115,6 +115,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [consensus-storage](decisions/directory/consensus-storage.md) | Where do the log, the state and the snapshots live? |
 | [directory-sync](decisions/directory/directory-sync.md) | How do two sites agree without a shared majority? |
 | [directory-tombstones](decisions/directory/directory-tombstones.md) | How are 20,000 deletes a second stored and handed to the stores? |
+| [delete-backlog](decisions/directory/delete-backlog.md) | How do deletes lower the usage exactly, without reads in Raft's apply loop? |
 | [resync](decisions/directory/resync.md) | How does a rebuilt site copy the old data? |
 | [reused disks](decisions/directory/reused-disks.md) | How does a substitute site reuse disks? |
 | [full-site](decisions/directory/full-site.md) | Which work gets the last free bytes of a site? |

@@ -69,7 +69,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		VolumeSize:          32 * units.GiB,
-		DeletesPerSecond:    60_000,
+		DeletesPerSecond:    200_000,
 		DeleteHistorySize:   4 * units.GiB,
 		SealDelay:           units.Duration(5 * time.Second),
 		MaxOpenDuration:     units.Duration(7 * 24 * time.Hour),

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/deletebacklog"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -183,6 +184,9 @@ func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedl
 		}
 		request.IsFromStore = !missing.IsEmpty()
 	}
+	if l.deleteBacklog.IsFull() || l.sender.IsPeerDeleteBacklogFull() {
+		return response, errcode.Errorf(errcode.Overloaded, "a directory has yet to count %d bytes of deleted IDs", deletebacklog.MaxUncountedBytes)
+	}
 	queue := l.deletes.ordinary
 	if request.IsLowPriority {
 		queue = l.deletes.lowPriority
@@ -220,6 +224,7 @@ func (l *leader) commitDeletes(queue *deleteQueue) {
 		if unconfirmed.Acquire(l.term, needleCount) != nil {
 			return
 		}
+		startedAt := time.Now()
 		outboxEnd, err := l.commitTombstones(record.deleteBatch)
 		confirmations.Go(func() {
 			defer unconfirmed.Release(needleCount)
@@ -228,6 +233,9 @@ func (l *leader) commitDeletes(queue *deleteQueue) {
 			}
 			close(record.done)
 		})
+		if queue == l.deletes.lowPriority { // leaves half of the members' time to other commands, in both sites
+			wakeup.Sleep(l.term, time.Since(startedAt))
+		}
 		if !hasMore {
 			wakeup.Sleep(l.term, commitInterval-time.Since(takenAt))
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/attempts"
 	"github.com/mipic/haystore/internal/directory/collector"
+	"github.com/mipic/haystore/internal/directory/deletebacklog"
 	"github.com/mipic/haystore/internal/directory/deletehistory"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/outcomes"
@@ -46,6 +47,7 @@ type leader struct {
 	endTerm       context.CancelFunc
 	sender        *sitesync.Sender
 	deletes       *deleteQueues
+	deleteBacklog *deletebacklog.Worker
 	writerIndex   writerIndex
 	discarder     *attempts.Discarder
 	deleteHistory deletehistory.Service
@@ -104,6 +106,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(l.logGatewayRegistrations))
 	loops.Go(func() { l.commitDeletes(l.deletes.ordinary) })
 	loops.Go(func() { l.commitDeletes(l.deletes.lowPriority) })
+	loops.Go(func() { l.deleteBacklog.Run(term) })
 	loops.Go(func() { l.deleteHistory.RunTrimming(term) })
 	loops.Go(func() { d.time.Lead(term) })
 	loops.Go(l.watchReach)
@@ -135,6 +138,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
+	l.deleteBacklog = deletebacklog.NewWorker(d.state, options.Logger)
 	l.deleteHistory = deletehistory.Service{State: d.state, MaxBytes: int64(config.DeleteHistorySize), Logger: options.Logger}
 	l.countReportLimiter = rate.NewLimiter(maxCountReportRate, maxCountReportRate)
 	l.upgrades = d.newUpgradeCoordinator()

@@ -77,6 +77,7 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 	sink.sendFlag("disks_unconfirmed", "Whether the member needs the other site or \"admin confirm-disks\" to grant leases.", d.state.AwaitsConfirmation())
 	sink.sendGauge("cluster_version", "The committed cluster version.", float64(meta.ClusterVersion))
 	sink.sendGauge("backup_timestamp_seconds", "When the last complete backup of this site's directory was saved, or 0.", float64(meta.BackupUnix))
+	sink.sendGauge("uncounted_delete_bytes", "Size of the deleted IDs that the usage does not reflect yet.", float64(meta.UncountedBytes))
 	sink.sendGauge("lease_sessions", "Lease sessions on this member.", float64(sessionCount))
 	sink.sendGauge("leased_volumes", "Volumes with a subscriber on this member.", float64(volumeCount))
 	if l := d.leader.Load(); l != nil {

@@ -99,6 +99,6 @@ func runUsageMeter(l *leader) {
 	tenancy.Meter{
 		State: l.state, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
 		GetExpiryUnixMilli: l.time.GetExpiryUnixMilli, ScanGarbage: l.table.ScanGarbage, ListObjects: l.outcomes.ListObjects,
-		ListUnsettledUsage: l.outcomes.ListUnsettledUsage,
+		ListUnsettledUsage: l.outcomes.ListUnsettledUsage, AwaitCountedDeletes: l.deleteBacklog.AwaitCounted,
 	}.Run(l.term)
 }

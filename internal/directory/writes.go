@@ -150,7 +150,7 @@ func (l *leader) importSyncRecords(ctx context.Context, request metadata.SyncBat
 		return protocol.PushSyncRecordsResponse{}, err
 	}
 	response, added, err := sitesync.ImportSyncRecords(ctx, l.state, &l.pushSequencer, request)
-	response.PlacementProblem = l.getLastingPlacementProblem()
+	response.PlacementProblem, response.IsDeleteBacklogFull = l.getLastingPlacementProblem(), l.deleteBacklog.IsFull()
 	if err == nil && request.IsRepair && len(added.Tombstones) > 0 {
 		l.options.Logger.Error("restored tombstones that only the other site had", "volume_count", len(added.Tombstones))
 		l.metrics.repairedTombstoneSets.Add(float64(len(added.Tombstones)))

@@ -38,6 +38,8 @@ type PushSyncRecordsResponse struct {
 	Imported metadata.ScanPosition `cbor:"Imported"`
 	// PlacementProblem says why the receiver cannot place write replicas.
 	PlacementProblem string `cbor:"PlacementProblem,omitempty"`
+	// IsDeleteBacklogFull asks the sender to hold deletes back until the receiver has counted earlier ones.
+	IsDeleteBacklogFull bool `cbor:"IsDeleteBacklogFull,omitempty"`
 }
 
 // PlaceWriteReplicasRequest is the receiver's part of an AllocateVolumeRequest.

@@ -24,6 +24,7 @@ type Sender struct {
 	peer                 *rpc.DirectoryClient
 	logger               *slog.Logger
 	peerPlacementProblem atomic.Value
+	isPeerBacklogFull    atomic.Bool
 	hasNodeChanges       atomic.Bool
 }
 
@@ -111,8 +112,12 @@ func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, s.peer, protocol.PushSyncRecords, request)
 	s.peerPlacementProblem.Store(response.PlacementProblem)
+	s.isPeerBacklogFull.Store(response.IsDeleteBacklogFull)
 	return response, err
 }
+
+// IsPeerDeleteBacklogFull returns that of the other site's last response.
+func (s *Sender) IsPeerDeleteBacklogFull() bool { return s.isPeerBacklogFull.Load() }
 
 // GetPeerPlacementProblem returns that of the other site's last response.
 func (s *Sender) GetPeerPlacementProblem() string {

@@ -55,6 +55,9 @@ var kindVersions = map[string]cluster.Version{
 
 	"RecordEarlierKeys": cluster.Version5,
 	"RecordRegisterLog": cluster.Version5,
+
+	"CountDeletes":   cluster.Version6,
+	"FoldTombstones": cluster.Version6,
 }
 
 // GetKindVersion returns the first cluster version under which a kind of command is proposed.

@@ -52,6 +52,9 @@ func (c RedateTombstones) applyTo(t *transaction) error {
 		}
 		return true, nil
 	}))
+	if t.meta.ClusterVersion >= cluster.Version6 && len(keys) > 0 {
+		t.meta.FoldRevision++
+	}
 	for index, key := range keys {
 		t.deleteKey(key)
 		t.setValue(makeKey(prefixTombstone, uint64(c.Volume), getKeyPart(key, 1), uint64(c.NowUnix)), values[index])

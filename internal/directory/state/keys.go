@@ -26,6 +26,7 @@
 //	K access key          metadata.Credential
 //	C gen. expiry tenant  metadata.Usage of one generation of counters
 //	Z needle              metadata.UsageCounter of a deleted object that no report has settled
+//	P version             IDs of this site's objects, whose deletes follow that version and are not in the usage yet
 //	q                     UsageStatus
 //	G                     metadata.ClusterUsage
 //	U volume              UnsettledVolume
@@ -82,6 +83,7 @@ const (
 	prefixClusterUsage = 'G'
 
 	prefixUnsettledDelete = 'Z'
+	prefixUncountedDelete = 'P'
 
 	prefixRegisterLog = 'Y'
 )

@@ -71,6 +71,11 @@ type Meta struct {
 	BackupUnix int64 `cbor:"BackupUnix,omitempty" since:"4"`
 	// Deployments has the generations of each site that was substituted.
 	Deployments metadata.Deployments `cbor:"Deployments,omitempty" since:"4"`
+	// The usage includes the deletes up to CountedVersion. UncountedBytes is the size of the later ones' IDs.
+	CountedVersion uint64 `cbor:"CountedVersion,omitempty" since:"6"`
+	UncountedBytes int64  `cbor:"UncountedBytes,omitempty" since:"6"`
+	// FoldRevision rises with each command that replaces entries of tombstones.
+	FoldRevision uint64 `cbor:"FoldRevision,omitempty" since:"6"`
 	// VolumeCounts is indexed by Class.
 	VolumeCounts [ClassCount]int64 `cbor:"VolumeCounts"`
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -13,10 +14,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
-
-// A volume's tombstones are the union of its entries. A delete adds one small entry without reading anything.
-// One in 2^foldBits of them first folds the earlier entries; see journal/decisions/directory/directory-tombstones.md.
-const foldBits = 6
 
 // DeleteNeedles adds tombstones as one record and sends them to the other site, even if they exist.
 type DeleteNeedles struct {
@@ -65,8 +62,8 @@ func (t *transaction) mergeTombstones(syncRecords metadata.SyncRecords) {
 
 func (t *transaction) addTombstones(set metadata.TombstoneSet, deleteUnix int64) {
 	version := t.advanceVersion()
-	if mixBits(version)>>(64-foldBits) == 0 {
-		t.foldTombstones(set.Volume)
+	if isFoldDue(version) {
+		t.requestFold(set.Volume)
 	}
 	key := makeKey(prefixTombstone, uint64(set.Volume), version, uint64(deleteUnix))
 	if t.isVersion1() {
@@ -76,52 +73,17 @@ func (t *transaction) addTombstones(set metadata.TombstoneSet, deleteUnix int64)
 	t.changes.Tombstones = append(t.changes.Tombstones, set)
 }
 
-// mixBits is the finalizer of SplitMix64. Without it, a periodic workload could leave one volume never folded.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	return (value ^ value>>27) * 0x94d049bb133111eb
-}
-
-// foldTombstones replaces each run of a volume's entries of similar age by their union, under the key of the last. A
-// subscriber that is current has a cursor at or above that version, so the fold sends it nothing.
-func (t *transaction) foldTombstones(volume cluster.VolumeID) {
-	var keys, values [][]byte
-	foldRun := func() {
-		if len(keys) > 1 {
-			union := roaring.New()
-			for _, value := range values {
-				t.recordError(mergeBitmap(union, value))
-			}
-			for _, key := range keys[:len(keys)-1] {
-				t.deleteKey(key)
-			}
-			t.setValue(keys[len(keys)-1], metadata.EncodeBitmap(union))
-		}
-		keys, values = nil, nil
-	}
-	prefix := makeKey(prefixTombstone, uint64(volume))
-	t.recordError(t.view.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
-		if len(keys) > 0 && !t.canExtendRun(keys, key) {
-			foldRun()
-		}
-		keys, values = append(keys, slices.Clone(key)), append(values, slices.Clone(value))
-		return true, nil
-	}))
-	foldRun()
-}
-
-// canExtendRun keeps an imported entry, which may be older than its predecessor, from ending the trash of that one early.
-func (t *transaction) canExtendRun(keys [][]byte, key []byte) bool {
-	previousUnix := getDeleteUnix(keys[len(keys)-1])
-	isOutOfOrder := t.meta.ClusterVersion >= cluster.Version3 && getDeleteUnix(key) < previousUnix && t.nowUnix-previousUnix <= int64(MaxTrashRetention.Seconds())
-	return !isOutOfOrder && canFoldTogether(getDeleteUnix(keys[0]), getDeleteUnix(key), t.nowUnix)
-}
-
 // GetTombstones returns at least the volume's tombstones that were committed after a version.
 func (v View) GetTombstones(volume cluster.VolumeID, afterVersion uint64) (*roaring.Bitmap, error) {
+	return v.getTombstonesBetween(volume, afterVersion+1, math.MaxUint64)
+}
+
+func (v View) getTombstonesBetween(volume cluster.VolumeID, startVersion, endVersion uint64) (*roaring.Bitmap, error) {
 	union := roaring.New()
-	start := makeKey(prefixTombstone, uint64(volume), afterVersion+1)
-	err := v.scanKeys(makeKey(prefixTombstone, uint64(volume)), start, func(_, value []byte) (bool, error) {
+	err := v.scanKeys(makeKey(prefixTombstone, uint64(volume)), makeKey(prefixTombstone, uint64(volume), startVersion), func(key, value []byte) (bool, error) {
+		if getKeyPart(key, 1) >= endVersion {
+			return false, nil
+		}
 		return true, mergeBitmap(union, value)
 	})
 	return union, err

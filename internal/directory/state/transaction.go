@@ -25,6 +25,8 @@ type Changes struct {
 	Volumes         []cluster.VolumeID
 	// Tombstones lists the added tombstones.
 	Tombstones []metadata.TombstoneSet
+	// FoldableVolumes lists the volumes that are due for View.PlanFolds.
+	FoldableVolumes []cluster.VolumeID
 }
 
 // transaction executes one command. The first storage error is kept in err, and stops the member.

@@ -39,13 +39,24 @@ func (t *transaction) countDeletes(records []metadata.DeleteRecord) {
 	if len(ids) == 0 {
 		return
 	}
-	status, current, recounted := t.getUsageStatus(), metadata.UsageCounters{}, metadata.UsageCounters{}
+	if t.meta.ClusterVersion >= cluster.Version6 {
+		t.queueUncountedDeletes(ids)
+		return
+	}
+	status := t.getUsageStatus()
 	if status.Deletes.TimeUnix != t.nowUnix {
 		status.Deletes = DeleteSample{TimeUnix: t.nowUnix}
 	}
 	before := status.Deletes.estimateUncertainty()
 	ids = t.selectFirstDeletes(ids, &status.Deletes)
 	t.recordUnsettledDeletes(ids)
+	t.subtractObjects(status, ids)
+	status.Uncertainty = status.Uncertainty.Add(status.Deletes.estimateUncertainty()).Add(metadata.Usage{ObjectCount: -before.ObjectCount, ByteCount: -before.ByteCount})
+	t.putUsageStatus(status)
+}
+
+func (t *transaction) subtractObjects(status UsageStatus, ids []objectid.ID) {
+	current, recounted := metadata.UsageCounters{}, metadata.UsageCounters{}
 	for _, id := range ids {
 		if current.AddObject(id.Tenant, id.ExpiresUnix, id.Size, -1); status.isRecounted(id.Needle) {
 			recounted.AddObject(id.Tenant, id.ExpiresUnix, id.Size, -1)
@@ -53,8 +64,6 @@ func (t *transaction) countDeletes(records []metadata.DeleteRecord) {
 	}
 	t.addToCounters(status.Generation, current.ListCounters())
 	t.addToCounters(status.Generation+1, recounted.ListCounters())
-	status.Uncertainty = status.Uncertainty.Add(status.Deletes.estimateUncertainty()).Add(metadata.Usage{ObjectCount: -before.ObjectCount, ByteCount: -before.ByteCount})
-	t.putUsageStatus(status)
 }
 
 func (t *transaction) listOwnObjects(records []metadata.DeleteRecord) (own []objectid.ID) {

@@ -28,7 +28,8 @@ func (t *transaction) deleteCounters(generation uint64) {
 	t.recordError(t.batch.DeleteRange(makeKey(prefixUsageCounter, generation), makeKey(prefixUsageCounter, generation+1), nil))
 }
 
-// RecountUsage advances a recount by the next page of one volume, or completes it if End is zero.
+// RecountUsage advances a recount by the next page of one volume, or completes it if End is zero. All deletes from before the end of
+// the page's read must be counted, because the page lacks their objects.
 type RecountUsage struct {
 	// Generation and Cursor are those of the UsageStatus for which the page was read.
 	Generation uint64            `cbor:"Generation"`
@@ -51,7 +52,10 @@ func (c RecountUsage) applyTo(t *transaction) error {
 		t.putUsageStatus(status)
 		return nil
 	}
-	tombstones, err := t.view.GetTombstones(c.End.Volume, 0)
+	// For the usage, a delete happens at its CountDeletes.
+	endVersion, err := t.view.GetFirstUncountedVersion()
+	t.recordError(err)
+	tombstones, err := t.view.getTombstonesBetween(c.End.Volume, 0, endVersion)
 	t.recordError(err)
 	ids, _ := objectid.ParseUnsignedList(c.IDs) // the leader has encoded them
 	counters := metadata.UsageCounters{}

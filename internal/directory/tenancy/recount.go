@@ -63,6 +63,9 @@ func (m Meter) recountPage(ctx context.Context, status state.UsageStatus) error 
 		err = m.readPage(ctx, volume, &command)
 	}
 	if err == nil {
+		err = m.AwaitCountedDeletes(ctx)
+	}
+	if err == nil {
 		_, err = m.State.Propose(ctx, command)
 	}
 	return err

@@ -45,7 +45,9 @@ type Meter struct {
 	// ListUnsettledUsage and ListObjects are those of outcomes.Recorder.
 	ListUnsettledUsage func() []protocol.UnsettledUsage
 	ListObjects        func(context.Context, *state.Volume, cluster.Sequence) (ids []objectid.ID, next cluster.Sequence, _ error)
-	Logger             *slog.Logger
+	// AwaitCountedDeletes returns once the counters include all earlier deletes.
+	AwaitCountedDeletes func(context.Context) error
+	Logger              *slog.Logger
 }
 
 // Run returns when ctx ends.

@@ -187,7 +187,21 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 		!decodeDigits(decoded[:8], text[:volumeLength], &hexValues, 4) || !decodeDigits(rest, text[volumeLength+1:], &base32Values, 5) {
 		return ID{}, ErrMalformed
 	}
-	volume := cluster.VolumeID(binary.BigEndian.Uint64(decoded[:]))
+	const paddingMask = 0b111
+	isCanonical := len(text) == Length
+	if hasExpiry(rest[0]) {
+		isCanonical = len(text) == MaxLength && base32Values[text[MaxLength-1]]&paddingMask == 0
+	}
+	id, err := decodeBinary(&decoded)
+	if err == nil && !isCanonical {
+		return ID{}, ErrMalformed
+	}
+	return id, err
+}
+
+// decodeBinary is the inverse of ID.encode.
+func decodeBinary(decoded *[maxBinarySize]byte) (ID, error) {
+	volume, rest := cluster.VolumeID(binary.BigEndian.Uint64(decoded[:])), decoded[8:]
 	if rest[0]>>4 > expiringVersion && rest[0]&flagTenant == 0 {
 		return ID{Needle: cluster.NeedleKey{Volume: volume}}, ErrNewerVersion
 	}
@@ -206,14 +220,11 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 	} else {
 		id.MediaCode = rest[14]
 	}
-	isCanonical := len(text) == Length
 	if hasExpiry(rest[0]) {
-		const paddingMask = 0b111
 		id.ExpiresUnix = binary.BigEndian.Uint32(decoded[expiryOffset:])
-		isCanonical = len(text) == MaxLength && base32Values[text[MaxLength-1]]&paddingMask == 0
 	}
 	id.MAC = [macSize]byte(decoded[id.getSignedSize():])
-	if !isCanonical || id.encode() != decoded { // version 0, or fields that no ID has
+	if id.encode() != *decoded { // version 0, or fields that no ID has
 		return ID{}, ErrMalformed
 	}
 	return id, nil

@@ -1,6 +1,6 @@
 package objectid
 
-import "encoding/hex"
+import "slices"
 
 // AppendUnsigned appends the binary form of each ID without its MAC: 23 bytes, or 27 with an expiry.
 func AppendUnsigned(list []byte, ids ...ID) []byte {
@@ -13,7 +13,7 @@ func AppendUnsigned(list []byte, ids ...ID) []byte {
 
 // ParseUnsignedList decodes the result of AppendUnsigned.
 func ParseUnsignedList(list []byte) (ids []ID, _ error) {
-	text := make([]byte, 0, MaxLength)
+	ids = slices.Grow(ids, len(list)/expiryOffset)
 	for len(list) > 0 {
 		size := expiryOffset
 		if len(list) > 8 && hasExpiry(list[8]) {
@@ -23,7 +23,7 @@ func ParseUnsignedList(list []byte) (ids []ID, _ error) {
 		if copy(encoded[:size], list) < size {
 			return nil, ErrMalformed
 		}
-		id, err := Parse(encoding.AppendEncode(append(hex.AppendEncode(text, encoded[:8]), '-'), encoded[8:size+macSize]))
+		id, err := decodeBinary(&encoded)
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@
 package statetest
 
 import (
+	"math"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -29,10 +30,14 @@ type Machine struct {
 	Now time.Time
 	// Observe, if set, gets the changes of each command.
 	Observe func(state.Changes)
+	// KeepsBacklog leaves state.CountDeletes and state.FoldTombstones to the test. Otherwise a delete is counted at once,
+	// and its folds precede the next command.
+	KeepsBacklog bool
 
 	t        T
 	database *pebble.DB
 	version  cluster.Version
+	foldable []cluster.VolumeID
 }
 
 type silentLogger struct{ pebble.Logger }
@@ -65,6 +70,10 @@ func NewPair(t T) (siteA, siteB *Machine) {
 // Apply executes a command, which may be rejected.
 func (m *Machine) Apply(command state.Command) state.Result {
 	m.t.Helper()
+	if foldable := m.foldable; len(foldable) > 0 {
+		m.foldable = nil
+		m.foldTombstones(foldable)
+	}
 	entry, err := state.EncodeCommandAt(m.version, command, m.Now)
 	require.NoError(m.t, err)
 	batch := m.database.NewIndexedBatch()
@@ -77,7 +86,28 @@ func (m *Machine) Apply(command state.Command) state.Result {
 	if m.Observe != nil {
 		m.Observe(changes)
 	}
+	if !m.KeepsBacklog && len(changes.Tombstones) > 0 && m.version >= cluster.Version6 {
+		m.CountDeletes()
+		m.foldable = changes.FoldableVolumes
+	}
 	return result
+}
+
+// CountDeletes empties the backlog, as a leader does.
+func (m *Machine) CountDeletes() {
+	commands, err := m.PlanDeleteCounts(math.MaxInt, 2)
+	require.NoError(m.t, err)
+	for _, command := range commands {
+		m.MustApply(command)
+	}
+}
+
+func (m *Machine) foldTombstones(volumes []cluster.VolumeID) {
+	command, _, err := m.PlanFolds(volumes, m.Now.Unix(), math.MaxInt)
+	require.NoError(m.t, err)
+	if len(command.Folds) > 0 {
+		m.MustApply(command)
+	}
 }
 
 // MustApply executes a command that has to be accepted.
