@@ -145,6 +145,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [deleted-objects](decisions/directory/deleted-objects.md) | How are deleted objects recovered, taken down and proved erased? |
 | [delete-feed](decisions/directory/delete-feed.md) | How does a consumer follow deletes without missing one? |
 | [delete-history](decisions/directory/delete-history.md) | Where does `recover --since` find the deletes? |
+| [history-archives](decisions/directory/history-archives.md) | Where do 30 days of deletes fit? |
 | [delete-priority](decisions/directory/delete-priority.md) | Why did a mass delete of batch priority delay other deletes by seconds? |
 | [dropped-volumes](decisions/directory/dropped-volumes.md) | What do restarts and expiry leave behind? |
 | [log-archive](decisions/directory/log-archive.md) | How does a wiped member rejoin under peak writes? |

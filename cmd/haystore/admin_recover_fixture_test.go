@@ -151,7 +151,7 @@ func (f *recoveryFixture) decodeRequest(r *http.Request, request any) (site clus
 func (f *recoveryFixture) serveHistorySearch(w http.ResponseWriter, r *http.Request) {
 	var search protocol.HistorySearch
 	directory := f.directories[f.decodeRequest(r, &search)]
-	page, err := deletehistory.SearchPage(directory.View, search, directory.Now)
+	page, err := deletehistory.SearchPage(r.Context(), directory.View, nil, search, directory.Now)
 	assert.NoError(f.t, errors.Join(err, json.NewEncoder(w).Encode(page)))
 }
 

@@ -30,7 +30,7 @@ type Config struct {
 	VolumeSize units.Bytes `toml:"volume_size"`
 	// DeletesPerSecond throttles the needles that this site's gateways delete.
 	DeletesPerSecond int `toml:"deletes_per_second"`
-	// DeleteHistorySize bounds the delete history, whose oldest records are dropped beyond it.
+	// DeleteHistorySize bounds the part of the delete history that is in the state. Older records move to archives.
 	DeleteHistorySize units.Bytes `toml:"delete_history_size"`
 
 	// SealDelay is how long the directory waits for the writer's final length after a write replica was closed.

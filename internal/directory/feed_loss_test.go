@@ -25,7 +25,7 @@ func getLatestCursor(site *testSite) protocol.DeleteFeedRequest {
 func TestRebuiltSiteAcceptsCursorsOfATrimmedHistory(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
 		config := newTestConfig()
-		config.DeleteHistorySize = units.KiB
+		config.DeleteHistorySize, config.MaxClusterVersion = units.KiB, int(cluster.Version5)
 		siteA, siteB := startCluster(t, config, 1, 2)
 		volume := siteA.nodes[0].openVolume().ID
 		deleteObject := func(sequence cluster.Sequence) {

@@ -139,7 +139,10 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		}),
 	}
 	l.deleteBacklog = deletebacklog.NewWorker(d.state, options.Logger)
-	l.deleteHistory = deletehistory.Service{State: d.state, MaxBytes: int64(config.DeleteHistorySize), Logger: options.Logger}
+	l.deleteHistory = deletehistory.Service{
+		State: d.state, MaxBytes: int64(config.DeleteHistorySize), Logger: options.Logger,
+		Archives: &deletehistory.Archives{Store: &deletehistory.GatewayStore{Client: options.Client, ListGateways: d.listGateways}},
+	}
 	l.countReportLimiter = rate.NewLimiter(maxCountReportRate, maxCountReportRate)
 	l.upgrades = d.newUpgradeCoordinator()
 	l.registers = registerlayout.NewCoordinator(d.state, options.Clock, options.Logger, l.listEarlierRegisterHolders)

@@ -80,6 +80,13 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 	sink.sendGauge("uncounted_delete_bytes", "Size of the deleted IDs that the usage does not reflect yet.", float64(meta.UncountedBytes))
 	sink.sendGauge("lease_sessions", "Lease sessions on this member.", float64(sessionCount))
 	sink.sendGauge("leased_volumes", "Volumes with a subscriber on this member.", float64(volumeCount))
+	_ = d.state.View(func(view state.View) error { // a failed read omits the gauge
+		summary, err := view.GetHistorySummary()
+		if err == nil {
+			sink.sendGauge("unarchived_history_bytes", "Size of the delete history in the directory's state.", float64(summary.ByteCount))
+		}
+		return err
+	})
 	if l := d.leader.Load(); l != nil {
 		for class, count := range meta.VolumeCounts {
 			sink.sendGauge("volumes", "Volumes by stage.", float64(count), "stage", state.Class(class).String())

@@ -169,6 +169,8 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)
 	rpc.Handle(server, protocol.ListFirstAttempts, s.listFirstAttempts)
+	rpc.Handle(server, protocol.StoreHistoryArchive, s.Objects.StoreHistoryArchive)
+	rpc.Handle(server, protocol.ReadHistoryArchive, s.Objects.ReadHistoryArchive)
 	rpc.Handle(server, protocol.FindWinners, s.Objects.FindWinners)
 	rpc.Handle(server, protocol.ReplicateLoser, s.Objects.UploadReconciler.AdoptLoser)
 	rpc.Handle(server, protocol.CheckWithdrawal, s.Objects.UploadReconciler.CheckWithdrawal)

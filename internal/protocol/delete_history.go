@@ -1,9 +1,27 @@
 package protocol
 
-import "github.com/mipic/haystore/internal/cluster"
+import (
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
 
 // SearchDeleteHistory returns a page of a directory's delete history.
 var SearchDeleteHistory = NewDirectoryMethod[HistorySearch, HistoryPage]("SearchDeleteHistory", AllowNodes|LeaderOnly)
+
+// The methods by which a directory's leader uses a gateway for its archives, from cluster version 6.
+var (
+	// StoreHistoryArchive returns the unsigned ID once the content is durable in both sites.
+	StoreHistoryArchive = NewNodeMethod[StoreHistoryArchiveRequest, string]("StoreHistoryArchive", AllowLocalDirectory)
+	// ReadHistoryArchive returns the content for such an ID, or errcode.Deleted after its expiry.
+	ReadHistoryArchive = NewNodeMethod[string, []byte]("ReadHistoryArchive", AllowLocalDirectory)
+)
+
+// StoreHistoryArchiveRequest has an encoded metadata.ArchivedHistory.
+type StoreHistoryArchiveRequest struct {
+	Content []byte        `cbor:"Content"`
+	TTL     time.Duration `cbor:"TTL"`
+}
 
 // HistorySearch selects the deletes from SinceUnixMilli up to, and excluding, BeforeUnixMilli.
 type HistorySearch struct {

@@ -5,7 +5,6 @@ Models found, fixed and checked all of these.
 ## Open
 
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
-- [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
@@ -62,6 +61,7 @@ Models found, fixed and checked all of these.
 ## Fixed
 
 - [One member's old disk could lose a committed entry just after a change of the voters](directory/old-disk-loses-entry-after-membership-change.md)
+- [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [Records in uploaded content can hide an intact needle of a file without a superblock](store/embedded-record-hides-intact-needle.md)
 - [The search for abandoned parts discarded those of a recoverable object whose holders were down](deletes/collector-discards-parts-of-unreachable-trash.md)
 - [The elapsed time could gain 75 s when a member moved to another time namespace](directory/boot-id-ignores-time-namespaces.md)

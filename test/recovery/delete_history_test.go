@@ -57,7 +57,7 @@ func TestRecoveryAfterARestoreCombinesTheBackupWithTheLogsAndFails(t *testing.T)
 }
 
 func TestRecoveryOfTrimmedDeletesReadsTheLogsAndFails(t *testing.T) {
-	c, gateway := startTrashCluster(t, "directory.delete_history_size=1KiB")
+	c, gateway := startTrashCluster(t, "directory.delete_history_size=1KiB", "directory.max_cluster_version=5")
 	requireIncompleteHistory(c, deleteNewObjects(c, gateway, 30))
 }
 

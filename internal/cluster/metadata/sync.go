@@ -23,11 +23,14 @@ type SyncRecords struct {
 	FeedHeads [2]FeedPosition `cbor:"FeedHeads,omitzero" json:"FeedHeads,omitzero" since:"4"`
 	// Usage has, in one page of a scan, the sums that the sender has published.
 	Usage *ClusterUsage `cbor:"Usage,omitempty" json:"Usage,omitempty" since:"5"`
+	// HistoryArchives has, in a scan or from an abandoned branch, the pointers to the archived DeleteRecords.
+	HistoryArchives []HistoryArchive `cbor:"HistoryArchives,omitempty" json:"HistoryArchives,omitempty" since:"6"`
 }
 
 // IsEmpty reports whether there is no sync record.
 func (r SyncRecords) IsEmpty() bool {
-	return len(r.Volumes)+len(r.Tombstones)+len(r.SkippedStores)+len(r.KnownDisks)+len(r.CopyLinks)+len(r.DeleteRecords) == 0 && r.HistoryStartUnixMilli == 0 && r.Tenancy.IsEmpty() && r.Usage == nil
+	return len(r.Volumes)+len(r.Tombstones)+len(r.SkippedStores)+len(r.KnownDisks)+len(r.CopyLinks)+len(r.DeleteRecords)+len(r.HistoryArchives) == 0 &&
+		r.HistoryStartUnixMilli == 0 && r.Tenancy.IsEmpty() && r.Usage == nil
 }
 
 // VolumeSyncRecord says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.

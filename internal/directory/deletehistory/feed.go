@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -16,6 +17,12 @@ import (
 // feedPageIDCount bounds the IDs that a page takes from each site.
 const feedPageIDCount = 2000
 
+// An archive that a page reads or skips counts as that many of its IDs.
+const (
+	readArchiveIDCount    = feedPageIDCount / 4
+	skippedArchiveIDCount = 4
+)
+
 var errFeedGap = errcode.Errorf(errcode.Conflict, "deletes after the cursor may be missing, because of a restore, a rollback, a rebuild or the limits of the delete history; "+
 	"get a new cursor with cursor="+protocol.LatestFeedCursor+", then purge everything")
 
@@ -27,7 +34,7 @@ func (s Service) ReadFeed(ctx context.Context, request protocol.DeleteFeedReques
 		return page, err
 	}
 	err = s.State.View(func(view state.View) (err error) {
-		page, err = ReadFeedPage(view, request)
+		page, err = ReadFeedPage(ctx, view, s.Archives, request)
 		return err
 	})
 	return page, err
@@ -35,20 +42,24 @@ func (s Service) ReadFeed(ctx context.Context, request protocol.DeleteFeedReques
 
 // feedReader builds one page. See journal/decisions/directory/delete-feed.md.
 type feedReader struct {
-	view    state.View
-	tenant  *cluster.TenantID
-	signers signerSet
-	page    protocol.DeleteFeedPage
+	ctx      context.Context
+	view     state.View
+	archives *Archives
+	tenant   *cluster.TenantID
+	signers  signerSet
+	page     protocol.DeleteFeedPage
+	// freeIDCount is the rest of feedPageIDCount for the current site.
+	freeIDCount int
 }
 
 // ReadFeedPage answers protocol.ReadDeleteFeed.
-func ReadFeedPage(view state.View, request protocol.DeleteFeedRequest) (protocol.DeleteFeedPage, error) {
+func ReadFeedPage(ctx context.Context, view state.View, archives *Archives, request protocol.DeleteFeedRequest) (protocol.DeleteFeedPage, error) {
 	meta, metaErr := view.GetMeta()
 	summary, err := view.GetHistorySummary()
 	if err = errors.Join(metaErr, err); err != nil {
 		return protocol.DeleteFeedPage{}, err
 	}
-	r := feedReader{view: view, tenant: request.Tenant, signers: newSignerSet(meta), page: protocol.DeleteFeedPage{Deletes: []protocol.FeedDelete{}}}
+	r := feedReader{ctx: ctx, view: view, archives: archives, tenant: request.Tenant, signers: newSignerSet(meta), page: protocol.DeleteFeedPage{Deletes: []protocol.FeedDelete{}}}
 	cursor := feedCursor{Sites: [2]siteCursor{{Last: summary.FeedHeads[0]}, {Last: summary.FeedHeads[1]}}, LossUnixMilli: summary.LossUnixMilli}
 	switch {
 	case request.Cursor == "":
@@ -77,12 +88,35 @@ func ReadFeedPage(view state.View, request protocol.DeleteFeedRequest) (protocol
 }
 
 func (r *feedReader) rewindToOldest(site cluster.Site, cursor *siteCursor) error {
-	return r.view.ScanDeleteFeed(site, 0, func(position metadata.FeedPosition, record *metadata.DeleteRecord) (bool, error) {
+	firstSequence, archiveErr := r.view.GetFirstArchivedSequence(site)
+	err := r.view.ScanDeleteFeed(site, 0, func(position metadata.FeedPosition, record *metadata.DeleteRecord) (bool, error) {
 		if record != nil {
-			cursor.Last = metadata.FeedPosition{Sequence: position.Sequence - 1}
+			firstSequence = min(firstSequence, position.Sequence)
 		}
 		return record == nil, nil
 	})
+	if firstSequence != math.MaxUint64 {
+		cursor.Last = metadata.FeedPosition{Sequence: firstSequence - 1}
+	}
+	return errors.Join(archiveErr, err)
+}
+
+// feedEntry is what the state has of one position. Its epoch is zero if that is nothing.
+type feedEntry struct {
+	epoch uint64
+	// At most one of record and archive is set.
+	record  *metadata.DeleteRecord
+	archive *metadata.HistoryArchive
+}
+
+func (r *feedReader) findEntry(site cluster.Site, sequence uint64) (entry feedEntry, err error) {
+	entry.epoch, entry.record, err = r.view.GetFeedRecord(site, sequence)
+	if err == nil && entry.record == nil {
+		if entry.archive, err = r.view.FindArchive(site, sequence); entry.archive != nil {
+			entry.epoch = entry.archive.Epoch
+		}
+	}
+	return entry, err
 }
 
 // readSite adds the records after cursor, and advances it. The numbers are dense, so any missing record is noticed.
@@ -93,35 +127,73 @@ func (r *feedReader) readSite(site cluster.Site, cursor *siteCursor, head metada
 		}
 		return nil
 	}
-	idCount, isOnBranch := 0, cursor.Last.Epoch == 0
-	err := r.view.ScanDeleteFeed(site, cursor.Last.Sequence, func(position metadata.FeedPosition, record *metadata.DeleteRecord) (bool, error) {
-		expectedSequence := cursor.Last.Sequence
-		if cursor.RemainingIDCount == 0 {
-			expectedSequence++
+	// The cursor is on this directory's branch if its last position or the next one has its epoch.
+	last, err := r.findEntry(site, cursor.Last.Sequence)
+	if err != nil || last.epoch != 0 && cursor.Last.Epoch != 0 && last.epoch != cursor.Last.Epoch {
+		return cmp.Or(err, errFeedGap)
+	}
+	isOnBranch := last.epoch != 0 || cursor.Last.Epoch == 0
+	for r.freeIDCount = feedPageIDCount; err == nil && (cursor.Last != head || cursor.RemainingIDCount > 0); isOnBranch = true {
+		if r.freeIDCount <= 0 {
+			r.page.HasMore = true
+			break
 		}
-		if isOnBranch = isOnBranch || position.Epoch == cursor.Last.Epoch; position.Sequence < expectedSequence {
-			return isOnBranch, nil
-		}
-		if !isOnBranch || record == nil || position.Sequence != expectedSequence {
-			return false, nil
-		}
-		if position.Epoch != cursor.Last.Epoch {
-			cursor.PreviousEpochEnd = cursor.Last
-		}
-		cursor.Last = position
-		ids, err := objectid.ParseUnsignedList(record.Request.IDs)
-		if cursor.RemainingIDCount > 0 {
-			ids = ids[max(len(ids)-int(cursor.RemainingIDCount), 0):]
-		}
-		takenCount := min(len(ids), feedPageIDCount-idCount)
-		idCount, cursor.RemainingIDCount = idCount+takenCount, uint32(len(ids)-takenCount)
-		return idCount < feedPageIDCount, errors.Join(err, r.addDeletes(ids[:takenCount], record.LatestUnixMilli/1000))
-	})
-	if err == nil && (cursor.Last != head || cursor.RemainingIDCount > 0) {
-		if r.page.HasMore = true; idCount < feedPageIDCount {
-			return errFeedGap
+		var entry feedEntry
+		switch entry, err = r.findEntry(site, cursor.getNextSequence()); {
+		case err != nil:
+		case entry.record == nil && entry.archive == nil, !isOnBranch && entry.epoch != cursor.Last.Epoch:
+			err = errFeedGap
+		case entry.record != nil:
+			err = r.addRecord(cursor, *entry.record)
+		default:
+			err = r.addArchive(cursor, *entry.archive)
 		}
 	}
+	return err
+}
+
+func (c siteCursor) getNextSequence() uint64 {
+	if c.RemainingIDCount > 0 {
+		return c.Last.Sequence
+	}
+	return c.Last.Sequence + 1
+}
+
+func (c *siteCursor) advanceTo(position metadata.FeedPosition, remainingIDCount int) {
+	if position.Epoch != c.Last.Epoch {
+		c.PreviousEpochEnd = c.Last
+	}
+	c.Last, c.RemainingIDCount = position, uint32(remainingIDCount)
+}
+
+// addRecord takes the record at the cursor's next position.
+func (r *feedReader) addRecord(cursor *siteCursor, record metadata.DeleteRecord) error {
+	ids, err := objectid.ParseUnsignedList(record.Request.IDs)
+	if cursor.RemainingIDCount > 0 {
+		ids = ids[max(len(ids)-int(cursor.RemainingIDCount), 0):]
+	}
+	takenCount := min(len(ids), r.freeIDCount)
+	r.freeIDCount -= takenCount
+	cursor.advanceTo(record.Position, len(ids)-takenCount)
+	return errors.Join(err, r.addDeletes(ids[:takenCount], record.LatestUnixMilli/1000))
+}
+
+// addArchive takes the archive with the cursor's next position. It does not read one without deletes of the consumer's tenant.
+func (r *feedReader) addArchive(cursor *siteCursor, archive metadata.HistoryArchive) error {
+	tenants, err := metadata.DecodeBitmap(archive.Tenants)
+	if err == nil && r.tenant != nil && !tenants.Contains(uint32(*r.tenant)) {
+		r.freeIDCount -= skippedArchiveIDCount
+		cursor.advanceTo(metadata.FeedPosition{Sequence: archive.EndSequence - 1, Epoch: archive.Epoch}, 0)
+		return nil
+	}
+	records, err := r.archives.readRecords(r.ctx, archive)
+	if records == nil {
+		return cmp.Or(err, errFeedGap)
+	}
+	for err == nil && r.freeIDCount > 0 && cursor.getNextSequence() < archive.EndSequence {
+		err = r.addRecord(cursor, records[cursor.getNextSequence()-archive.FirstSequence])
+	}
+	r.freeIDCount -= readArchiveIDCount
 	return err
 }
 

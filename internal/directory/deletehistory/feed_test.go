@@ -28,10 +28,13 @@ type feedFixture struct {
 	forwardCount int
 	keySeed      byte
 	request      protocol.DeleteFeedRequest
+	objects      *memoryStore
+	archives     *Archives
 }
 
 func newFeedFixture(t *testing.T) *feedFixture {
-	f := &feedFixture{t: t, keySeed: 2}
+	f := &feedFixture{t: t, keySeed: 2, objects: &memoryStore{contents: map[string][]byte{}}}
+	f.archives = &Archives{Store: f.objects}
 	f.sites[0], f.sites[1] = statetest.NewPair(t)
 	for _, site := range f.sites {
 		site.MustApply(state.NewBeginEpoch())
@@ -68,9 +71,9 @@ func (f *feedFixture) rebuildSite(site int) {
 // readFeed returns the IDs up to the end of the feed, or up to a gap.
 func (f *feedFixture) readFeed(site int) (ids []string, hasGap bool) {
 	for {
-		page, err := ReadFeedPage(f.sites[site].View, f.request)
+		page, err := ReadFeedPage(f.t.Context(), f.sites[site].View, f.archives, f.request)
 		if errcode.GetCode(err) == errcode.LinkDown { // as a gateway does
-			page, err = ReadFeedPage(f.sites[1-site].View, f.request)
+			page, err = ReadFeedPage(f.t.Context(), f.sites[1-site].View, f.archives, f.request)
 			f.forwardCount++
 		}
 		if errcode.GetCode(err) == errcode.Conflict {
@@ -131,7 +134,7 @@ func TestFeedReportsOnlyTrimsAndLossesAfterTheCursor(t *testing.T) {
 func TestFeedRefusesForeignCursors(t *testing.T) {
 	f := newFeedFixture(t)
 	for _, cursor := range []string{"?", "abcd", feedCursor{}.encodeCursor(cluster.Key{Secret: [32]byte{99}})} {
-		_, err := ReadFeedPage(f.sites[0].View, protocol.DeleteFeedRequest{Cursor: cursor})
+		_, err := ReadFeedPage(f.t.Context(), f.sites[0].View, f.archives, protocol.DeleteFeedRequest{Cursor: cursor})
 		require.Equal(t, errcode.Invalid, errcode.GetCode(err), cursor)
 	}
 }
@@ -147,7 +150,7 @@ func TestSimulatedFeedNeverSkipsADelete(t *testing.T) {
 			for range 150 {
 				site := random.IntN(2)
 				f.sites[site].Now = f.sites[site].Now.Add(time.Duration(random.IntN(5)-1) * time.Second)
-				switch step := random.IntN(22); {
+				switch step := random.IntN(25); {
 				case step < 7:
 					undelivered[f.deleteObjects(site, 1, 0)[0]] = &[2]bool{site == 0, site == 1}
 				case step < 10:
@@ -163,6 +166,10 @@ func TestSimulatedFeedNeverSkipsADelete(t *testing.T) {
 					f.rebuildSite(site)
 					for _, sites := range undelivered {
 						sites[site] = sites[1-site]
+					}
+				case step >= 22:
+					if seed%8 < 6 {
+						f.archiveOldest(site)
 					}
 				default:
 					forwardCount := f.forwardCount
@@ -195,7 +202,7 @@ func TestLateSiteReportsNoGapAfterAnElection(t *testing.T) {
 	f.deleteObjects(0, 1, 0)
 	f.request.Cursor = protocol.LatestFeedCursor
 	f.requireFeed(0)
-	_, err := ReadFeedPage(f.sites[1].View, f.request)
+	_, err := ReadFeedPage(f.t.Context(), f.sites[1].View, f.archives, f.request)
 	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
 	f.sites[0].SendOutbox(f.sites[1])
 	f.requireFeed(1, f.deleteObjects(1, 1, 0)...)

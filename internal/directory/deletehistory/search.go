@@ -1,8 +1,11 @@
-// Package deletehistory searches and trims the records that commit with the tombstones of clients' deletes. See
+// Package deletehistory searches, archives and trims the records that commit with the tombstones of clients' deletes. See
 // journal/decisions/directory/delete-history.md.
 package deletehistory
 
 import (
+	"bytes"
+	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -20,39 +23,42 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-const pageBytes = 128 << 10
+const (
+	pageBytes = 128 << 10
+	// maxSkippedArchives bounds the archives after the searched range that one page steps over.
+	maxSkippedArchives = 10_000
+)
 
 // pageSearch builds one page.
 type pageSearch struct {
 	protocol.HistorySearch
-	view    state.View
-	signers signerSet
-	matches map[cluster.VolumeID][]objectid.ID
-	page    protocol.HistoryPage
+	ctx      context.Context
+	view     state.View
+	archives *Archives
+	// startUnixMilli is the least metadata.DeleteRecord.LatestUnixMilli that the search reads.
+	startUnixMilli int64
+	signers        signerSet
+	matches        map[cluster.VolumeID][]objectid.ID
+	page           protocol.HistoryPage
 }
 
 // SearchPage answers protocol.SearchDeleteHistory. now is no earlier than the time of any command.
-func SearchPage(view state.View, request protocol.HistorySearch, now time.Time) (protocol.HistoryPage, error) {
+func SearchPage(ctx context.Context, view state.View, archives *Archives, request protocol.HistorySearch, now time.Time) (protocol.HistoryPage, error) {
 	meta, metaErr := view.GetMeta()
 	summary, err := view.GetHistorySummary()
 	if err = errors.Join(metaErr, err); err != nil || meta.ClusterVersion < cluster.Version4 {
 		return protocol.HistoryPage{Problem: "the delete history needs cluster version 4"}, err
 	}
-	s := &pageSearch{HistorySearch: request, view: view, signers: newSignerSet(meta), matches: map[cluster.VolumeID][]objectid.ID{}}
+	s := &pageSearch{HistorySearch: request, ctx: ctx, view: view, archives: archives, startUnixMilli: request.SinceUnixMilli, signers: newSignerSet(meta), matches: map[cluster.VolumeID][]objectid.ID{}}
 	s.page.IDs, s.page.Excluded = []string{}, map[protocol.Exclusion][]string{}
 	// A tombstone before earlierUnix proves an earlier delete. A fold makes tombstones look younger, so the records of that
 	// fold's interval are searched too.
 	earlierUnix := request.SinceUnixMilli/1000 - 2*state.MaxTombstoneLagSeconds // the other site dates its own tombstone
-	start := state.MakeHistoryKey(request.SinceUnixMilli)
-	if request.Cursor != "" {
-		if start, err = hex.DecodeString(request.Cursor); err != nil {
-			return s.page, errcode.Errorf(errcode.Invalid, "cursor: %v", err)
-		}
-	} else if request.ListsConflicts {
+	if request.ListsConflicts {
 		foldStartUnix, _ := state.GetFoldInterval(earlierUnix-1, now.Unix())
-		start = state.MakeHistoryKey(foldStartUnix * 1000)
+		s.startUnixMilli = foldStartUnix * 1000
 	}
-	if err := s.readRecords(start); err != nil {
+	if err := s.readPage(); err != nil {
 		return s.page, err
 	}
 	var gapEndUnix int64 // follows the tombstone of each delete without a record
@@ -67,12 +73,77 @@ func SearchPage(view state.View, request protocol.HistorySearch, now time.Time) 
 	return s.page, err
 }
 
-func (s *pageSearch) readRecords(start []byte) error {
-	records, next, err := s.view.ReadHistoryPage(start, pageBytes)
-	if err != nil {
+// readPage takes the archives after the records in the state, because those may become archives between two pages.
+func (s *pageSearch) readPage() error {
+	cursor, err := hex.DecodeString(s.Cursor)
+	switch {
+	case err != nil:
+		return errcode.Errorf(errcode.Invalid, "cursor: %v", err)
+	case len(cursor) == 0:
+		cursor = state.MakeHistoryKey(s.startUnixMilli)
+	case state.IsArchiveKey(cursor) && len(cursor) > archiveIndexBytes:
+		keyLength := len(cursor) - archiveIndexBytes
+		return s.readArchivePage(cursor[:keyLength], int(binary.BigEndian.Uint32(cursor[keyLength:])))
+	}
+	records, next, err := s.view.ReadHistoryPage(cursor, pageBytes)
+	if err == nil {
+		s.page.Next, err = hex.EncodeToString(next), s.addRecords(records)
+	}
+	if err != nil || next != nil {
 		return err
 	}
-	s.page.Next = hex.EncodeToString(next)
+	return s.readArchivePage(state.MakeArchiveKey(s.startUnixMilli), 0)
+}
+
+// A cursor in the archives is the key of one, and the index of its next record in archiveIndexBytes.
+const archiveIndexBytes = 4
+
+func encodeArchiveCursor(key []byte, index int) string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint32(key, uint32(index)))
+}
+
+// readArchivePage reads from the first archive from the key start on that may have a match. index belongs to that key.
+func (s *pageSearch) readArchivePage(start []byte, index int) error {
+	var key []byte
+	var found metadata.HistoryArchive
+	skippedCount := 0
+	err := s.view.ScanArchives(start, func(visitedKey []byte, archive metadata.HistoryArchive) bool {
+		switch {
+		case key != nil || skippedCount == maxSkippedArchives:
+			s.page.Next = encodeArchiveCursor(visitedKey, 0)
+			return false
+		case s.ListsConflicts || archive.EarliestUnixMilli < s.BeforeUnixMilli:
+			key, found = visitedKey, archive
+		default:
+			skippedCount++
+		}
+		return true
+	})
+	if err != nil || key == nil {
+		return err
+	}
+	records, err := s.archives.readRecords(s.ctx, found)
+	if err != nil {
+		return err
+	} else if records == nil {
+		s.page.Problem = fmt.Sprintf("the archive %s of the delete history has expired or was deleted", found.ObjectID)
+	}
+	if !bytes.Equal(key, start) {
+		index = 0
+	}
+	var selected []metadata.DeleteRecord
+	for byteCount := 0; index < len(records) && byteCount < pageBytes; index++ {
+		if record := records[index]; record.LatestUnixMilli >= s.startUnixMilli {
+			selected, byteCount = append(selected, record), byteCount+len(record.Request.IDs)
+		}
+	}
+	if index < len(records) {
+		s.page.Next = encodeArchiveCursor(key, index)
+	}
+	return s.addRecords(selected)
+}
+
+func (s *pageSearch) addRecords(records []metadata.DeleteRecord) error {
 	for _, record := range records {
 		isMatch, exclusion := s.classifyRecord(record)
 		if !isMatch && exclusion == "" {

@@ -25,7 +25,7 @@ func TestSearchOmitsTheObjectsOfNames(t *testing.T) {
 	command.WallUnixMilli = machine.Now.UnixMilli()
 	machine.MustApply(command)
 
-	page, err := SearchPage(machine.View, protocol.HistorySearch{BeforeUnixMilli: machine.Now.Add(time.Hour).UnixMilli()}, machine.Now)
+	page, err := SearchPage(t.Context(), machine.View, nil, protocol.HistorySearch{BeforeUnixMilli: machine.Now.Add(time.Hour).UnixMilli()}, machine.Now)
 	require.NoError(t, err)
 	require.Len(t, page.IDs, 1)
 	selected, err := objectid.Parse(page.IDs[0])

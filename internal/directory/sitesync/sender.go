@@ -101,7 +101,7 @@ func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch
 		request.Sender.Marks.Confirmed = max(request.Sender.Marks.Confirmed, mark.Version)
 	}
 	const approximateVolumeBytes, approximateSetBytes, approximateRecordBytes = 400, 16, 40
-	byteCount := approximateVolumeBytes * len(request.SyncRecords.Volumes)
+	byteCount := approximateVolumeBytes * (len(request.SyncRecords.Volumes) + len(request.SyncRecords.HistoryArchives))
 	for _, set := range request.SyncRecords.Tombstones {
 		byteCount += approximateSetBytes + len(set.Bitmap)
 	}

@@ -56,8 +56,10 @@ var kindVersions = map[string]cluster.Version{
 	"RecordEarlierKeys": cluster.Version5,
 	"RecordRegisterLog": cluster.Version5,
 
-	"CountDeletes":   cluster.Version6,
-	"FoldTombstones": cluster.Version6,
+	"ArchiveHistory":      cluster.Version6,
+	"DropHistoryArchives": cluster.Version6,
+	"CountDeletes":        cluster.Version6,
+	"FoldTombstones":      cluster.Version6,
 }
 
 // GetKindVersion returns the first cluster version under which a kind of command is proposed.

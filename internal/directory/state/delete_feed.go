@@ -47,7 +47,7 @@ func (t *transaction) indexHistoryRecord(summary *HistorySummary, record metadat
 	key, head := makeKey(prefixDeleteFeed, uint64(record.Site), record.Position.Sequence), &summary.FeedHeads[record.Site]
 	if record.Position.Sequence > head.Sequence {
 		*head = record.Position
-	} else if t.meta.IsImported() || t.hasKey(key) {
+	} else if t.meta.IsImported() || t.hasKey(key) || t.findArchive(record) != nil {
 		summary.LossUnixMilli = max(summary.LossUnixMilli+1, t.nowUnix*1000)
 		return
 	}
@@ -70,7 +70,7 @@ func (t *transaction) trimDeleteFeed(lastKey []byte) {
 }
 
 // ScanDeleteFeed visits a site's positions from startSequence on, until visit returns false or an error. record is nil
-// if it has been trimmed.
+// if it has been trimmed or archived.
 func (v View) ScanDeleteFeed(site cluster.Site, startSequence uint64, visit func(position metadata.FeedPosition, record *metadata.DeleteRecord) (bool, error)) error {
 	return v.scanKeys(makeKey(prefixDeleteFeed, uint64(site)), makeKey(prefixDeleteFeed, uint64(site), startSequence), func(key, value []byte) (bool, error) {
 		entry, err := decodeValue[DeleteFeedEntry](value)
@@ -83,4 +83,14 @@ func (v View) ScanDeleteFeed(site cluster.Site, startSequence uint64, visit func
 		}
 		return visit(metadata.FeedPosition{Sequence: getKeyPart(key, 1), Epoch: entry.Epoch}, record)
 	})
+}
+
+// GetFeedRecord is ScanDeleteFeed for one position. epoch is zero if the position is unknown.
+func (v View) GetFeedRecord(site cluster.Site, sequence uint64) (epoch uint64, _ *metadata.DeleteRecord, _ error) {
+	entry, err := getRecord[DeleteFeedEntry](v, makeKey(prefixDeleteFeed, uint64(site), sequence))
+	if entry == nil || err != nil {
+		return 0, nil, err
+	}
+	record, err := getRecord[metadata.DeleteRecord](v, entry.HistoryKey)
+	return entry.Epoch, record, err
 }

@@ -21,7 +21,7 @@ var errInvalidHistoryKey = errcode.Errorf(errcode.Invalid, "cursor is not a key 
 type HistorySummary struct {
 	// StartUnixMilli follows every delete that may lack its record. It is zero if none does.
 	StartUnixMilli int64 `cbor:"StartUnixMilli"`
-	// ByteCount is the size of the records' keys and values.
+	// ByteCount is the size of the keys and values of the records that are not archived.
 	ByteCount int64 `cbor:"ByteCount"`
 	// FeedHeads has the position of each site's last record.
 	FeedHeads [2]metadata.FeedPosition `cbor:"FeedHeads"`
@@ -89,7 +89,7 @@ func (t *transaction) mergeHistoryAndLoss(syncRecords metadata.SyncRecords, loss
 	t.recordError(err)
 	summary := previous
 	for _, record := range syncRecords.DeleteRecords {
-		if record.Position.Sequence == 0 && isGarbageOfNames(record) {
+		if record.Position.Sequence == 0 && isGarbageOfNames(record) || t.isArchived(summary, record) {
 			continue
 		}
 		encoded, err := cbor.Marshal(record)
@@ -105,6 +105,9 @@ func (t *transaction) mergeHistoryAndLoss(syncRecords metadata.SyncRecords, loss
 		if head.Sequence > summary.FeedHeads[site].Sequence {
 			summary.FeedHeads[site] = head
 		}
+	}
+	for _, archive := range syncRecords.HistoryArchives {
+		t.importArchive(&summary, archive)
 	}
 	summary.StartUnixMilli = max(summary.StartUnixMilli, syncRecords.HistoryStartUnixMilli)
 	if summary.LossUnixMilli = max(summary.LossUnixMilli, lossUnixMilli); summary != previous {

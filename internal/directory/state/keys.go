@@ -21,6 +21,8 @@
 //	j object copy         metadata.CopyLink; each needle is a volume and a sequence number
 //	b copy object         the key of that link, if the copy expires
 //	h time digest         metadata.DeleteRecord
+//	l time needle         metadata.HistoryArchive, by its LatestUnixMilli
+//	L site end needle     the key of that archive, by its EndSequence
 //	H                     HistorySummary
 //	T tenant              metadata.Tenant
 //	K access key          metadata.Credential
@@ -75,6 +77,8 @@ const (
 	prefixOperations     = 'O'
 	prefixHistory        = 'h'
 	prefixHistorySummary = 'H'
+	prefixArchive        = 'l'
+	prefixArchiveFeed    = 'L'
 
 	prefixTenant       = 'T'
 	prefixCredential   = 'K'

@@ -13,6 +13,7 @@ var CommandTypes = map[string]reflect.Type{
 	"AbortJob":               reflect.TypeFor[AbortJob](),
 	"AcknowledgeRemovals":    reflect.TypeFor[AcknowledgeRemovals](),
 	"AddIncompleteManifests": reflect.TypeFor[AddIncompleteManifests](),
+	"ArchiveHistory":         reflect.TypeFor[ArchiveHistory](),
 	"BeginEpoch":             reflect.TypeFor[BeginEpoch](),
 	"BeginRecount":           reflect.TypeFor[BeginRecount](),
 	"CommitJob":              reflect.TypeFor[CommitJob](),
@@ -20,6 +21,7 @@ var CommandTypes = map[string]reflect.Type{
 	"CountDeletes":           reflect.TypeFor[CountDeletes](),
 	"CreateVolume":           reflect.TypeFor[CreateVolume](),
 	"DeleteNeedles":          reflect.TypeFor[DeleteNeedles](),
+	"DropHistoryArchives":    reflect.TypeFor[DropHistoryArchives](),
 	"FoldTombstones":         reflect.TypeFor[FoldTombstones](),
 	"ForgetLinks":            reflect.TypeFor[ForgetLinks](),
 	"HashRange":              reflect.TypeFor[HashRange](),
@@ -70,6 +72,7 @@ var CommandTypes = map[string]reflect.Type{
 
 // RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.
 var RecordTypes = map[string]reflect.Type{
+	"ArchivedHistory": reflect.TypeFor[metadata.ArchivedHistory](),
 	"ClusterUsage":    reflect.TypeFor[metadata.ClusterUsage](),
 	"CopyLink":        reflect.TypeFor[metadata.CopyLink](),
 	"DeleteFeedEntry": reflect.TypeFor[DeleteFeedEntry](),
@@ -79,6 +82,7 @@ var RecordTypes = map[string]reflect.Type{
 	"DroppedRoutes":   reflect.TypeFor[droppedRoutes](),
 	"Duplicate":       reflect.TypeFor[metadata.Duplicate](),
 	"FeedEntry":       reflect.TypeFor[FeedEntry](),
+	"HistoryArchive":  reflect.TypeFor[metadata.HistoryArchive](),
 	"HistorySummary":  reflect.TypeFor[HistorySummary](),
 	"KnownDisk":       reflect.TypeFor[metadata.KnownDisk](),
 	"Meta":            reflect.TypeFor[Meta](),

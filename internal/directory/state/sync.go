@@ -200,6 +200,7 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.SyncRecord
 		merged.KnownDisks, merged.CopyLinks = append(merged.KnownDisks, syncRecords.KnownDisks...), append(merged.CopyLinks, syncRecords.CopyLinks...)
 		merged.Tenancy.AppendRecords(syncRecords.Tenancy)
 		merged.DeleteRecords = append(merged.DeleteRecords, syncRecords.DeleteRecords...)
+		merged.HistoryArchives = append(merged.HistoryArchives, syncRecords.HistoryArchives...)
 		merged.HistoryStartUnixMilli = max(merged.HistoryStartUnixMilli, syncRecords.HistoryStartUnixMilli)
 		end = getKeyPart(key, 0) + 1
 		maxBytes -= len(value)
@@ -246,7 +247,8 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 	return syncRecords, metadata.ScanPosition{InTombstones: true}, err
 }
 
-// readKeyedRecords returns about maxBytes of the credentials, tenants, delete records, known disks and copy links, and metadata.ScanPosition.NextKey.
+// readKeyedRecords returns about maxBytes of the credentials, tenants, delete records, known disks, copy links and
+// archives, and metadata.ScanPosition.NextKey. The archives follow the records, because records become archives during a scan.
 func (v View) readKeyedRecords(startKey string, maxBytes int) (syncRecords metadata.SyncRecords, nextKey string, _ error) {
 	summary, err := v.GetHistorySummary()
 	if err != nil {
@@ -254,10 +256,10 @@ func (v View) readKeyedRecords(startKey string, maxBytes int) (syncRecords metad
 	}
 	syncRecords.HistoryStartUnixMilli = summary.StartUnixMilli // each page has it, because a trim may overtake the scan
 	start, err := hex.DecodeString(startKey)
-	if len(start) == 0 || start[0] != prefixKnownDisk && start[0] != prefixCopyLink { // a later head would follow records that the scan has missed
+	if len(start) == 0 || start[0] <= prefixHistory { // a later head would follow records that the scan has missed
 		syncRecords.FeedHeads = summary.FeedHeads
 	}
-	for _, prefix := range [][]byte{{prefixCredential}, {prefixTenant}, {prefixHistory}, {prefixKnownDisk}, {prefixCopyLink}} {
+	for _, prefix := range [][]byte{{prefixCredential}, {prefixTenant}, {prefixHistory}, {prefixKnownDisk}, {prefixCopyLink}, {prefixArchive}} {
 		if err != nil || nextKey != "" || len(start) > 0 && start[0] > prefix[0] {
 			continue
 		}
@@ -273,6 +275,8 @@ func (v View) readKeyedRecords(startKey string, maxBytes int) (syncRecords metad
 				return true, appendDecoded(&syncRecords.Tenancy.Tenants, value)
 			case prefixHistory:
 				return true, appendDecoded(&syncRecords.DeleteRecords, value)
+			case prefixArchive:
+				return true, appendDecoded(&syncRecords.HistoryArchives, value)
 			case prefixKnownDisk:
 				return true, appendDecoded(&syncRecords.KnownDisks, value)
 			}

@@ -75,7 +75,7 @@ func (s *Service) CommitMarkedLinks(ctx context.Context, group cluster.NeedleKey
 	var links, lastLinks []metadata.CopyLink
 	var discards []cluster.NeedleKey
 	for _, marker := range markers {
-		marked, err := DecodeRecord[[]metadata.CopyLink](s.readMarker(ctx, marker))
+		marked, err := DecodeRecord[[]metadata.CopyLink](s.readInternalObject(ctx, marker))
 		if errcode.GetCode(err) == errcode.Deleted {
 			continue
 		} else if err != nil {
@@ -92,8 +92,9 @@ func (s *Service) CommitMarkedLinks(ctx context.Context, group cluster.NeedleKey
 	return true, nil
 }
 
-func (s *Service) readMarker(ctx context.Context, marker objectid.ID) ([]byte, error) {
-	signed, err := s.SignRecordedID(marker.FormatUnsigned())
+// readInternalObject returns the content of a marker or an archive.
+func (s *Service) readInternalObject(ctx context.Context, unsigned objectid.ID) ([]byte, error) {
+	signed, err := s.SignRecordedID(unsigned.FormatUnsigned())
 	if err != nil {
 		return nil, err
 	}
