@@ -26,11 +26,11 @@ type Build struct {
 	mutations   []Mutation
 	// program, if set, names another directory under cmd than haystore.
 	program string
-	// isEarlierRelease is set for a build from the Git history.
-	isEarlierRelease bool
-	once             sync.Once
-	path             string
-	err              error
+	// commit, if set, replaces the working tree.
+	commit string
+	once   sync.Once
+	path   string
+	err    error
 }
 
 var (
@@ -54,16 +54,17 @@ func (b *Build) GetExecutable(t testing.TB) string {
 }
 
 // RunCompiler runs "go" at a low priority on a few cores, because the clusters of other tests are running.
+// With -trimpath, the build cache serves every copy of the sources.
 func RunCompiler(sourceDirectory string, environment []string, arguments ...string) error {
-	release, err := acquireSemaphore("compiler", 1) // each build then reuses the packages that the previous one compiled
+	release, err := acquireLock("compiler") // each build then reuses the packages that the previous one compiled
 	if err != nil {
 		return err
 	}
 	defer release()
-	command := exec.Command("nice", append([]string{"go"}, arguments...)...)
+	command := exec.Command("nice", append([]string{"go", arguments[0], "-trimpath"}, arguments[1:]...)...)
 	command.Dir = sourceDirectory
 	command.Env = append(command.Environ(), "CGO_ENABLED=0") // as released; with cgo, Pebble uses C for memory and zstd
-	command.Env = append(append(command.Env, environment...), fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), 6)))
+	command.Env = append(append(command.Env, environment...), "GOGC=400", fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), 8)))
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("go %q in %s: %w\n%s", arguments, sourceDirectory, err, output)
 	}
@@ -78,6 +79,9 @@ func (b *Build) compileBinary() (string, error) {
 	outputDirectory, err := os.MkdirTemp(buildDirectory, "")
 	if err != nil {
 		return "", err
+	}
+	if b.commit != "" {
+		return compileCommit(b.commit, outputDirectory)
 	}
 	overlayPath, err := b.writeOverlay(outputDirectory)
 	if err != nil {

@@ -36,7 +36,9 @@ var SeedFlag = flag.Uint64("seed", 1, "seed of the load and of the random faults
 
 // Options are what tests vary. The zero value is the released binary with three nodes per site.
 type Options struct {
-	Build        *Build
+	Build *Build
+	// LaterBuilds are those to which the test switches.
+	LaterBuilds  []*Build
 	NodesPerSite int
 	DisksPerNode int
 	HasFlash     bool
@@ -69,9 +71,8 @@ type Cluster struct {
 // StartCluster returns once both sites accept uploads, and every gateway of a new cluster uses the newest cluster version.
 // The cluster is killed when the test ends.
 func StartCluster(t testing.TB, options Options) *Cluster {
-	directory, basePort := ReserveDirectoryAndPorts(t)
 	build := cmp.Or(options.Build, ReleaseBuild)
-	ReleaseBuild.GetExecutable(t) // so that no command of a Shell waits for the compiler
+	directory, basePort := ReserveDirectoryAndPorts(t, append(options.LaterBuilds, build)...)
 	if options.Prepare != nil {
 		options.Prepare(directory)
 	}
@@ -104,7 +105,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	c.Client = history.NewClient(&history.Recorder{File: file}, description.Token)
 	t.Cleanup(func() { c.Client.Close(); _ = file.Close() })
 	limitsVersion := slices.ContainsFunc(options.Settings, func(setting string) bool { return strings.HasPrefix(setting, "directory.max_cluster_version=") })
-	if !build.isEarlierRelease && !limitsVersion && options.Prepare == nil {
+	if build.commit == "" && !limitsVersion && options.Prepare == nil {
 		c.WaitForNewestVersion(c.ListNodes()...)
 		c.WaitForNameTables()
 	}

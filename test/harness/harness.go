@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,8 +30,8 @@ var moduleDirectory, buildDirectory string
 
 // RunTests is the TestMain of every package that starts clusters.
 func RunTests(m *testing.M) {
-	// More clusters would starve the processes, whose promises have time limits. The command line overrides this.
-	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.NumCPU()*3/8, min(runtime.NumCPU()/2, 2), 1))); err != nil {
+	// The command line overrides this.
+	if err := flag.Set("test.parallel", fmt.Sprint(getDefaultClusterLimit())); err != nil {
 		panic(err)
 	}
 	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
@@ -60,16 +59,19 @@ func selectParentDirectory() string {
 }
 
 // ReserveDirectoryAndPorts runs the test in parallel with others, and returns a directory and a range of free ports for
-// one cluster. The directory is kept if the test fails.
-func ReserveDirectoryAndPorts(t testing.TB) (directory string, basePort int) {
+// one cluster. It first compiles ReleaseBuild and builds. The directory is kept if the test fails.
+func ReserveDirectoryAndPorts(t testing.TB, builds ...*Build) (directory string, basePort int) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
 	parentDirectory := "" // benchmarks measure the disk
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
+		for _, build := range append(builds, ReleaseBuild) { // so that neither a permit nor a command of a Shell waits for the compiler
+			build.GetExecutable(t)
+		}
 		// -parallel limits the clusters of all packages together. A single one would leave the machine idle while a lease expires.
-		release, err := acquireSemaphore("cluster", max(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int), 2))
+		release, err := acquireClusterPermit(max(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int), 2))
 		require.NoError(t, err)
 		t.Cleanup(release)
 		parentDirectory = selectParentDirectory()
@@ -91,30 +93,39 @@ func ReserveDirectoryAndPorts(t testing.TB) (directory string, basePort int) {
 // that those stale addresses reach no other test.
 const FrozenBasePort = 13900
 
-// ReservePorts picks a free block of ports. A listener on the block's last port keeps other test processes out of it.
+const firstPort, portBlockSize, portBlockCount = 10100, 100, 49
+
+// ReservePorts waits for a free block of ports. A listener on the block's last port keeps other test processes out of it.
 //
 // The blocks lie below 16384, where some kernels' ephemeral range starts: an outgoing connection could otherwise take
 // the port of a stopped process. They start above 10080, the highest port that the fetch API refuses.
-func ReservePorts(t testing.TB) int {
-	const firstPort, blockSize, blockCount = 10100, 100, 49
-	require.Less(t, devcluster.CountPorts(16), blockSize)
+func ReservePorts(t testing.TB) (basePort int) {
+	require.Less(t, devcluster.CountPorts(16), portBlockSize)
+	WaitUntil(t, "a block of ports is free", func() (err error) {
+		basePort, err = tryReservePorts(t)
+		return err
+	})
+	return basePort
+}
+
+func tryReservePorts(t testing.TB) (int, error) {
 	// A child that is forked meanwhile would keep the closed listeners bound until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	for _, block := range rand.Perm(blockCount) {
-		basePort := firstPort + block*blockSize
+	for _, block := range rand.Perm(portBlockCount) {
+		basePort := firstPort + block*portBlockSize
 		if basePort == FrozenBasePort {
 			continue
 		}
 		var listeners []net.Listener
-		for port := basePort + blockSize - 1; port >= basePort; port-- {
+		for port := basePort + portBlockSize - 1; port >= basePort; port-- {
 			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 			if err != nil {
 				break
 			}
 			listeners = append(listeners, listener)
 		}
-		isFree := len(listeners) == blockSize
+		isFree := len(listeners) == portBlockSize
 		for index, listener := range listeners {
 			if isFree && index == 0 {
 				t.Cleanup(func() { _ = listener.Close() })
@@ -123,11 +134,10 @@ func ReservePorts(t testing.TB) int {
 			}
 		}
 		if isFree {
-			return basePort
+			return basePort, nil
 		}
 	}
-	t.Fatalf("no block of %d ports from %d on is free", blockSize, firstPort)
-	return 0
+	return 0, fmt.Errorf("all blocks of %d ports from %d on are in use", portBlockSize, firstPort)
 }
 
 // WaitUntil polls check until it returns nil, and fails the test with its last error after ConvergenceTimeout.

@@ -11,12 +11,14 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// releaseCommits has the release of each earlier cluster version.
-var releaseCommits = [cluster.NewestVersion]string{
-	cluster.Version1: "973e8bc", cluster.Version2: "4475eda", cluster.Version3: "0bd3ce0", cluster.Version4: "45d35b1d", cluster.Version5: "6e95e61a",
+// releaseBuilds has the release of each earlier cluster version.
+var releaseBuilds = map[cluster.Version]*Build{
+	cluster.Version1: {commit: "973e8bc"},
+	cluster.Version2: {commit: "4475eda"},
+	cluster.Version3: {commit: "0bd3ce0"},
+	cluster.Version4: {commit: "45d35b1d"},
+	cluster.Version5: {commit: "6e95e61a"},
 }
-
-var releaseBuilds [cluster.NewestVersion]Build
 
 // NewMutatedBuild returns the released binary with changed sources.
 func NewMutatedBuild(mutations ...Mutation) *Build { return &Build{mutations: mutations} }
@@ -42,21 +44,20 @@ func (c *Cluster) SwitchBuild(build *Build, processes ...clusterfile.Process) {
 	c.StartProcesses(processes...)
 }
 
-// GetBuildOfVersion compiles the release of an earlier cluster version from the repository's history, or skips the test without it.
+// GetBuildOfVersion returns the release of an earlier cluster version, or skips the test without the repository's history.
 func GetBuildOfVersion(t testing.TB, version cluster.Version) *Build {
-	build, commit := &releaseBuilds[version], releaseCommits[version]
-	if testing.Short() || exec.Command("git", "-C", moduleDirectory, "cat-file", "-e", commit).Run() != nil {
-		t.Skipf("builds commit %s from the Git history", commit)
+	build := releaseBuilds[version]
+	if testing.Short() || exec.Command("git", "-C", moduleDirectory, "cat-file", "-e", build.commit).Run() != nil {
+		t.Skipf("builds commit %s from the Git history", build.commit)
 	}
-	build.once.Do(func() {
-		directory := filepath.Join(buildDirectory, commit)
-		command := exec.Command("sh", "-c", `mkdir "$2" && git archive "$1" | tar -x -C "$2"`, "sh", commit, directory)
-		command.Dir, build.path, build.isEarlierRelease = moduleDirectory, filepath.Join(directory, "haystore"), true
-		if output, err := command.CombinedOutput(); err != nil {
-			build.err = fmt.Errorf("extract commit %s: %w\n%s", commit, err, output)
-		} else {
-			build.err = runGoBuild(directory, "./cmd/haystore")
-		}
-	})
 	return build
+}
+
+func compileCommit(commit, outputDirectory string) (executable string, _ error) {
+	command := exec.Command("sh", "-c", `git archive "$1" | tar -x -C "$2"`, "sh", commit, outputDirectory)
+	command.Dir = moduleDirectory
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("extract commit %s: %w\n%s", commit, err, output)
+	}
+	return filepath.Join(outputDirectory, "haystore"), runGoBuild(outputDirectory, "-gcflags=./...=-dwarf=false", "./cmd/haystore")
 }

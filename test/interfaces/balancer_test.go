@@ -85,9 +85,10 @@ func TestLoadBalancersKeepServing(t *testing.T) {
 }
 
 func TestAlertRulesAndScrapeFile(t *testing.T) {
+	t.Parallel()
 	findProgram(t, "promtool")
 	runProgram(t, "promtool", "check", "config", "../../deploy/prometheus.yaml")
-	runProgram(t, "promtool", "test", "rules", "../../deploy/alerts_test.yaml")
+	runProgram(t, "env", "GOGC=800", "promtool", "test", "rules", "../../deploy/alerts_test.yaml")
 }
 
 func TestPurgedCacheForgetsADeletedObject(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 // The package is installed into a temporary root, to which its scripts confine themselves through DPKG_ROOT.
 func TestDebianPackageInstallsAndKeepsDataWhenPurged(t *testing.T) {
+	t.Parallel()
 	for _, program := range []string{"dpkg", "systemd-sysusers", "systemd-analyze"} {
 		findProgram(t, program)
 	}

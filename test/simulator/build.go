@@ -38,9 +38,9 @@ func buildSimulator(executable string, withSeededBugs bool) error {
 	if err != nil {
 		return err
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", virtual.BuildTag, "-overlay", overlayPath,
+	command := exec.Command("go", "build", "-buildvcs=false", "-gcflags=all=-dwarf=false", "-ldflags=-w", "-tags", virtual.BuildTag, "-overlay", overlayPath,
 		"-o", executable, filepath.Join(moduleDirectory, "test/simulator"))
-	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOGC=400")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}

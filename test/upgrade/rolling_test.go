@@ -22,7 +22,7 @@ var nextBuild = harness.NewMutatedBuild(
 )
 
 func TestRunbookRollingUpgrade(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 4})
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 4, LaterBuilds: []*harness.Build{nextBuild}})
 	c.SetExecutable(nextBuild.GetExecutable(t))
 	c.WaitUntilRecovered()
 	firstIndex := len(c.GetEvents())
