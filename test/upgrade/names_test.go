@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
@@ -42,13 +41,7 @@ func createBucket(c *harness.Cluster) *bucketModel {
 	return b
 }
 
-func (b *bucketModel) newClient(url string) *s3.Client {
-	key := aws.Credentials{AccessKeyID: b.GetDescription().S3AccessKey, SecretAccessKey: b.GetDescription().S3SecretKey}
-	return s3.New(s3.Options{
-		BaseEndpoint: &url, Region: "any-region", UsePathStyle: true, RetryMaxAttempts: 1,
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return key, nil }),
-	})
-}
+func (b *bucketModel) newClient(url string) *s3.Client { return b.NewS3Client(url, 1) }
 
 // writeNextKey stores, replaces or deletes one of seven keys through writer, and checks it through reader.
 func (b *bucketModel) writeNextKey(writer, reader *s3.Client) (err error) {

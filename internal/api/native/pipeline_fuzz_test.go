@@ -208,6 +208,7 @@ func FuzzPipelinedRequests(fuzz *testing.F) {
 		}
 	}
 	fuzz.Fuzz(func(t *testing.T, data []byte, usesTLS, halfClosesEarly bool) {
+		t.Parallel() // some seeds wait for a timeout of the server
 		var requests []fuzzRequest
 		for input := fuzzInput(data); len(input) > 0 && len(requests) < maxRequestCount; {
 			requests = append(requests, input.drawRequest(targets, len(requests)))
