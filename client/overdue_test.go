@@ -238,3 +238,13 @@ func TestStreamLeavesAnUnresponsiveGatewayOnlyBeforeItIsConsumed(t *testing.T) {
 	_, err = store.Put(t.Context(), makeStream(content), "")
 	require.NoError(t, err)
 }
+
+func TestReadWithoutAHedgeLeavesAnUnresponsiveGateway(t *testing.T) {
+	runOnWriteFleet(t, 1, func(t *testing.T, fleet *writeFleet) {
+		var err error
+		fleet.store, err = client.New(client.Options{URLs: []string{"http://a-0", "http://a-1"}, Transport: fleet, DisableHedging: true})
+		require.NoError(t, err)
+		fleet.pauseHosts("a-0")
+		require.Less(t, fleet.runCalls(100, 0, fleet.headObject), 250*time.Millisecond)
+	})
+}
