@@ -173,6 +173,9 @@ func (c *call) waitForRetry(ctx context.Context, gateway gateway, lastError erro
 	c.releaseSlot()
 	backoff := min(initialBackoff<<min(c.failureCount, 16), maxBackoff)
 	delay := c.getDelay(gateway) + backoff/2 + rand.N(backoff/2)
+	if errors.Is(lastError, errUnresponsive) { // gateway has just answered a probe
+		delay = c.getDelay(gateway)
+	}
 	if c.takeAttempt(ctx, lastError) && delay <= maxRetryAfter {
 		if wakeup.Sleep(ctx, delay); ctx.Err() == nil {
 			return nil

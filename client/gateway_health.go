@@ -50,10 +50,12 @@ type gatewayHealth struct {
 	probes   map[healthKey]*probe
 }
 
-// probe is shared by all callers that need one while it runs. state is valid once done is closed.
+// probe is shared by all callers that need one while it runs. state and duration are valid once done is closed.
 type probe struct {
-	done  chan struct{}
-	state healthState
+	done      chan struct{}
+	startedAt time.Time
+	duration  time.Duration
+	state     healthState
 }
 
 func newGatewayHealth(sendProbe func(context.Context, healthKey) error) *gatewayHealth {
@@ -109,7 +111,7 @@ func (h *gatewayHealth) startProbe(key healthKey) *probe {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.probes[key] == nil {
-		h.probes[key] = &probe{done: make(chan struct{})}
+		h.probes[key] = &probe{done: make(chan struct{}), startedAt: time.Now()}
 		go h.runProbe(key, h.probes[key])
 	}
 	return h.probes[key]
@@ -127,6 +129,7 @@ func (h *gatewayHealth) runProbe(key healthKey, running *probe) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.probes, key)
+	running.duration = time.Since(running.startedAt)
 	if found, hasFailed := h.failures[key]; hasFailed && running.state == stateHealthy && time.Until(found.probeAt) <= 0 {
 		found.state = stateHealthy
 		h.failures[key] = found
@@ -137,8 +140,12 @@ func (h *gatewayHealth) runProbe(key healthKey, running *probe) {
 func (p *probe) waitForResponse(timeout time.Duration) bool {
 	select {
 	case <-p.done:
-		return p.state != stateUnresponsive
 	case <-time.After(timeout):
+	}
+	select { // both may have been ready
+	case <-p.done:
+		return p.state != stateUnresponsive
+	default:
 		return false
 	}
 }

@@ -176,7 +176,7 @@ func (m *overdueMonitor) checkAttempt() {
 	}
 }
 
-// findReplacement returns an unused gateway that has answered a probe, unless suspect answers one at most probeLag later.
+// findReplacement returns an unused gateway that has answered a probe, unless suspect takes at most probeLag longer for one.
 // The comparison tells a failed gateway from a slow network or a stalled client.
 func (c *call) findReplacement(suspect gateway, probeLag time.Duration) *gateway {
 	gateways := c.client.gateways
@@ -189,9 +189,13 @@ func (c *call) findReplacement(suspect gateway, probeLag time.Duration) *gateway
 	if other.state == stateUsed || c.getDelay(other) > 0 {
 		return nil
 	}
-	suspectProbe := gateways.health.startProbe(suspect.getHealthKey())
-	if gateways.health.startProbe(other.getHealthKey()).waitForResponse(probeLag) && !suspectProbe.waitForResponse(probeLag) {
-		return &other
+	suspectProbe, otherProbe := gateways.health.startProbe(suspect.getHealthKey()), gateways.health.startProbe(other.getHealthKey())
+	if !otherProbe.waitForResponse(probeLag) {
+		return nil
 	}
-	return nil
+	// Another call may have started the suspect's probe long ago.
+	if suspectProbe.waitForResponse(otherProbe.duration + probeLag - time.Since(suspectProbe.startedAt)) {
+		return nil
+	}
+	return &other
 }

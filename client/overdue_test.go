@@ -83,8 +83,8 @@ func (f *writeFleet) setLatency(latency time.Duration, isAffected func(*http.Req
 	}
 }
 
-func (f *writeFleet) pauseHosts(prefix string) {
-	f.setLatency(time.Hour, func(r *http.Request) bool { return strings.HasPrefix(r.Host, prefix) })
+func (f *writeFleet) pauseFirstGateway() {
+	f.setLatency(time.Hour, func(r *http.Request) bool { return r.Host == "a-0" })
 }
 
 func (f *writeFleet) putImage(ctx context.Context) error {
@@ -148,7 +148,7 @@ func TestEveryKindOfCallLeavesAnUnresponsiveGateway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for _, gatewayCount := range []int{1, 2} {
 				runOnWriteFleet(t, gatewayCount, func(t *testing.T, fleet *writeFleet) {
-					fleet.pauseHosts("a-0")
+					fleet.pauseFirstGateway()
 					require.Less(t, fleet.runCalls(40, 0, func(ctx context.Context) error { return call(fleet, ctx) }), 250*time.Millisecond)
 				})
 			}
@@ -158,9 +158,9 @@ func TestEveryKindOfCallLeavesAnUnresponsiveGateway(t *testing.T) {
 
 func TestFailedReadsKeepWritesFromAGatewayUntilItPassesAProbe(t *testing.T) {
 	runOnWriteFleet(t, 4, func(t *testing.T, fleet *writeFleet) {
-		fleet.pauseHosts("a-0")
+		fleet.pauseFirstGateway()
 		fleet.runCalls(100, 10*time.Millisecond, fleet.headObject)
-		fleet.pauseHosts("a-0")
+		fleet.pauseFirstGateway()
 		require.Equal(t, normalLatency, fleet.runCalls(600, 100*time.Millisecond, fleet.putImage))
 		fleet.runCalls(600, 100*time.Millisecond, fleet.headObject)
 		require.Zero(t, fleet.requestCounts["a-0"])
@@ -244,7 +244,7 @@ func TestReadWithoutAHedgeLeavesAnUnresponsiveGateway(t *testing.T) {
 		var err error
 		fleet.store, err = client.New(client.Options{URLs: []string{"http://a-0", "http://a-1"}, Transport: fleet, DisableHedging: true})
 		require.NoError(t, err)
-		fleet.pauseHosts("a-0")
+		fleet.pauseFirstGateway()
 		require.Less(t, fleet.runCalls(100, 0, fleet.headObject), 250*time.Millisecond)
 	})
 }
