@@ -132,12 +132,22 @@ func checkS3CORS(t *testing.T, f *s3Fixture) {
 	require.Empty(t, f.sendSigned("GET", "/key", "", "Origin", origin).header.Get("Access-Control-Allow-Origin"))
 }
 
-// addKey returns a copy of f whose signed requests to site B use a new key with scopes.
-func (f s3Fixture) addKey(scopes string) *s3Fixture {
-	t := f.t
-	token, path := auth.GenerateToken(), filepath.Join(f.cluster.Directory, "secrets/site-b/node/tokens")
-	require.NoError(t, os.WriteFile(path+".new", fmt.Appendf(harness.ReadFileContent(t, path), "%s scopes=%s\n", token, scopes), 0o600))
+// addScopedTokens gives site B all limited keys at once, since a reload of the token file takes seconds.
+func addScopedTokens(t *testing.T, c *harness.Cluster) (tokenByScopes map[string]string) {
+	path := filepath.Join(c.Directory, "secrets/site-b/node/tokens")
+	content, tokenByScopes := harness.ReadFileContent(t, path), map[string]string{}
+	for _, scopes := range []string{"upload", "upload,sign", "upload,delete", "read,upload", "read,upload,delete"} {
+		tokenByScopes[scopes] = auth.GenerateToken()
+		content = fmt.Appendf(content, "%s scopes=%s\n", tokenByScopes[scopes], scopes)
+	}
+	require.NoError(t, os.WriteFile(path+".new", content, 0o600))
 	require.NoError(t, os.Rename(path+".new", path))
+	return tokenByScopes
+}
+
+// limitScopes returns a copy of f whose signed requests to site B use a key of addScopedTokens.
+func (f s3Fixture) limitScopes(scopes string) *s3Fixture {
+	t, token := f.t, f.tokenByScopes[scopes]
 	f.key = aws.Credentials{AccessKeyID: fmt.Sprintf("%x", sha256.Sum256([]byte(token)))[:20], SecretAccessKey: token}
 	harness.WaitUntil(t, "the gateway has loaded the token", func() error {
 		if response := f.sendSigned("GET", "?location", ""); response.status != http.StatusOK {
@@ -149,7 +159,7 @@ func (f s3Fixture) addKey(scopes string) *s3Fixture {
 }
 
 func checkS3Scopes(t *testing.T, f *s3Fixture) {
-	f = f.addKey("upload")
+	f = f.limitScopes("upload")
 	for range 2 { // the repeat of a request whose response was lost
 		f.sendSigned("PUT", "/key", "original").requireResult(200, "")
 	}

@@ -30,6 +30,8 @@ type s3Fixture struct {
 	sites   [2]*s3.Client
 	key     aws.Credentials
 	bucket  *string
+	// tokenByScopes is the result of addScopedTokens.
+	tokenByScopes map[string]string
 }
 
 const (
@@ -40,6 +42,7 @@ const (
 func TestS3API(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Settings: []string{fmt.Sprintf("gateway.max_object_size=%dMiB", s3MaxObjectSize>>20), "gateway.s3_domains=" + s3Domain}})
 	base := s3Fixture{cluster: c, key: aws.Credentials{AccessKeyID: c.GetDescription().S3AccessKey, SecretAccessKey: c.GetDescription().S3SecretKey}}
+	base.tokenByScopes = addScopedTokens(t, c)
 	for site := range base.sites {
 		base.urls[site] = c.Sites[site].Nodes[0].URL
 		base.sites[site] = base.newClient(base.urls[site], &http.Client{Transport: &http.Transport{}})

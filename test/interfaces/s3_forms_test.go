@@ -86,8 +86,8 @@ func checkS3Forms(t *testing.T, f *s3Fixture) {
 	f.postForm(map[string]string{"key": "in/a b.jpg"}, "refused").requireResult(403, "AccessDenied")
 	require.Contains(t, f.postForm(f.signForm(-time.Hour, nil), "refused").requireResult(403, "AccessDenied").body, "expired")
 	f.postForm(f.signForm(time.Hour, map[string]string{"x-amz-server-side-encryption": "AES256"}), "refused").requireResult(501, "NotImplemented")
-	f.postForm(f.addKey("upload,delete").signForm(time.Hour, nil), "refused").requireResult(403, "AccessDenied")
-	uploader := f.addKey("upload,sign")
+	f.postForm(f.limitScopes("upload,delete").signForm(time.Hour, nil), "refused").requireResult(403, "AccessDenied")
+	uploader := f.limitScopes("upload,sign")
 	f.postForm(uploader.signForm(time.Hour, nil), "refused").requireResult(403, "AccessDenied")
 	require.Equal(t, "original", f.getText("in/a b.jpg"))
 

@@ -235,6 +235,9 @@ func checkS3LinkCut(t *testing.T, f *s3Fixture) {
 			response := f.sendOnce(f.signRequest(f.newRequest(method, "/other", ""), time.Now())).requireResult(503, "ServiceUnavailable")
 			require.NotEmpty(t, response.header.Get("Retry-After"))
 		}
+		form, contentType := f.encodeForm(f.signForm(time.Hour, nil), "refused")
+		f.sendOnce(f.newRequest("POST", "", form, "Content-Type", contentType)).requireResult(503, "ServiceUnavailable")
+		f.sendOnce(f.signRequest(f.newRequest("DELETE", "/key?tagging", ""), time.Now())).requireResult(503, "ServiceUnavailable")
 		f.sendSigned("GET", "/key", "").requireResult(200, "new")
 		require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<Key>key</Key>")
 	}

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,4 +65,6 @@ func checkS3Balancer(t *testing.T, f *s3Fixture) {
 	require.Equal(t, "7", f.sendSigned("GET", path, "", "Range", "bytes=1-").requireResult(206, "ext").header.Get("X-Amz-Meta-User_id"))
 	f.sendSigned("DELETE", path, "").requireResult(204, "")
 	f.sendSigned("GET", path, "").requireResult(404, "NoSuchKey")
+	f.postForm(f.signForm(time.Hour, nil), "form").requireResult(204, "")
+	checkS3VirtualHosts(t, f)
 }

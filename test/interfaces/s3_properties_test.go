@@ -63,7 +63,7 @@ func checkS3ObjectACLs(t *testing.T, f *s3Fixture) {
 	f.sendSigned("DELETE", "?publicAccessBlock", "").requireResult(204, "")
 	f.sendAnonymous("GET", "/key", "").requireResult(200, "text")
 
-	limited := f.addKey("read,upload,delete")
+	limited := f.limitScopes("read,upload,delete")
 	for _, path := range []string{"/new", "/copy?acl"} {
 		limited.sendSigned("PUT", path, "", "X-Amz-Acl", "public-read").requireResult(403, "AccessDenied")
 	}
@@ -108,7 +108,7 @@ func checkS3Tags(t *testing.T, f *s3Fixture) {
 	}
 	f.sendSigned("PUT", "/key?tagging", "<Tagging/>").requireResult(400, "MalformedXML")
 	f.sendSigned("PUT", "/absent?tagging", formatTagging("a", "b")).requireResult(404, "NoSuchKey")
-	f.addKey("read,upload").sendSigned("PUT", "/key?tagging", formatTagging("a", "b")).requireResult(403, "AccessDenied")
+	f.limitScopes("read,upload").sendSigned("PUT", "/key?tagging", formatTagging("a", "b")).requireResult(403, "AccessDenied")
 	f.sendSigned("PUT", "/key?tagging", formatTagging("new", "1")).requireResult(200, "")
 	requireTags("key", url.Values{"new": {"1"}})
 	f.sendSigned("DELETE", "/key?tagging", "").requireResult(204, "")
@@ -131,7 +131,7 @@ func checkS3SelfCopy(t *testing.T, f *s3Fixture) {
 	for _, name := range []string{"If-Match", "X-Amz-Copy-Source-If-Match"} {
 		f.copyKey("key", "key", "X-Amz-Storage-Class", "STANDARD", name, `"other"`).requireResult(412, "PreconditionFailed")
 	}
-	f.addKey("read,upload").copyKey("key", "key", "X-Amz-Storage-Class", "STANDARD").requireResult(403, "AccessDenied")
+	f.limitScopes("read,upload").copyKey("key", "key", "X-Amz-Storage-Class", "STANDARD").requireResult(403, "AccessDenied")
 
 	// Updates of different properties from both sites all take effect.
 	var updates errgroup.Group
