@@ -19,6 +19,8 @@ const (
 	loadSampleInterval = 250 * time.Millisecond
 	// minIdleShare of the cores is left for the clusters' bursts, because their promises have time limits.
 	minIdleShare = 0.35
+	// stealWeight discounts the idle time by that which a hypervisor withholds, since it may not grant the idle cores either.
+	stealWeight = 5
 )
 
 // getDefaultClusterLimit leaves half of the port blocks to balancers. An average cluster keeps a third of a core busy.
@@ -97,7 +99,7 @@ func readIdleSeconds(cores *unix.CPUSet) (idleSeconds float64, _ error) {
 	stat, err := proc.Stat()
 	for core, times := range stat.CPU {
 		if cores.IsSet(int(core)) {
-			idleSeconds += times.Idle
+			idleSeconds += times.Idle - stealWeight*times.Steal
 		}
 	}
 	return idleSeconds, err
