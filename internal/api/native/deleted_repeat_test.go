@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -48,8 +50,9 @@ func TestRepeatNeedsEitherDirectory(t *testing.T) {
 	require.NoError(t, err)
 	stopped, stop := f.network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(*rpc.Server) {})
 	stop()
-	f.Objects.Directory = rpc.NewDirectoryClient(f.Client, cluster.SiteA, []string{stopped.Address})
+	unreachable := rpc.NewDirectoryClient(f.Client, cluster.SiteA, []string{stopped.Address})
+	f.restartWithOptions(func(options *gateway.Options) { options.Directory = unreachable })
 	require.NoError(t, f.Objects.CheckRepeatedID(t.Context(), id))
-	f.Objects.PeerDirectory = f.Objects.Directory
-	f.sendWithKey().requireError(t, http.StatusServiceUnavailable, "unavailable")
+	f.restartWithOptions(func(options *gateway.Options) { options.PeerDirectory = unreachable })
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(f.Objects.CheckRepeatedID(t.Context(), id)))
 }
