@@ -21,7 +21,9 @@ last answer counts, which attempt tokens need. The monitor first probes the atte
 The time that an attempt has spent sending extends its delay, so a pause of a second does not restart an upload of a minute.
 
 The first version probed when the hedge was due. On 2 x 8 nodes with one paused, the slowest upload of 1,800 fell from 10.5 s to 494, 546 and 530 ms. The paused node
-also held registers, which cost the replacement 200 ms and tripled the hedge's delay. So the probe now starts after half of that delay.
+also held registers, which cost the replacement 200 ms and tripled the hedge's delay. So the probe now starts after half of that delay. That showed no gain against the
+servers of version 5: 489, 764 and 479 ms, on three cores of a busy machine. With upload tokens, which skip the registers, the same runs gave 86, 345 and 37 ms.
+The reads often find the pause before any upload meets it.
 
 `net/http` replays no upload that has a body, because the client sets no `GetBody`. It can replay an empty one: over HTTP/1.1 on a reused connection if that has an
 `Idempotency-Key`, and over HTTP/2 after a `PROTOCOL_ERROR`.
