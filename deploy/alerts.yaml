@@ -85,6 +85,14 @@ groups:
           summary: Deleted objects in site {{ $labels.site }} are about to outlast erase_deadline.
           description: Check "haystore status" for waiting compactions, and for stopped nodes or read-only disks that keep old copies.
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#background-work-is-late
+      - alert: HaystoreDeleteHistoryUnarchived
+        expr: max by (site) (haystore_directory_unarchived_history_bytes / haystore_directory_delete_history_size_bytes) > 1.25
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The delete history of site {{ $labels.site }} grows on the directory members' disks.
+          description: Its archives are uploads with an expiry, so they need space and a confirmed time. The leader's log has the error.
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/deletes.md#the-delete-history-and-the-delete-log
       - alert: HaystorePartCollectionBlocked
         expr: max by (site) (haystore_directory_part_collection_blocked_seconds / haystore_directory_erase_deadline_seconds) > 0.05
         for: 10m

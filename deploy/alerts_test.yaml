@@ -294,12 +294,15 @@ tests:
       - {series: 'haystore_directory_short_volumes{site="a",redundancy="at_risk"}', values: 1x200}
       - {series: 'haystore_directory_short_volumes{site="a",redundancy="degraded"}', values: 1x200}
       - {series: 'haystore_directory_waiting_jobs{site="a",purpose="convert"}', values: 200x200}
+      - {series: 'haystore_directory_unarchived_history_bytes{site="a"}', values: 200x200}
+      - {series: 'haystore_directory_delete_history_size_bytes{site="a"}', values: 100x200}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 13h
         exp_samples:
           - {labels: '{alertname="HaystoreVolumesUnconfirmed"}', value: 1}
           - {labels: '{alertname="HaystoreRackViolations"}', value: 1}
+          - {labels: '{alertname="HaystoreDeleteHistoryUnarchived"}', value: 1}
           - {labels: '{alertname="HaystoreVolumesAtRisk"}', value: 1}
           - {labels: '{alertname="HaystoreVolumesDegraded"}', value: 1}
           - {labels: '{alertname="HaystoreBacklogGrowing"}', value: 1}

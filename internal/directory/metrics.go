@@ -96,6 +96,7 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 		step, outage := d.getClockGauges()
 		sink.sendGauge("clock_step_seconds", "How far most wall clocks have stepped ahead of the elapsed time.", step.Seconds())
 		sink.sendGauge("clock_gap_seconds", "How far they are ahead of it after an outage. Expiry and erasure are late by that.", outage.Seconds())
+		sink.sendGauge("delete_history_size_bytes", "The setting delete_history_size.", float64(d.options.Config.DeleteHistorySize))
 		sink.sendGauge("erase_deadline_seconds", "The setting erase_deadline.", d.options.Config.EraseDeadline.Get().Seconds())
 		status := l.describeSite(protocol.SiteStatusRequest{OmitHealthyDisks: true})
 		if status.MassFailure { // the scheduler then counts the shards of silent nodes as available
