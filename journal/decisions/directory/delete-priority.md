@@ -29,3 +29,6 @@ the link and the generators share two. The mix has about 16 deletes a second, so
 
 I expected the two queues to suffice. They did not, probably because the members still took 30 µs for each needle ahead. With [the backlog](delete-backlog.md) and the pause, a quiet run had 305 ms at 52,000 deletes/s,
 against 658 ms at 33,900 without them. Two runs in which the host took 27 and 34% had 753 and 1,659 ms.
+
+The goal is thus missed. On three busy cores, with 2 x 4 nodes and half the mix, a pause of three times the commit gained nothing: 134, 172, 176, 195 and 955 ms, against 46, 147, 181, 275 and 918.
+In each of those runs the mix's image uploads were slower than its deletes, so what remains is probably a wait for the CPU, and no queue of deletes. With 2 x 2 nodes and no other load, the slowest delete took 82 ms (one run).
