@@ -10,7 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -21,8 +20,8 @@ type Table interface {
 	ConfirmDisks()
 	// TakeGarbageAnnouncement reports whether the next gateway is to collect.
 	TakeGarbageAnnouncement() bool
-	// ScanGarbage visits the objects that the table has yet to delete.
-	ScanGarbage(context.Context, func(objectid.ID)) error
+	// ReadGarbage returns a page of the garbage queue, whose objects the table has yet to delete.
+	ReadGarbage(prefix, start []byte) (rows []protocol.TableRow, hasMore bool, _ error)
 	// GetStatus returns nil until the table has started.
 	GetStatus() *protocol.TableStatus
 }
@@ -33,8 +32,10 @@ type absentTable struct{}
 func (absentTable) ExchangeWitness(protocol.TableWitness) (none protocol.TableWitness) { return none }
 func (absentTable) ConfirmDisks()                                                      {}
 func (absentTable) TakeGarbageAnnouncement() bool                                      { return false }
-func (absentTable) ScanGarbage(context.Context, func(objectid.ID)) error               { return nil }
-func (absentTable) GetStatus() *protocol.TableStatus                                   { return nil }
+func (absentTable) ReadGarbage(_, _ []byte) ([]protocol.TableRow, bool, error) {
+	return nil, false, nil
+}
+func (absentTable) GetStatus() *protocol.TableStatus { return nil }
 
 // SetTable has to precede Run.
 func (d *Directory) SetTable(table Table) { d.table = table }

@@ -45,6 +45,11 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		}
 		l.ResumeErasure(request.Volume, garbage)
 		response.Deleted, response.CopyLinks = metadata.NewNeedleSet(roaring.And(garbage, requested)), links
+		if request.FollowsLinks {
+			if response.IndirectLinks, err = view.FollowCopyLinks(links, protocol.MaxCopyLinkBatch); err != nil {
+				return err
+			}
+		}
 		if volume == nil { // a disk may still report it
 			volume = &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: request.Volume}}}
 		}

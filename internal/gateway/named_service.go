@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
@@ -13,6 +14,7 @@ func (s *Service) NewNamedService() *namedobjects.Service {
 func (s *Service) newNameClient() *names.Client {
 	return names.NewClient(names.Options{
 		Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness, RetriesLinkDown: true, CommitLinks: s.deletion.CommitLinks,
+		GetClusterVersion: func() cluster.Version { return s.Objects.GetClusterVersion() },
 	})
 }
 

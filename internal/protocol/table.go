@@ -16,6 +16,8 @@ var (
 	ReadTable = NewDirectoryMethod[TableRead, TableReadResponse]("ReadTable", AllowNodes)
 	// WriteTable is served in the hash range's home site, and returns once both sites have its outcome. It is idempotent.
 	WriteTable = NewDirectoryMethod[TableWrite, TableWriteResponse]("WriteTable", AllowNodes|LeaderOnly|AtMostOnce)
+	// WriteTableBatch is WriteTable for many transactions. It needs cluster version 6.
+	WriteTableBatch = NewDirectoryMethod[TableBatch, TableWriteResponse]("WriteTableBatch", AllowNodes|LeaderOnly|AtMostOnce)
 	// TakeGarbage returns rows of the garbage queue whose objects the caller is to delete.
 	TakeGarbage = NewDirectoryMethod[Empty, []TableRow]("TakeGarbage", AllowLocalNode|LeaderOnly)
 	// FinishGarbage removes the rows with these keys, once their objects are deleted.
@@ -80,6 +82,14 @@ type TableRow struct {
 // GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.
 const GarbageKeyPrefix = 'g'
 
+// BucketRowPrefix starts the keys of buckets. Their values are BucketOwner records with further fields.
+const BucketRowPrefix = 'b'
+
+// BucketOwner is the part of a bucket's row by which the table indexes it.
+type BucketOwner struct {
+	Tenant string `cbor:"6,keyasint,omitempty"`
+}
+
 // TableRead reads Keys, and then Scan if it is set, from one snapshot.
 type TableRead struct {
 	// Ranges must be those that the group owns. Otherwise the call gives errcode.NotHeld.
@@ -101,6 +111,8 @@ type TableScan struct {
 	OmitObjectIDs bool   `cbor:"OmitObjectIDs,omitempty"`
 	// OmitTakenDown omits the rows that have an object which is deleted in the member's site.
 	OmitTakenDown bool `cbor:"OmitTakenDown,omitempty"`
+	// Tenant, unless nil, selects the rows of that tenant's buckets. Builds of cluster version 5 ignore it.
+	Tenant *string `cbor:"Tenant,omitempty"`
 }
 
 // FindCommonPrefix returns key up to the end of the first Delimiter after Prefix, or nil.
@@ -197,6 +209,17 @@ type TableWrite struct {
 	UploadGroup UploadGroup `cbor:"UploadGroup,omitzero"`
 }
 
+// TableBatch commits up to MaxTableBatch Transactions of one group and home site under the ID of Write, if its conditions
+// hold. Each is evaluated against the state before the batch, so no two may change one row.
+type TableBatch struct {
+	// Write has no rows, unless there are no Transactions.
+	Write        TableWrite   `cbor:"Write"`
+	Transactions []TableWrite `cbor:"Transactions"`
+}
+
+// MaxTableBatch bounds TableBatch.Transactions.
+const MaxTableBatch = 1000
+
 // UploadGroup stands for the multipart uploads of one key. Any of them may be an attempt of the key's object.
 type UploadGroup struct {
 	// Prefix starts the keys of the open uploads. A tombstone under Prefix itself means that one has left unused parts.
@@ -214,6 +237,8 @@ type WriteOutcome struct {
 	// RepeatLinks link the write's objects to those of equal content that it has replaced, and the content groups to the
 	// unbound objects under its DeletePrefix. They also link the key's object, its UploadGroup and those unbound objects.
 	RepeatLinks []metadata.CopyLink `cbor:"3,keyasint,omitempty" since:"5"`
+	// BatchResults has the FailedCondition of a nonempty prefix of TableBatch.Transactions. The rest was too large, and was not executed.
+	BatchResults []int `cbor:"4,keyasint,omitempty" since:"6"`
 }
 
 // HasEffect reports whether the write was not refused.

@@ -57,6 +57,8 @@ type TakeDownResponse struct {
 type VolumeNeedles struct {
 	Volume  cluster.VolumeID   `cbor:"Volume"`
 	Needles metadata.NeedleSet `cbor:"Needles"`
+	// FollowsLinks asks LocateDeleted for IndirectLinks.
+	FollowsLinks bool `cbor:"FollowsLinks,omitempty"`
 }
 
 // VolumeIDList names volumes.
@@ -97,6 +99,8 @@ type LocateDeletedResponse struct {
 	NamesAttempts bool `cbor:"NamesAttempts,omitempty"`
 	// CopyLinks has those of the requested needles.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
+	// IndirectLinks has all links of some of the deleted objects to which CopyLinks lead through other deleted objects.
+	IndirectLinks []metadata.CopyLink `cbor:"IndirectLinks,omitempty"`
 	// UnreplayedLog, unless empty, says why CopyLinks and the takedown marks may be incomplete.
 	UnreplayedLog string `cbor:"UnreplayedLog,omitempty"`
 	// SettledCount is that of the volume's metadata.VolumeSyncRecord.

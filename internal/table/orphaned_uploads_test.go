@@ -13,17 +13,18 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
+// findLocalName returns a name whose home is site a, where the fixture writes and collects.
+func findLocalName(keyPrefix string) string {
+	for number := 0; ; number++ {
+		if protocol.HashTableKey(fmt.Append([]byte(keyPrefix), number)).GetHomeSite() == cluster.SiteA {
+			return fmt.Sprint(number)
+		}
+	}
+}
+
 func TestCollectorAbortsTheUploadsOfAnInterruptedDeleteBucket(t *testing.T) {
 	runWithPair(t, 1, func(t *testing.T, f *fixture) {
 		base, client := f.restartWithGarbageDelay(0), f.clients[cluster.SiteA]
-		// The fixture writes and collects only in site a, which has to be the home of the bucket and of the name.
-		findLocalName := func(keyPrefix string) string {
-			for number := 0; ; number++ {
-				if protocol.HashTableKey(fmt.Append([]byte(keyPrefix), number)).GetHomeSite() == cluster.SiteA {
-					return fmt.Sprint(number)
-				}
-			}
-		}
 		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: findLocalName("b")})
 		require.NoError(t, err)
 		_, err = client.CreateUpload(t.Context(), bucket, findLocalName("o"+bucket.Name+"\x00"), nil, names.Properties{})

@@ -115,6 +115,7 @@ func (t *Table) RegisterHandlers(server *rpc.Server) {
 	t.router.RegisterHandlers(server)
 	rpc.Handle(server, protocol.ReadTable, t.readRows)
 	handleAsLeader(t, server, protocol.WriteTable, (*leader).writeRows)
+	handleAsLeader(t, server, protocol.WriteTableBatch, (*leader).writeBatch)
 	handleAsLeader(t, server, protocol.TakeGarbage, (*leader).takeGarbage)
 	handleAsLeader(t, server, protocol.FinishGarbage, (*leader).finishGarbage)
 	handleAsLeader(t, server, protocol.OpenTableSession, (*leader).acceptSession)

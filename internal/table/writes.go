@@ -17,14 +17,16 @@ const maxDeletedRows = 16384
 
 var errStaleBase = errors.New("the receipts of the write's base are gone")
 
-// writeRows serves protocol.WriteTable. A refusal commits too: its receipt keeps a delayed repetition from taking
+// writeRows serves protocol.WriteTable.
+func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (protocol.TableWriteResponse, error) {
+	return l.writeBatch(ctx, protocol.TableBatch{Write: request})
+}
+
+// writeBatch serves protocol.WriteTableBatch. A refusal commits too: its receipt keeps a delayed repetition from taking
 // effect, and its confirmation shows that the other site has the rows on which it depends.
-func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (response protocol.TableWriteResponse, _ error) {
-	if slices.ContainsFunc(request.Rows, func(row protocol.TableRow) bool { return len(row.Key) == 0 }) {
-		return response, errcode.Errorf(errcode.Invalid, "a row of the write has an empty key")
-	}
-	if ranges := l.machine.GetMeta().Ranges; !ranges.ContainsHash(request.Hash) || request.Hash.GetHomeSite() != l.options.Endpoint.Site {
-		return response, newOwnershipError(ranges)
+func (l *leader) writeBatch(ctx context.Context, request protocol.TableBatch) (response protocol.TableWriteResponse, _ error) {
+	if err := cmp.Or(l.checkWrite(request.Write), l.checkBatch(request)); err != nil {
+		return response, err
 	}
 	if !l.limits.pendingWrites.TryAcquire(1) {
 		return response, errOverloaded
@@ -58,13 +60,24 @@ func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (re
 	return response, nil
 }
 
+func (l *leader) checkWrite(request protocol.TableWrite) error {
+	if slices.ContainsFunc(request.Rows, func(row protocol.TableRow) bool { return len(row.Key) == 0 }) {
+		return errcode.Errorf(errcode.Invalid, "a row of the write has an empty key")
+	}
+	if ranges := l.machine.GetMeta().Ranges; !ranges.ContainsHash(request.Hash) || request.Hash.GetHomeSite() != l.options.Endpoint.Site {
+		return newOwnershipError(ranges)
+	}
+	return nil
+}
+
 // commitWrite returns the write, or only the outcome of its earlier execution, and a Meta that includes it.
-func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (_ state.Write, meta state.Meta, err error) {
+func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch) (_ state.Write, meta state.Meta, err error) {
+	request := batch.Write
 	var unlock func()
 	if request.IsExclusive {
 		unlock, err = l.locks.lockGroup(ctx)
 	} else {
-		unlock, err = l.locks.lockKeys(ctx, uint64(request.Hash))
+		unlock, err = l.locks.lockKeys(ctx, listLockedHashes(batch)...)
 	}
 	if err != nil {
 		return state.Write{}, meta, err
@@ -87,7 +100,7 @@ func (l *leader) commitWrite(ctx context.Context, request protocol.TableWrite) (
 		if write.Outcome, hasReceipt, err = view.GetReceipt(request.ID); err != nil || hasReceipt {
 			return err
 		}
-		write, err = l.planWrite(view, request)
+		write, err = l.planBatch(view, batch)
 		return err
 	})
 	if err == nil && !hasReceipt {

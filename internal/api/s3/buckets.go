@@ -169,9 +169,7 @@ func (r *request) listBuckets() error {
 	if err := r.reserveMemory(names.MaxPageSize * listedObjectBytes); err != nil {
 		return err
 	}
-	buckets, err := r.named.ListBuckets(r.ctx, func(bucket names.Bucket) bool {
-		return bucket.Tenant == r.credential.Tenant && strings.HasPrefix(bucket.Name, r.query["prefix"]) && bucket.Name > r.query["continuation-token"]
-	}, limit+1)
+	buckets, err := r.named.ListBuckets(r.ctx, names.BucketQuery{Tenant: r.credential.Tenant, Prefix: r.query["prefix"], After: r.query["continuation-token"], Limit: limit + 1})
 	if err != nil {
 		return err
 	}

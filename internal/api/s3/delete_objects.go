@@ -2,17 +2,12 @@ package s3
 
 import (
 	"cmp"
-	"context"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
-const (
-	maxDeleteKeys        = 1000
-	maxConcurrentDeletes = 64
-)
+const maxDeleteKeys = 1000
 
 func (r *request) deleteObject() (err error) {
 	var condition names.Condition
@@ -56,23 +51,14 @@ func (r *request) deleteObjects() error {
 	if err := r.loadBucket(); err != nil {
 		return err
 	}
-	failures := make([]error, len(document.Entries))
-	deletes, ctx := errgroup.WithContext(r.ctx)
-	deletes.SetLimit(maxConcurrentDeletes)
+	deletions, failures := make([]names.Deletion, len(document.Entries)), make([]error, len(document.Entries))
 	for index, entry := range document.Entries {
-		deletes.Go(func() error {
-			err := ctx.Err()
-			if err == nil {
-				err = r.deleteListedObject(ctx, entry)
-			}
-			// Clients repeat a request that fails as a whole, but not its failed entries.
-			if failures[index] = err; err != nil && r.classifyError(r.operation, err).isRetryable() {
-				return err
-			}
-			return nil
-		})
+		deletions[index], failures[index] = parseDeleteEntry(entry)
 	}
-	if err := deletes.Wait(); err != nil {
+	// An unknown outcome fails the whole request, since clients repeat that, but not its failed entries.
+	if err := namedobjects.DeleteUnrefused(deletions, failures, func(deletions []names.Deletion) ([]error, error) {
+		return r.named.DeleteObjects(r.ctx, r.bucket, deletions)
+	}); err != nil {
 		return err
 	}
 	var response struct{ Deleted, Error []deleteResult }
@@ -89,18 +75,15 @@ func (r *request) deleteObjects() error {
 	return r.respondXML("DeleteResult", response)
 }
 
-func (r *request) deleteListedObject(ctx context.Context, entry deleteEntry) (err error) {
-	var condition names.Condition
+func parseDeleteEntry(entry deleteEntry) (deletion names.Deletion, err error) {
+	deletion.Name = entry.Key
 	switch {
 	case entry.Unsupported != nil:
-		return newNotImplemented("element %s of a delete", entry.Unsupported.XMLName.Local)
+		return deletion, newNotImplemented("element %s of a delete", entry.Unsupported.XMLName.Local)
 	case entry.Key == "":
-		return newInvalidArgument("Key is empty")
+		return deletion, newInvalidArgument("Key is empty")
 	case entry.ETag != nil:
-		condition, err = parseIfMatch(*entry.ETag)
+		deletion.Condition, err = parseIfMatch(*entry.ETag)
 	}
-	if err := cmp.Or(err, checkKeyLength(entry.Key), checkVersionID(entry.VersionID)); err != nil {
-		return err
-	}
-	return r.named.DeleteObject(ctx, r.bucket, entry.Key, condition)
+	return deletion, cmp.Or(err, checkKeyLength(entry.Key), checkVersionID(entry.VersionID))
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -56,6 +58,32 @@ func (v View) ListCopyLinks(volume cluster.VolumeID, sequences *roaring.Bitmap) 
 		}
 	}
 	return links, nil
+}
+
+// FollowCopyLinks returns the links of the deleted copies that links name, and so on. It reads no further object's links
+// once it has maxCount, or has visited that many objects.
+func (v View) FollowCopyLinks(links []metadata.CopyLink, maxCount int) (indirect []metadata.CopyLink, _ error) {
+	isVisited, tombstones := map[cluster.NeedleKey]bool{}, map[cluster.VolumeID]*roaring.Bitmap{}
+	for queue := slices.Clone(links); len(queue) > 0 && max(len(indirect), len(isVisited)) < maxCount; queue = queue[1:] {
+		id, err := objectid.Parse(queue[0].CopyID)
+		key := id.Needle
+		if err != nil || isVisited[key] || key.Volume == metadata.ChunkGroupVolume {
+			continue
+		}
+		if isVisited[key] = true; tombstones[key.Volume] == nil {
+			if tombstones[key.Volume], err = v.GetTombstones(key.Volume, 0); err != nil {
+				return nil, err
+			}
+		}
+		if tombstones[key.Volume].Contains(uint32(key.Sequence)) {
+			next, err := v.ListCopyLinks(key.Volume, roaring.BitmapOf(uint32(key.Sequence)))
+			if err != nil {
+				return nil, err
+			}
+			indirect, queue = append(indirect, next...), append(queue, next...)
+		}
+	}
+	return indirect, nil
 }
 
 func appendDecoded[Record any](records *[]Record, encoded []byte) error {

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
@@ -30,8 +28,6 @@ const (
 	maxErrorRatio = 200
 	// maxPeerUsageAge is the age beyond which the other site's sums are an estimate.
 	maxPeerUsageAge = 30 * time.Second
-	// maxCachedVolumeCount bounds the tombstones that one scan of the garbage holds.
-	maxCachedVolumeCount = 4096
 )
 
 // Meter sums and recounts the usage during one term of leadership.
@@ -40,8 +36,8 @@ type Meter struct {
 	Peer  *rpc.DirectoryClient
 	// GetExpiryUnixMilli returns a time that has certainly passed.
 	GetExpiryUnixMilli func() int64
-	// ScanGarbage visits the objects whose names are gone, and which the name table has yet to delete.
-	ScanGarbage func(context.Context, func(objectid.ID)) error
+	// ReadGarbage returns a page of the name table's garbage queue, whose objects have lost their names.
+	ReadGarbage func(prefix, start []byte) (rows []protocol.TableRow, hasMore bool, _ error)
 	// ListUnsettledUsage and ListObjects are those of outcomes.Recorder.
 	ListUnsettledUsage func() []protocol.UnsettledUsage
 	ListObjects        func(context.Context, *state.Volume, cluster.Sequence) (ids []objectid.ID, next cluster.Sequence, _ error)
@@ -55,22 +51,23 @@ func (m Meter) Run(ctx context.Context) {
 	var recounting sync.WaitGroup
 	defer recounting.Wait()
 	recounting.Go(func() { m.runRecounts(ctx) })
-	peerReadAt := time.Now()
+	peerReadAt, garbage := time.Now(), newGarbageTally(m.Peer.Site, m.ReadGarbage, m.State.View)
 	for pause := time.Duration(0); ctx.Err() == nil; wakeup.Sleep(ctx, max(pause, publishInterval)) {
 		peerCtx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 		remote, peerErr := rpc.CallDirectory(peerCtx, m.Peer, protocol.GetUsage, protocol.Empty{})
 		if cancel(); peerErr == nil {
 			peerErr = m.initializeCounters(ctx, remote)
 		}
+		garbageErr := garbage.updateSums(ctx) // its time grows with the rate of overwrites, so it does not extend the pause
 		start := time.Now()
 		if remote[m.Peer.Site].IsKnown {
 			peerReadAt = start
 		}
-		command, err := m.sumCounters(ctx, remote[m.Peer.Site], start.Sub(peerReadAt) > maxPeerUsageAge)
-		if pause = min(scanPauseFactor*time.Since(start), time.Minute); command != nil && err == nil {
+		command, err := m.sumCounters(garbage.sums, remote[m.Peer.Site], start.Sub(peerReadAt) > maxPeerUsageAge)
+		if pause = min(scanPauseFactor*time.Since(start), time.Minute); command != nil && err == nil && garbageErr == nil {
 			_, err = m.State.Propose(ctx, *command)
 		}
-		if err = errors.Join(err, peerErr); err != nil {
+		if err = errors.Join(err, peerErr, garbageErr); err != nil {
 			m.Logger.Debug("cannot update the usage", "error", err)
 		}
 	}
@@ -100,7 +97,7 @@ func (m Meter) initializeCounters(ctx context.Context, remote metadata.ClusterUs
 }
 
 // sumCounters returns nil if the published usage is current.
-func (m Meter) sumCounters(ctx context.Context, peer metadata.SiteUsage, isPeerStale bool) (*state.PublishUsage, error) {
+func (m Meter) sumCounters(garbage metadata.UsageCounters, peer metadata.SiteUsage, isPeerStale bool) (*state.PublishUsage, error) {
 	status, published, err := m.readStatus()
 	if err != nil || status.Incarnation == 0 {
 		return nil, err
@@ -120,9 +117,11 @@ func (m Meter) sumCounters(ctx context.Context, peer metadata.SiteUsage, isPeerS
 	for _, usage := range sums {
 		total = total.Add(usage)
 	}
-	garbageErr := m.subtractGarbage(ctx, sums, m.State.View)
+	for key, usage := range garbage {
+		sums[key] = sums[key].Add(usage)
+	}
 	uncertainTenants, uncertaintyErr := m.listUncertainTenants(sums)
-	err = errors.Join(err, garbageErr, uncertaintyErr)
+	err = errors.Join(err, uncertaintyErr)
 	command.Usage[site] = metadata.SiteUsage{
 		Counters: sums.ListCounters(), IsKnown: true, UncertainTenants: uncertainTenants,
 		IsAccurate: isNegligible(status.Uncertainty, total) && !status.IsIncomplete && !status.IsRecounting,
@@ -171,28 +170,4 @@ func (m Meter) listUncertainTenants(sums metadata.UsageCounters) (tenants []clus
 		})
 	})
 	return tenants, err
-}
-
-// subtractGarbage skips the queued objects that have a tombstone, as after a takedown, since their deletes are counted.
-func (m Meter) subtractGarbage(ctx context.Context, sums metadata.UsageCounters, viewState func(func(state.View) error) error) (readErr error) {
-	tombstones := map[cluster.VolumeID]*roaring.Bitmap{}
-	err := m.ScanGarbage(ctx, func(id objectid.ID) {
-		volume := id.Needle.Volume
-		if volume.GetIncarnation().GetSite() == m.Peer.Site || readErr != nil {
-			return
-		}
-		if tombstones[volume] == nil {
-			if len(tombstones) >= maxCachedVolumeCount {
-				clear(tombstones)
-			}
-			readErr = viewState(func(view state.View) (err error) {
-				tombstones[volume], err = view.GetTombstones(volume, 0)
-				return err
-			})
-		}
-		if readErr == nil && !tombstones[volume].Contains(uint32(id.Needle.Sequence)) {
-			sums.AddObject(id.Tenant, 0, id.Size, -1)
-		}
-	})
-	return errors.Join(err, readErr)
 }

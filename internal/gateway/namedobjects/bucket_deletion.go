@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,33 +24,41 @@ func (s *Service) DeleteBucket(ctx context.Context, bucket names.Bucket) error {
 		if err != nil || len(page.Items) == 0 {
 			return cmp.Or(err, names.ErrBucketNotEmpty) // the last name was deleted after the attempt
 		}
-		deletes, deleteCtx := errgroup.WithContext(ctx)
-		deletes.SetLimit(maxConcurrentTakedowns)
-		for _, listed := range page.Items {
-			deletes.Go(func() error {
-				if err := s.deleteTakenDownName(deleteCtx, bucket, listed.Name); !errors.Is(err, names.ErrObjectNotFound) {
-					return err
-				}
-				return nil
-			})
-		}
-		if err := deletes.Wait(); err != nil {
+		if err := s.deleteTakenDownNames(ctx, bucket, page.Items); err != nil {
 			return err
 		}
 	}
 }
 
-// deleteTakenDownName returns names.ErrBucketNotEmpty if name has other content.
-func (s *Service) deleteTakenDownName(ctx context.Context, bucket names.Bucket, name string) error {
-	_, object, err := s.GetObject(ctx, bucket.Name, name)
-	if err != nil {
+// deleteTakenDownNames returns names.ErrBucketNotEmpty if one of listed has other content.
+func (s *Service) deleteTakenDownNames(ctx context.Context, bucket names.Bucket, listed []names.Object) error {
+	deletions, refusals := make([]names.Deletion, len(listed)), make([]error, len(listed))
+	lookups, lookupCtx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxConcurrentLookups)
+	for index := range listed {
+		lookups.Go(func() error {
+			_, object, err := s.GetObject(lookupCtx, bucket.Name, listed[index].Name)
+			if errors.Is(err, names.ErrObjectNotFound) {
+				refusals[index] = err
+				return nil
+			} else if err != nil {
+				return err
+			}
+			deletions[index] = names.Deletion{Name: object.Name, Condition: names.NewUnchangedCondition(object)}
+			if err := s.CheckContent(lookupCtx, bucket.Name, object); !errors.Is(err, names.ErrObjectNotFound) {
+				return cmp.Or(err, names.ErrBucketNotEmpty)
+			}
+			return nil
+		})
+	}
+	if err := lookups.Wait(); err != nil {
 		return err
 	}
-	if err := s.CheckContent(ctx, bucket.Name, object); !errors.Is(err, names.ErrObjectNotFound) {
-		return cmp.Or(err, names.ErrBucketNotEmpty)
+	err := DeleteUnrefused(deletions, refusals, func(deletions []names.Deletion) ([]error, error) {
+		return s.Table.DeleteObjects(ctx, bucket, deletions)
+	})
+	if err == nil && slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(refusal, names.ErrPreconditionFailed) }) {
+		return names.ErrBucketNotEmpty
 	}
-	if err := s.Table.DeleteObject(ctx, bucket, name, names.NewUnchangedCondition(object)); !errors.Is(err, names.ErrPreconditionFailed) {
-		return err
-	}
-	return names.ErrBucketNotEmpty
+	return err
 }

@@ -35,6 +35,14 @@ func (s *takenDownTable) ListObjects(_ context.Context, _ names.Bucket, query na
 	return page, nil
 }
 
+func (s *takenDownTable) DeleteObjects(ctx context.Context, _ names.Bucket, deletions []names.Deletion) ([]error, error) {
+	return make([]error, len(deletions)), s.runCall(ctx, func() {
+		for _, deletion := range deletions {
+			s.deletedNames = append(s.deletedNames, deletion.Name)
+		}
+	})
+}
+
 func (s *takenDownTable) DeleteBucket(context.Context, names.Bucket) error {
 	if len(s.deletedNames) < s.nameCount {
 		return names.ErrBucketNotEmpty

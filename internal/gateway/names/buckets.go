@@ -104,8 +104,9 @@ func (c *Client) GetBucket(ctx context.Context, name string) (Bucket, error) {
 }
 
 // ListBuckets implements Table.
-func (c *Client) ListBuckets(ctx context.Context, isListed func(Bucket) bool, limit int) (buckets []Bucket, _ error) {
-	for scan := (protocol.TableScan{Prefix: []byte{prefixBucket}, Limit: MaxPageSize}); ; {
+func (c *Client) ListBuckets(ctx context.Context, query BucketQuery) (buckets []Bucket, _ error) {
+	scan := protocol.TableScan{Prefix: makeBucketKey(query.Prefix), Start: makeBucketKey(query.After + "\x00"), Limit: min(query.Limit, MaxPageSize), Tenant: &query.Tenant}
+	for {
 		rows, hasMore, err := c.mergeScans(ctx, c.pairs, scan, false)
 		if err != nil {
 			return nil, err
@@ -115,11 +116,11 @@ func (c *Client) ListBuckets(ctx context.Context, isListed func(Bucket) bool, li
 			if err != nil {
 				return nil, err
 			}
-			if scan.Start = row.GetNextStart(); len(buckets) < limit && isListed(bucket) {
+			if scan.Start = row.GetNextStart(); len(buckets) < query.Limit && bucket.Tenant == query.Tenant { // a member of cluster version 5 returns all
 				buckets = append(buckets, bucket)
 			}
 		}
-		if !hasMore || len(buckets) == limit {
+		if !hasMore || len(buckets) == query.Limit {
 			return buckets, nil
 		}
 	}
@@ -148,7 +149,8 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket Bucket) error {
 	if err := c.deleteBucketRow(ctx, bucket); err != nil {
 		return err
 	}
-	return c.abortAllUploads(ctx, bucket)
+	_, _, err := c.abortUploadPage(ctx, bucket, ListQuery{Limit: MaxPageSize}) // the collector aborts the rest
+	return err
 }
 
 // deleteBucketRow fences the bucket's generation in every group, so that no write can follow the check
@@ -177,7 +179,7 @@ func (c *Client) deleteBucketRow(ctx context.Context, bucket Bucket) error {
 // deletedBucketFormat is that of the protocol.TableWrite.GarbageTag of a bucket's deletion: its ID and its name.
 const deletedBucketFormat = "%x %q"
 
-// abortOrphanedUploads finishes a DeleteBucket that may have been interrupted. A restored backup can have both its
+// abortOrphanedUploads finishes a DeleteBucket. A restored backup can have both its
 // garbageTag and the bucket.
 func (c *Client) abortOrphanedUploads(ctx context.Context, garbageTag string) error {
 	var bucket Bucket
@@ -187,7 +189,11 @@ func (c *Client) abortOrphanedUploads(ctx context.Context, garbageTag string) er
 	if _, _, err := c.refreshBucket(ctx, bucket); !errors.Is(err, ErrBucketNotFound) {
 		return err
 	}
-	return c.abortAllUploads(ctx, bucket)
+	var err error
+	for query, hasMore := (ListQuery{Limit: MaxPageSize}), true; hasMore && err == nil; {
+		query, hasMore, err = c.abortUploadPage(ctx, bucket, query)
+	}
+	return err
 }
 
 func (c *Client) checkBucketEmpty(ctx context.Context, bucket Bucket) error {

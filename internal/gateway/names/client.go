@@ -50,6 +50,8 @@ type Options struct {
 	RetriesLinkDown bool
 	// CommitLinks, unless nil, gets protocol.WriteOutcome.RepeatLinks, which only the home site is known to have.
 	CommitLinks func(context.Context, []metadata.CopyLink) error
+	// GetClusterVersion returns a lower bound of the committed version. If it is nil, the client assumes the newest.
+	GetClusterVersion func() cluster.Version
 }
 
 // Client implements Table. It caches no row.
@@ -59,6 +61,7 @@ type Client struct {
 	lookups, scans, writes *semaphore.Weighted
 	retriesLinkDown        bool
 	commitLinks            func(context.Context, []metadata.CopyLink) error
+	getClusterVersion      func() cluster.Version
 }
 
 var _ Table = (*Client)(nil)
@@ -81,6 +84,9 @@ func NewClient(options Options) *Client {
 	client := NewClientForPairs(site, []Pair{pair})
 	client.retriesLinkDown, client.commitLinks = options.RetriesLinkDown, options.CommitLinks
 	client.pairs[0].witness = cmp.Or(options.Witness, client.pairs[0].witness)
+	if options.GetClusterVersion != nil {
+		client.getClusterVersion = options.GetClusterVersion
+	}
 	return client
 }
 
@@ -88,7 +94,7 @@ func NewClient(options Options) *Client {
 func NewClientForPairs(site cluster.Site, pairs []Pair) *Client {
 	c := &Client{
 		site: site, lookups: semaphore.NewWeighted(maxConcurrentLookups), scans: semaphore.NewWeighted(maxConcurrentScans),
-		writes: semaphore.NewWeighted(maxConcurrentWrites),
+		writes: semaphore.NewWeighted(maxConcurrentWrites), getClusterVersion: func() cluster.Version { return cluster.NewestVersion },
 	}
 	for _, pair := range pairs {
 		client := &pairClient{
@@ -133,20 +139,20 @@ func (c *Client) readPair(ctx context.Context, pair *pairClient, request protoco
 
 // writeRows returns the one-based index of the first false condition, or zero if the write has taken effect.
 func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (failedCondition int, _ error) {
-	outcome, err := c.writeLinkedRows(ctx, request)
+	outcome, err := c.writeLinkedRows(ctx, request, nil)
 	return outcome.FailedCondition, err
 }
 
 // writeLinkedRows returns the outcome also if the commit of its links fails.
-func (c *Client) writeLinkedRows(ctx context.Context, request protocol.TableWrite) (protocol.WriteOutcome, error) {
-	outcome, err := c.sendWrite(ctx, request)
+func (c *Client) writeLinkedRows(ctx context.Context, request protocol.TableWrite, batch []protocol.TableWrite) (protocol.WriteOutcome, error) {
+	outcome, err := c.sendWrite(ctx, request, batch)
 	if err == nil && len(outcome.RepeatLinks) > 0 && c.commitLinks != nil {
 		err = c.commitLinks(ctx, outcome.RepeatLinks)
 	}
 	return outcome, err
 }
 
-func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite) (none protocol.WriteOutcome, _ error) {
+func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, batch []protocol.TableWrite) (none protocol.WriteOutcome, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := c.writes.Acquire(ctx, 1); err != nil {
@@ -157,7 +163,7 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite) (no
 	request.RequiredVersion = pair.witness.getRecord().Version
 	_, _ = rand.Read(request.ID.Nonce[:]) // never fails
 	for request.ID.Base = *pair.bases[home].Load(); ; {
-		response, isOnlyAttempt, err := callGroup(ctx, callPlan{group: &pair.groups[home], retriesLinkDown: c.retriesLinkDown}, protocol.WriteTable, request)
+		response, isOnlyAttempt, err := callWrite(ctx, callPlan{group: &pair.groups[home], retriesLinkDown: c.retriesLinkDown}, request, batch)
 		if err != nil {
 			return none, &PendingWriteError{cause: err, Write: PendingWrite{ID: request.ID, Hash: request.Hash}}
 		}
@@ -173,4 +179,11 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite) (no
 		}
 		request.ID.Base = response.Base
 	}
+}
+
+func callWrite(ctx context.Context, plan callPlan, request protocol.TableWrite, batch []protocol.TableWrite) (_ protocol.TableWriteResponse, isOnlyAttempt bool, _ error) {
+	if len(batch) == 0 {
+		return callGroup(ctx, plan, protocol.WriteTable, request)
+	}
+	return callGroup(ctx, plan, protocol.WriteTableBatch, protocol.TableBatch{Write: request, Transactions: batch})
 }

@@ -15,7 +15,9 @@ import (
 
 const (
 	collectionTimeout = time.Minute
-	maxIDsPerDelete   = 1000
+	// abortTimeout keeps the uploads of deleted buckets from delaying other garbage. The next batch with their row continues.
+	abortTimeout    = 5 * time.Second
+	maxIDsPerDelete = 1000
 )
 
 // Collector deletes the objects of the garbage queue, when the response to a heartbeat asks for that.
@@ -65,9 +67,6 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 	failures := make([]error, len(rows))
 	for index, row := range rows {
 		rowIDs, err := parseObjectIDs(row)
-		if err == nil && row.Tag != "" {
-			err = c.table.abortOrphanedUploads(ctx, row.Tag)
-		}
 		failures[index], ids, rowIndexes = err, append(ids, rowIDs...), append(rowIndexes, slices.Repeat([]int{index}, len(rowIDs))...)
 	}
 	for batch := range slices.Chunk(ids, maxIDsPerDelete) {
@@ -76,8 +75,13 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 		}
 		rowIndexes = rowIndexes[len(batch):]
 	}
+	abortCtx, cancelAborts := context.WithTimeout(ctx, abortTimeout)
+	defer cancelAborts()
 	var keys [][]byte
 	for index, row := range rows {
+		if failures[index] == nil && row.Tag != "" {
+			failures[index] = c.table.abortOrphanedUploads(abortCtx, row.Tag)
+		}
 		if failures[index] == nil {
 			keys = append(keys, row.Key)
 		}

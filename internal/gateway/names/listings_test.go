@@ -23,7 +23,7 @@ func TestListingsHoldNoAttributesOrSettings(t *testing.T) {
 			_, err := client.CreateBucket(t.Context(), names.Bucket{Name: fmt.Sprint("videos-", index), Tenant: "other", Settings: make([]byte, 2000)})
 			require.NoError(t, err)
 		}
-		buckets, err := client.ListBuckets(t.Context(), func(bucket names.Bucket) bool { return bucket.Tenant == "other" }, 2)
+		buckets, err := client.ListBuckets(t.Context(), names.BucketQuery{Tenant: "other", Limit: 2})
 		require.NoError(t, err)
 		require.Len(t, buckets, 2)
 		for index, bucket := range buckets {

@@ -120,6 +120,12 @@ type Condition struct {
 	IfVersion uint64
 }
 
+// Deletion is an entry of DeleteObjects.
+type Deletion struct {
+	Name      string
+	Condition Condition
+}
+
 // Upload is a multipart upload in progress.
 type Upload struct {
 	Name string
@@ -156,6 +162,12 @@ type ListQuery struct {
 	IncludesTakenDown bool
 }
 
+// BucketQuery selects the first Limit buckets of Tenant whose names have Prefix and are above After.
+type BucketQuery struct {
+	Tenant, Prefix, After string
+	Limit                 int
+}
+
 // Page is the result of a ListQuery. It is shorter than the limit only at the end of the listing.
 type Page[Item any] struct {
 	Items          []Item
@@ -171,11 +183,11 @@ type Table interface {
 	// CreateBucket uses Name, Tenant and Settings. With ErrBucketExists it returns the existing bucket.
 	CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error)
 	GetBucket(ctx context.Context, name string) (Bucket, error)
-	// ListBuckets returns the first limit buckets, by name, for which isListed is true. They lack Settings.
-	ListBuckets(ctx context.Context, isListed func(Bucket) bool, limit int) ([]Bucket, error)
+	// ListBuckets returns buckets by name. They lack Settings.
+	ListBuckets(ctx context.Context, query BucketQuery) ([]Bucket, error)
 	// UpdateBucketSettings replaces the settings atomically. It may call update several times.
 	UpdateBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error
-	// DeleteBucket requires that the bucket has no objects. It aborts the bucket's uploads.
+	// DeleteBucket requires that the bucket has no objects. It aborts MaxPageSize of the bucket's uploads, and queues the abort of the others.
 	DeleteBucket(ctx context.Context, bucket Bucket) error
 
 	// GetObject reads the bucket and the name in one round trip. With ErrObjectNotFound it returns the bucket too.
@@ -187,6 +199,8 @@ type Table interface {
 	UpdateObject(ctx context.Context, bucket Bucket, object Object) error
 	// DeleteObject succeeds for an absent name, unless condition requires it.
 	DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) error
+	// DeleteObjects returns the result of DeleteObject for each entry. Equal entries share one. After an error, any may have taken effect.
+	DeleteObjects(ctx context.Context, bucket Bucket, deletions []Deletion) (refusals []error, _ error)
 	ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (Page[Object], error)
 
 	CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte, properties Properties) (Upload, error)

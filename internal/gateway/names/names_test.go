@@ -280,7 +280,7 @@ func TestDeletedBucketGivesNoAccessToItsSuccessor(t *testing.T) {
 		updated, err := f.clients[0].GetBucket(ctx, successor.Name)
 		require.NoError(t, err)
 		assert.Equal(t, []byte("xxxx"), updated.Settings)
-		buckets, err := f.clients[0].ListBuckets(ctx, func(names.Bucket) bool { return true }, 2)
+		buckets, err := f.clients[0].ListBuckets(ctx, names.BucketQuery{Tenant: "other", Limit: 2})
 		require.NoError(t, err)
 		successor.Settings = nil
 		assert.Equal(t, []names.Bucket{successor}, buckets)

@@ -19,15 +19,24 @@ var errBucketReplaced = errcode.Errorf(errcode.Unavailable, "the bucket was dele
 // transaction is a write of the rows of one name.
 type transaction struct {
 	protocol.TableWrite
-	// failures has the error for each condition.
+	// batch has the protocol.TableBatch.Transactions, if it stands for those of several names.
+	batch []protocol.TableWrite
+	// ignoresFence is set for a write that may follow the deletion of its bucket.
+	ignoresFence bool
+	// failures has the error for each condition, and refusal is that of the false one.
 	failures []error
+	refusal  error
 }
 
-// newTransaction reserves the first condition for the bucket's fence.
 func newTransaction(bucket Bucket, name string, rows ...protocol.TableRow) *transaction {
-	t := &transaction{TableWrite: protocol.TableWrite{Hash: hashName(bucket.Name, name), Rows: rows}}
-	t.addCondition(protocol.TableCondition{}, ErrBucketNotFound)
-	return t
+	return &transaction{TableWrite: protocol.TableWrite{Hash: hashName(bucket.Name, name), Rows: rows}}
+}
+
+// recordResult takes a one-based index into t.Conditions, or zero.
+func (t *transaction) recordResult(failedCondition int) {
+	if failedCondition > 0 {
+		t.refusal = t.failures[failedCondition-1]
+	}
 }
 
 func (t *transaction) addCondition(condition protocol.TableCondition, failure error) {
@@ -65,20 +74,28 @@ func (t *transaction) addObjectCondition(key []byte, condition Condition) {
 }
 
 func (c *Client) commitTransaction(ctx context.Context, bucket Bucket, t *transaction) error {
+	_, err := c.sendTransaction(ctx, bucket, t)
+	return cmp.Or(err, t.refusal)
+}
+
+// sendTransaction sets t.refusal. It puts the condition on the bucket's fence before those of t.
+func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transaction) (protocol.WriteOutcome, error) {
+	if t.ignoresFence {
+		outcome, err := c.writeLinkedRows(ctx, t.TableWrite, t.batch)
+		t.recordResult(outcome.FailedCondition)
+		return outcome, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
 	defer cancel()
-	for {
-		// A hedged attempt may still be encoding the previous conditions.
-		t.Conditions = append([]protocol.TableCondition{newFenceCondition(bucket, t.Hash)}, t.Conditions[1:]...)
-		failedCondition, err := c.writeRows(ctx, t.TableWrite)
-		switch {
-		case err != nil || failedCondition == 0:
-			return err
-		case failedCondition > 1:
-			return t.failures[failedCondition-1]
+	for write := t.TableWrite; ; {
+		write.Conditions = append([]protocol.TableCondition{newFenceCondition(bucket, t.Hash)}, t.Conditions...)
+		outcome, err := c.writeLinkedRows(ctx, write, t.batch)
+		if err != nil || outcome.FailedCondition != 1 {
+			t.recordResult(outcome.FailedCondition - 1)
+			return outcome, err
 		}
 		if bucket, err = c.advanceGeneration(ctx, bucket); err != nil {
-			return NewUnsentWriteError(err) // hides the pending write of the bucket's row: t itself was refused
+			return outcome, NewUnsentWriteError(err) // hides the pending write of the bucket's row: t itself was refused
 		}
 	}
 }
@@ -138,7 +155,7 @@ func (c *Client) PutObject(ctx context.Context, bucket Bucket, object Object, co
 	if err := checkObject(object); err != nil {
 		return err
 	}
-	return c.writeObjectRow(ctx, bucket, object.Name, encodeObject(bucket, object), condition)
+	return c.commitTransaction(ctx, bucket, newObjectWrite(bucket, object.Name, encodeObject(bucket, object), condition))
 }
 
 // UpdateObject implements Table.
@@ -162,15 +179,19 @@ func (c *Client) DeleteObject(ctx context.Context, bucket Bucket, name string, c
 	if err := checkName(name, MaxNameBytes); err != nil {
 		return err
 	}
-	return c.writeObjectRow(ctx, bucket, name, protocol.TableRow{Key: makeObjectKey(bucket.Name, name), IsDeleted: true}, condition)
+	return c.commitTransaction(ctx, bucket, newDeletion(bucket, name, condition))
 }
 
-func (c *Client) writeObjectRow(ctx context.Context, bucket Bucket, name string, row protocol.TableRow, condition Condition) error {
+func newDeletion(bucket Bucket, name string, condition Condition) *transaction {
+	return newObjectWrite(bucket, name, protocol.TableRow{Key: makeObjectKey(bucket.Name, name), IsDeleted: true}, condition)
+}
+
+func newObjectWrite(bucket Bucket, name string, row protocol.TableRow, condition Condition) *transaction {
 	t := newTransaction(bucket, name, row)
 	t.GuardKey = row.Key // if a rollback loses this write, UpdateObject may keep the IDs that it has queued
 	if len(row.ObjectIDs) > 0 {
 		t.UploadGroup = newUploadGroup(bucket, name)
 	}
 	t.addObjectCondition(row.Key, condition)
-	return c.commitTransaction(ctx, bucket, t)
+	return t
 }

@@ -17,7 +17,7 @@ import (
 
 // The first byte of a row's key. Integers are big-endian. An upload and its parts have the hash of their object's key.
 const (
-	prefixBucket = 'b'                      // name; the tag is a random revision
+	prefixBucket = protocol.BucketRowPrefix // name; the tag is a random revision
 	prefixFence  = 'f'                      // bucket ID, home site; the tag is the last generation whose writes are refused
 	prefixObject = protocol.ObjectRowPrefix // bucket name, 0, name; the tag is the ETag
 	prefixPart   = 'p'                      // upload ID, part number; the tag is the object ID

@@ -9,14 +9,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
-
-const maxConcurrentAborts = 32
 
 // CreateUpload implements Table.
 func (c *Client) CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte, properties Properties) (Upload, error) {
@@ -140,15 +136,21 @@ func (c *Client) AbortUpload(ctx context.Context, bucket Bucket, name, uploadID 
 	return err
 }
 
-// RemoveUpload implements Table. It ignores the fence, because it also follows the deletion of a bucket.
-func (c *Client) RemoveUpload(ctx context.Context, bucket Bucket, name, uploadID string) (partIDs []objectid.ID, _ error) {
+func newAbort(bucket Bucket, name, uploadID string) *transaction {
 	condition := newUploadCondition(bucket, name, uploadID)
-	outcome, err := c.writeLinkedRows(ctx, protocol.TableWrite{
-		Hash: hashName(bucket.Name, name), Conditions: []protocol.TableCondition{condition}, GuardKey: makeObjectKey(bucket.Name, name),
-		DeletePrefix: makePartPrefix(uploadID), Rows: []protocol.TableRow{{Key: condition.Key, IsDeleted: true}}, UploadGroup: newUploadGroup(bucket, name),
-	})
-	if outcome.FailedCondition != 0 {
-		return nil, ErrUploadNotFound
+	t := newTransaction(bucket, name, protocol.TableRow{Key: condition.Key, IsDeleted: true})
+	t.GuardKey, t.DeletePrefix, t.UploadGroup = makeObjectKey(bucket.Name, name), makePartPrefix(uploadID), newUploadGroup(bucket, name)
+	t.ignoresFence = true
+	t.addCondition(condition, ErrUploadNotFound)
+	return t
+}
+
+// RemoveUpload implements Table.
+func (c *Client) RemoveUpload(ctx context.Context, bucket Bucket, name, uploadID string) (partIDs []objectid.ID, _ error) {
+	t := newAbort(bucket, name, uploadID)
+	outcome, err := c.sendTransaction(ctx, bucket, t)
+	if t.refusal != nil {
+		return nil, t.refusal
 	}
 	for _, link := range outcome.RepeatLinks {
 		if id, err := objectid.Parse(link.CopyID); err == nil && link.Object == metadata.NewGroupKey(metadata.ContentGroupVolume, id.Checksum) {
@@ -158,24 +160,16 @@ func (c *Client) RemoveUpload(ctx context.Context, bucket Bucket, name, uploadID
 	return partIDs, err
 }
 
-func (c *Client) abortAllUploads(ctx context.Context, bucket Bucket) error {
-	for {
-		page, err := c.ListUploads(ctx, bucket, ListQuery{Limit: MaxPageSize})
-		if err != nil || len(page.Items) == 0 {
-			return err
-		}
-		var aborts errgroup.Group
-		aborts.SetLimit(maxConcurrentAborts)
-		for _, upload := range page.Items {
-			aborts.Go(func() error {
-				if err := c.AbortUpload(ctx, bucket, upload.Name, upload.ID); !errors.Is(err, ErrUploadNotFound) {
-					return err
-				}
-				return nil
-			})
-		}
-		if err := aborts.Wait(); err != nil {
-			return err
-		}
+// abortUploadPage aborts the uploads that query selects, and returns the query of the next page.
+func (c *Client) abortUploadPage(ctx context.Context, bucket Bucket, query ListQuery) (next ListQuery, hasMore bool, _ error) {
+	page, err := c.ListUploads(ctx, bucket, query)
+	if err != nil {
+		return query, false, err
 	}
+	var aborts []*transaction
+	for _, upload := range page.Items {
+		aborts = append(aborts, newAbort(bucket, upload.Name, upload.ID))
+	}
+	query.After, query.AfterUploadID = page.NextAfter, page.NextAfterUploadID
+	return query, page.IsTruncated, c.commitBatch(ctx, bucket, aborts)
 }

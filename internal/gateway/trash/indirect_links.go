@@ -2,6 +2,7 @@ package trash
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -13,7 +14,7 @@ import (
 )
 
 // maxLinkDepth bounds the links of one chain that a pass of checkCopies covers.
-const maxLinkDepth = 4096
+const maxLinkDepth = 1 << 16
 
 func (s *Service) isConfirmedInUse(ctx context.Context, id objectid.ID) (bool, error) {
 	inUseLink := newInUseLink(id)
@@ -50,6 +51,7 @@ func (s *Service) addIndirectLinks(ctx context.Context, verified []verifiedID, l
 	for _, owner := range verified {
 		isErased[owner.Needle] = owner.outcome.State == protocol.ObjectErased
 	}
+	linksOfDeleted := map[cluster.NeedleKey][]metadata.CopyLink{}
 	for depth := 0; depth < maxLinkDepth && len(links) > 0 && err == nil; depth++ {
 		start := len(all)
 		for _, link := range links {
@@ -59,13 +61,14 @@ func (s *Service) addIndirectLinks(ctx context.Context, verified []verifiedID, l
 				}
 			}
 		}
-		links, err = s.listNextLinks(ctx, all[start:])
+		links, err = s.listNextLinks(ctx, all[start:], linksOfDeleted)
 	}
 	return all, err
 }
 
-// listNextLinks returns the links of the deleted copies that links name, as links of the same owners.
-func (s *Service) listNextLinks(ctx context.Context, links []metadata.CopyLink) (next []metadata.CopyLink, _ error) {
+// listNextLinks returns the links of the deleted copies that links name, as links of the same owners. It asks the directory
+// only for the copies that linksOfDeleted lacks.
+func (s *Service) listNextLinks(ctx context.Context, links []metadata.CopyLink, linksOfDeleted map[cluster.NeedleKey][]metadata.CopyLink) (next []metadata.CopyLink, _ error) {
 	ownersByCopy, sequencesByVolume := map[cluster.NeedleKey][]cluster.NeedleKey{}, map[cluster.VolumeID][]uint32{}
 	for _, link := range links {
 		id, err := objectid.Parse(link.CopyID)
@@ -73,29 +76,42 @@ func (s *Service) listNextLinks(ctx context.Context, links []metadata.CopyLink) 
 			return nil, err
 		}
 		if key := id.Needle; key.Volume != metadata.ChunkGroupVolume && key != link.Object {
-			ownersByCopy[key], sequencesByVolume[key.Volume] = append(ownersByCopy[key], link.Object), append(sequencesByVolume[key.Volume], uint32(key.Sequence))
+			if ownersByCopy[key] = append(ownersByCopy[key], link.Object); linksOfDeleted[key] == nil {
+				sequencesByVolume[key.Volume] = append(sequencesByVolume[key.Volume], uint32(key.Sequence))
+			}
 		}
 	}
 	for volume, sequences := range sequencesByVolume {
-		located, err := callDirectory(ctx, s.Directory, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(roaring.BitmapOf(sequences...))})
+		if err := s.fetchLinksOfDeleted(ctx, volume, sequences, linksOfDeleted); err != nil {
+			return nil, err
+		}
+	}
+	for key, owners := range ownersByCopy {
+		copies, err := parseCopyIDs(linksOfDeleted[key])
 		if err != nil {
 			return nil, err
 		}
-		deleted := located.Deleted.ToBitmap()
-		for _, link := range located.CopyLinks {
-			id, err := objectid.Parse(link.CopyID)
-			if err != nil {
-				return nil, err
-			}
-			if !deleted.Contains(uint32(link.Object.Sequence)) {
-				continue
-			}
-			for _, owner := range ownersByCopy[link.Object] {
-				for _, inherited := range inheritCopies([]objectid.ID{id}, link.Object, owner) {
-					next = append(next, metadata.CopyLink{Object: owner, CopyID: inherited.FormatUnsigned()})
-				}
+		for _, owner := range owners {
+			for _, inherited := range inheritCopies(copies, key, owner) {
+				next = append(next, metadata.CopyLink{Object: owner, CopyID: inherited.FormatUnsigned()})
 			}
 		}
 	}
 	return next, nil
+}
+
+// fetchLinksOfDeleted adds the links of the deleted ones among sequences, and of the deleted objects that follow in their chains.
+func (s *Service) fetchLinksOfDeleted(ctx context.Context, volume cluster.VolumeID, sequences []uint32, linksOfDeleted map[cluster.NeedleKey][]metadata.CopyLink) error {
+	request := protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(roaring.BitmapOf(sequences...)), FollowsLinks: true}
+	located, err := callDirectory(ctx, s.Directory, protocol.LocateDeleted, request)
+	if err != nil {
+		return err
+	}
+	deleted, fetched := located.Deleted.ToBitmap(), map[cluster.NeedleKey][]metadata.CopyLink{}
+	direct := slices.DeleteFunc(located.CopyLinks, func(link metadata.CopyLink) bool { return !deleted.Contains(uint32(link.Object.Sequence)) })
+	for _, link := range append(direct, located.IndirectLinks...) {
+		fetched[link.Object] = append(fetched[link.Object], link)
+	}
+	maps.Copy(linksOfDeleted, fetched)
+	return nil
 }

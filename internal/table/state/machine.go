@@ -57,6 +57,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, entry []byte) (result
 	if !t.applyCommand(command) {
 		return ErrEpochEnded, nil
 	}
+	if t.meta.hasTenantIndex() && !m.pending.hasTenantIndex() {
+		t.buildTenantIndex()
+	}
 	t.meta.Mark.Index = index
 	t.setRecord([]byte{prefixMeta}, t.meta)
 	m.pending = t.meta
@@ -111,6 +114,9 @@ func (t *transaction) storeRow(row protocol.TableRow) {
 		return
 	}
 	t.meta.Version, t.meta.RowVersion = max(t.meta.Version, row.Version), max(t.meta.RowVersion, row.Version)
+	if t.meta.hasTenantIndex() && bytes.HasPrefix(row.Key, []byte{protocol.BucketRowPrefix}) {
+		t.updateTenantIndex(row)
+	}
 	key := makeKey(prefixRow, row.Key)
 	if !row.IsDeleted {
 		row.Key = nil

@@ -1,4 +1,4 @@
-// Package state is the state machine of one group of the name table. Its commands read no row: the leader has
+// Package state is the state machine of one group of the name table. Its commands read no row but a bucket's: the leader has
 // evaluated conditions and compared versions before it proposes, so a cold cache does not block the Raft loop.
 package state
 
@@ -19,6 +19,7 @@ import (
 
 // The first byte of a key. Integers are big-endian, and values are CBOR.
 const (
+	prefixTenant    = 'b' // length of a tenant's name, the name, key of its bucket: nothing
 	prefixEpoch     = 'e' // epoch: the index of its last command
 	prefixReceipt   = 'i' // sequence number of the base, nonce: protocol.WriteOutcome
 	prefixMeta      = 'm' // Meta
@@ -269,6 +270,9 @@ type RowFilter func(protocol.TableRow) (bool, error)
 
 // ScanFilteredRows is ScanRows without the rows that isOmitted, unless nil, selects. They form no common prefix either.
 func (v View) ScanFilteredRows(scan protocol.TableScan, maxBytes int, isOmitted RowFilter) (rows []protocol.TableRow, hasMore bool, err error) {
+	if scan.Tenant != nil {
+		return v.scanTenantBuckets(scan, maxBytes)
+	}
 	prefix := makeKey(prefixRow, scan.Prefix)
 	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: protocol.GetPrefixEnd(prefix)})
 	if err != nil {

@@ -1,0 +1,73 @@
+package table
+
+import (
+	"encoding/binary"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/state"
+)
+
+// maxBatchItems is the sum of rows and object IDs from which a command takes no further transaction of a batch.
+const maxBatchItems = 8192
+
+func (l *leader) checkBatch(request protocol.TableBatch) error {
+	if len(request.Transactions) == 0 {
+		return nil
+	}
+	if version := l.options.Directory.GetClusterVersion(); version < cluster.Version6 {
+		return errcode.Errorf(errcode.Unavailable, "a batch needs cluster version %d, and this member has applied %d", cluster.Version6, version)
+	}
+	if len(request.Transactions) > protocol.MaxTableBatch || len(request.Write.Rows) > 0 {
+		return errcode.Errorf(errcode.Invalid, "the batch has %d transactions beside %d Rows, expected at most %d and none", len(request.Transactions), len(request.Write.Rows), protocol.MaxTableBatch)
+	}
+	isWritten := map[string]bool{}
+	for index, transaction := range request.Transactions {
+		if transaction.IsExclusive {
+			return errcode.Errorf(errcode.Invalid, "transaction %d of the batch is exclusive", index)
+		}
+		if err := l.checkWrite(transaction); err != nil {
+			return err
+		}
+		for _, row := range transaction.Rows {
+			if isWritten[string(row.Key)] {
+				return errcode.Errorf(errcode.Invalid, "transaction %d of the batch repeats the key of a row", index)
+			}
+			isWritten[string(row.Key)] = true
+		}
+	}
+	return nil
+}
+
+func listLockedHashes(request protocol.TableBatch) []uint64 {
+	hashes := []uint64{uint64(request.Write.Hash)}
+	for _, transaction := range request.Transactions {
+		hashes = append(hashes, uint64(transaction.Hash))
+	}
+	return hashes
+}
+
+// planBatch joins the commands of request.Transactions into one, with one receipt.
+func (l *leader) planBatch(view state.View, request protocol.TableBatch) (state.Write, error) {
+	joined, err := l.planWrite(view, request.Write)
+	if err != nil || !joined.Outcome.HasEffect() {
+		return joined, err
+	}
+	for index, itemCount := 0, 0; index < len(request.Transactions) && itemCount < maxBatchItems; index++ {
+		transaction := request.Transactions[index]
+		transaction.ID = request.Write.ID
+		binary.BigEndian.PutUint16(transaction.ID.Nonce[:], uint16(index)) // each row of the garbage queue needs its own key
+		write, err := l.planWrite(view, transaction)
+		if err != nil || write.Outcome.IsTableFull {
+			return state.Write{ID: request.Write.ID, Outcome: write.Outcome}, err
+		}
+		joined.Rows, joined.AddedRowCount = append(joined.Rows, write.Rows...), joined.AddedRowCount+write.AddedRowCount
+		joined.Outcome.RepeatLinks = append(joined.Outcome.RepeatLinks, write.Outcome.RepeatLinks...)
+		joined.Outcome.BatchResults = append(joined.Outcome.BatchResults, write.Outcome.FailedCondition)
+		for _, row := range write.Rows {
+			itemCount += 1 + len(row.ObjectIDs)
+		}
+	}
+	return joined, nil
+}
