@@ -18,6 +18,7 @@ func (s *Service) listGatewayRecords(_ context.Context, request protocol.ListGat
 	}
 	if request.TenancyDigests != nil {
 		response.Tenancy = s.Tenants.ListDifferingRecords(*request.TenancyDigests)
+		response.QueuedDiscards = s.deletion.ListOrphans()
 	}
 	for _, key := range s.Routes.ListKeys() {
 		response.Keys = append(response.Keys, key.GetSource())

@@ -147,6 +147,7 @@ func New(options Options) (*Service, error) {
 		FindOpenUploads: s.newNameClient().FindOpenUploads,
 	}
 	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
+	s.collector.IsDiscarded = s.isNeedleDiscarded
 	s.nameResolver = namedobjects.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.nameResolver.LoadQueue(options.FS, options.DataDirectory, options.Client.GetIdentity().Cluster)
 	s.readiness = s.newReadinessMonitor()

@@ -116,6 +116,8 @@ type GatewayRecords struct {
 	PeerGateways []cluster.Node `cbor:"PeerGateways,omitempty"`
 	// Tenancy has the gateway's buckets of tenants and keys whose digests differ from the request's.
 	Tenancy metadata.TenancyRecords `cbor:"Tenancy,omitzero"`
+	// QueuedDiscards accompanies Tenancy, with the needles that the gateway will discard once a directory answers.
+	QueuedDiscards []cluster.NeedleKey `cbor:"QueuedDiscards,omitempty"`
 	// ClusterVersion, unless zero, is one that the gateway knows to have been committed.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty"`
 }

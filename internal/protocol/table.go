@@ -18,7 +18,8 @@ var (
 	WriteTable = NewDirectoryMethod[TableWrite, TableWriteResponse]("WriteTable", AllowNodes|LeaderOnly|AtMostOnce)
 	// WriteTableBatch is WriteTable for many transactions. It needs cluster version 6.
 	WriteTableBatch = NewDirectoryMethod[TableBatch, TableWriteResponse]("WriteTableBatch", AllowNodes|LeaderOnly|AtMostOnce)
-	// TakeGarbage returns rows of the garbage queue whose objects the caller is to delete.
+	// TakeGarbage returns rows of the garbage queue whose objects the caller is to delete. The Value of a row that
+	// a restore has imported is its successor: the first ID that its key has now.
 	TakeGarbage = NewDirectoryMethod[Empty, []TableRow]("TakeGarbage", AllowLocalNode|LeaderOnly)
 	// FinishGarbage removes the rows with these keys, once their objects are deleted.
 	FinishGarbage = NewDirectoryMethod[[][]byte, Empty]("FinishGarbage", AllowLocalNode|LeaderOnly)

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -101,13 +102,17 @@ func (l *leader) readDueGarbage(limit int) (dueRows []protocol.TableRow, _ error
 		return nil, err
 	}
 	err := l.viewState(func(view state.View) error {
+		restoredVersion, err := getRestoredVersion(view)
+		if err != nil {
+			return err
+		}
 		rows, _, err := view.ScanRows(protocol.TableScan{Prefix: l.getGarbagePrefix(), Start: l.garbage.cursor, Limit: limit}, maxGarbageBatchBytes)
 		for _, row := range rows {
 			if err != nil || row.Version > l.garbage.dueVersion.Load() {
 				break
 			}
-			if row.ObjectIDs, err = omitBoundIDs(view, row); err == nil {
-				dueRows = append(dueRows, protocol.TableRow{Key: row.Key, HashRange: row.HashRange, Tag: row.Tag, ObjectIDs: row.ObjectIDs})
+			if row, err = applyGuard(view, row, restoredVersion); err == nil {
+				dueRows = append(dueRows, row)
 			}
 		}
 		return err
@@ -115,17 +120,30 @@ func (l *leader) readDueGarbage(limit int) (dueRows []protocol.TableRow, _ error
 	return dueRows, err
 }
 
-// omitBoundIDs returns the IDs of a row of the queue that the row of its protocol.TableWrite.GuardKey lacks.
-func omitBoundIDs(view state.View, row protocol.TableRow) ([]string, error) {
-	if len(row.Value) == 0 {
-		return row.ObjectIDs, nil
+// getRestoredVersion returns the highest version that a restore has imported, or zero.
+func getRestoredVersion(view state.View) (uint64, error) {
+	complete, err := view.GetRowOrTombstone([]byte(protocol.RestoredVersionKey))
+	incomplete, incompleteErr := view.GetRowOrTombstone([]byte(protocol.IncompleteRestoreKey))
+	return max(complete.Version, incomplete.Version), cmp.Or(err, incompleteErr)
+}
+
+// applyGuard turns a row of the queue into one of protocol.TakeGarbage, without the IDs that the row of its
+// protocol.TableWrite.GuardKey has.
+func applyGuard(view state.View, queued protocol.TableRow, restoredVersion uint64) (protocol.TableRow, error) {
+	due := protocol.TableRow{Key: queued.Key, HashRange: queued.HashRange, Tag: queued.Tag, ObjectIDs: queued.ObjectIDs}
+	if len(queued.Value) == 0 {
+		return due, nil
 	}
-	guard, err := view.GetRow(row.Value)
+	guard, err := view.GetRow(queued.Value)
+	if len(guard.ObjectIDs) > 0 && queued.Version <= restoredVersion {
+		due.Value = []byte(guard.ObjectIDs[0])
+	}
 	slices.Sort(guard.ObjectIDs)
-	return slices.DeleteFunc(row.ObjectIDs, func(id string) bool {
+	due.ObjectIDs = slices.DeleteFunc(due.ObjectIDs, func(id string) bool {
 		_, isBound := slices.BinarySearch(guard.ObjectIDs, id)
 		return isBound
-	}), err
+	})
+	return due, err
 }
 
 // takeGarbage serves protocol.TakeGarbage.

@@ -31,6 +31,7 @@ import (
 
 // fixture is a pair with one bucket.
 type fixture struct {
+	isDiscarded func(context.Context, cluster.NeedleKey) (bool, error)
 	*tabletest.Pair
 	t           *testing.T
 	clients     [2]*names.Client
@@ -271,6 +272,7 @@ func (f *fixture) runCollector(deleteObject func(objectid.ID) error) (deletedIDs
 		}
 		return results
 	}, slog.New(slog.DiscardHandler))
+	collector.IsDiscarded = f.isDiscarded
 	collector.HandleHeartbeat(protocol.HeartbeatResponse{HasGarbage: true})
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
 	defer cancel()

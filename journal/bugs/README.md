@@ -19,7 +19,6 @@ Models found, fixed and checked all of these.
 
 ## Narrowed
 
-- [A restore destroyed acknowledged S3 objects after a rollback that nothing had revealed](restore/restore-misses-undetected-rollback.md)
 - [Without a spool, unread S3 listings block other tenants' listings](gateway/s3-unread-listings-without-spool.md)
 - [Names revert without an error after a rollback of both sites](names/unseen-name-writes-revert.md)
 - [A signed path or key takes a second object after holders return with old logs](access/two-old-register-logs-reuse-path.md)
@@ -60,6 +59,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [A restore destroyed acknowledged S3 objects after a rollback that nothing had revealed](restore/restore-misses-undetected-rollback.md)
 - [One member's old disk could lose a committed entry just after a change of the voters](directory/old-disk-loses-entry-after-membership-change.md)
 - [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)
 - [Records in uploaded content can hide an intact needle of a file without a superblock](store/embedded-record-hides-intact-needle.md)

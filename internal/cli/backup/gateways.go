@@ -97,6 +97,7 @@ func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords)
 	if page.LogProblem != "" {
 		r.logProblems[gateway.getID().String()] = page.LogProblem
 	}
+	r.nameReplay.queuedDiscards = append(r.nameReplay.queuedDiscards, page.QueuedDiscards...)
 	r.removals, r.registrations = append(r.removals, page.Removals...), append(r.registrations, page.Registrations...)
 	for _, key := range page.Keys {
 		if !slices.Contains(r.header.Keys, key) {

@@ -33,6 +33,7 @@ type loggingGateway struct {
 	nameLogStartUnix atomic.Int64
 	// omitsAcceptances makes its pages those of a gateway that did not get the rows of accepted losses.
 	omitsAcceptances atomic.Bool
+	queuedDiscard    atomic.Pointer[cluster.NeedleKey]
 }
 
 func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *loggingGateway {
@@ -59,6 +60,9 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 			}
 			page, err := log.ReadRestorePage(request)
 			page.NameLogStartUnix = g.nameLogStartUnix.Load()
+			if needle := g.queuedDiscard.Load(); needle != nil {
+				page.QueuedDiscards = []cluster.NeedleKey{*needle}
+			}
 			if g.omitsAcceptances.Load() {
 				page.NameRows = slices.DeleteFunc(page.NameRows, func(row protocol.TableRow) bool { return string(row.Key) == protocol.LossAcceptanceKey })
 			}

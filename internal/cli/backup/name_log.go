@@ -27,6 +27,8 @@ type nameReplay struct {
 	buckets     names.BucketSet
 	losses      lossFilter
 	unconfirmed unconfirmedWrites
+	// queuedDiscards has those of all gateways.
+	queuedDiscards []cluster.NeedleKey
 	// problems is the set of reasons why acknowledged writes may be missing.
 	problems       map[string]bool
 	loggedRowCount int

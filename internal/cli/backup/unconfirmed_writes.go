@@ -14,7 +14,7 @@ import (
 // A backup has the writes that the other site had not confirmed. A rebuild or a rollback of its site drops them without
 // an entry in the name logs. Their restore could bind deleted objects, and queue acknowledged ones as garbage.
 
-const problemAbandonedWrites = "the backup may have unacknowledged writes that its site has lost since, and their restore may delete the objects that they would have replaced"
+const problemAbandonedWrites = "the backup may have unacknowledged writes that its site has lost since, whose keys would then lack their acknowledged objects"
 
 // unconfirmedWrites compares Header.unconfirmedRows with the name logs.
 type unconfirmedWrites struct {
@@ -66,11 +66,16 @@ func (w *unconfirmedWrites) mayBeAbandoned(backup Header, keys []cluster.Key) bo
 }
 
 // detectDiscardedObjects records problemAbandonedWrites if an unlogged row binds a deleted object. A gateway discards the
-// object of a write that a rollback has dropped, and logs no discard, so only the tombstones of stores reveal that.
+// object of a write that a rollback has dropped, and logs no discard, so only its queue or the tombstones of stores reveal that.
 func (r *restore) detectDiscardedObjects(ctx context.Context, stores []Store) error {
 	sequencesByVolume, err := r.listUnloggedNeedles()
 	if err != nil || len(sequencesByVolume) == 0 {
 		return err
+	}
+	for _, needle := range r.nameReplay.queuedDiscards {
+		if slices.Contains(sequencesByVolume[needle.Volume], uint32(needle.Sequence)) {
+			r.nameReplay.problems[problemAbandonedWrites] = true
+		}
 	}
 	checkVolumes := func(volumes []protocol.ListedVolume) error {
 		for _, volume := range volumes {

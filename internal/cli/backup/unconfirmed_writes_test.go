@@ -16,7 +16,6 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -76,13 +75,15 @@ func TestRestoreRefusesOnlyTheUnconfirmedWritesThatTheirSiteHasLost(t *testing.T
 	}
 }
 
-const acknowledgedSequence, unconfirmedSequence = 1, 2
+const acknowledgedSequence, unconfirmedSequence, unrelatedSequence = 1, 2, 3
 
 // restoreUnconfirmedOverwrite restores a backup in which an unconfirmed write has replaced an acknowledged object. A store has the
-// tombstones deletedSequences. With isRolledBack, a rollback has dropped the write, and the gateway has learned that it had no effect.
-func restoreUnconfirmedOverwrite(t *testing.T, isRolledBack bool, deletedSequences ...uint32) error {
+// tombstones deletedSequences, and a gateway has queued the discard of queuedSequence.
+// With isRolledBack, a rollback has dropped the write, and the gateway has learned that it had no effect.
+func restoreUnconfirmedOverwrite(t *testing.T, isRolledBack bool, queuedSequence cluster.Sequence, deletedSequences ...uint32) error {
 	const volumeID = 1
-	p, _, _, bucket := startLoggingPair(t)
+	p, gateways, _, bucket := startLoggingPair(t)
+	gateways[cluster.SiteB].queuedDiscard.Store(&cluster.NeedleKey{Volume: volumeID, Sequence: queuedSequence})
 	client, name := tabletest.NewClients(p.Pair)[cluster.SiteB], "key"
 	for protocol.HashTableKey(fmt.Appendf(nil, "%c%s\x00%s", protocol.ObjectRowPrefix, bucket.Name, name)).GetHomeSite() != cluster.SiteB {
 		name += "-"
@@ -124,20 +125,19 @@ func restoreUnconfirmedOverwrite(t *testing.T, isRolledBack bool, deletedSequenc
 
 func TestRestoreRefusesAnUnconfirmedWriteWhoseObjectIsDiscarded(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		require.ErrorContains(t, restoreUnconfirmedOverwrite(t, true, unconfirmedSequence), problemAbandonedWrites)
+		require.ErrorContains(t, restoreUnconfirmedOverwrite(t, true, unrelatedSequence, unconfirmedSequence), problemAbandonedWrites)
 	})
 }
 
 func TestRestoreAcceptsAnUnconfirmedWriteWhoseReplacedObjectIsDeleted(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		require.NoError(t, restoreUnconfirmedOverwrite(t, false, acknowledgedSequence))
+		require.NoError(t, restoreUnconfirmedOverwrite(t, false, unrelatedSequence, acknowledgedSequence))
 	})
 }
 
 func TestRestoreRefusesACanceledWriteWhoseDiscardHasReachedNoStore(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		err := restoreUnconfirmedOverwrite(t, true)
-		knownbug.ExpectFailure(t, "restore-misses-undetected-rollback", func(t require.TestingT) { require.ErrorContains(t, err, problemAbandonedWrites) })
+		require.ErrorContains(t, restoreUnconfirmedOverwrite(t, true, unconfirmedSequence), problemAbandonedWrites)
 	})
 }
 

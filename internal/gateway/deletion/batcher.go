@@ -183,6 +183,13 @@ func (b *Batcher) queueOrphans(needles []cluster.NeedleKey) (synced <-chan struc
 	return b.nextSync
 }
 
+// ListOrphans returns the needles whose discard is queued.
+func (b *Batcher) ListOrphans() []cluster.NeedleKey {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.orphans)
+}
+
 // ListOrphanVolumes serves protocol.ListOrphanVolumes.
 func (b *Batcher) ListOrphanVolumes(context.Context, protocol.Empty) (protocol.VolumeIDList, error) {
 	b.mutex.Lock()

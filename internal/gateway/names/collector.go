@@ -3,10 +3,12 @@ package names
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -22,6 +24,9 @@ const (
 
 // Collector deletes the objects of the garbage queue, when the response to a heartbeat asks for that.
 type Collector struct {
+	// IsDiscarded reports whether a needle has a cluster.DiscardMark. It is set before Run.
+	IsDiscarded func(context.Context, cluster.NeedleKey) (bool, error)
+
 	table         *Client
 	directory     *rpc.DirectoryClient
 	deleteObjects func(context.Context, []objectid.ID) []error
@@ -66,7 +71,7 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 	var rowIndexes []int // of each of ids
 	failures := make([]error, len(rows))
 	for index, row := range rows {
-		rowIDs, err := parseObjectIDs(row)
+		rowIDs, err := c.listCollectableIDs(ctx, row)
 		failures[index], ids, rowIndexes = err, append(ids, rowIDs...), append(rowIndexes, slices.Repeat([]int{index}, len(rowIDs))...)
 	}
 	for batch := range slices.Chunk(ids, maxIDsPerDelete) {
@@ -90,4 +95,23 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 		_, err = rpc.CallDirectory(ctx, c.directory, protocol.FinishGarbage, keys)
 	}
 	return len(rows), cmp.Or(err, cmp.Or(failures...))
+}
+
+// listCollectableIDs fails while the row's successor is discarded. A restore has then imported a write that a rollback
+// had dropped, so the row may have the last acknowledged object of its key.
+func (c *Collector) listCollectableIDs(ctx context.Context, row protocol.TableRow) ([]objectid.ID, error) {
+	ids, err := parseObjectIDs(row)
+	if err != nil || len(ids) == 0 || len(row.Value) == 0 {
+		return ids, err
+	}
+	successor, err := objectid.Parse(string(row.Value))
+	if err != nil {
+		return nil, err
+	}
+	if isDiscarded, err := c.IsDiscarded(ctx, successor.Needle); err != nil {
+		return nil, err
+	} else if isDiscarded {
+		return nil, fmt.Errorf("keeping %s until its key is written again: a restore has bound that key to the discarded %s", ids[0].Needle, successor.Needle)
+	}
+	return ids, nil
 }
