@@ -14,7 +14,7 @@ func (s *Service) NewNamedService() *namedobjects.Service {
 func (s *Service) newNameClient() *names.Client {
 	return names.NewClient(names.Options{
 		Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness, RetriesLinkDown: true, CommitLinks: s.deletion.CommitLinks,
-		GetClusterVersion: func() cluster.Version { return s.Objects.GetClusterVersion() },
+		Clock: &s.Clock, GetClusterVersion: func() cluster.Version { return s.Objects.GetClusterVersion() },
 	})
 }
 

@@ -97,6 +97,8 @@ type TableRead struct {
 	Ranges HashRanges `cbor:"Ranges"`
 	Keys   [][]byte   `cbor:"Keys,omitempty"`
 	Scan   *TableScan `cbor:"Scan,omitempty"`
+	// StopsAtFirstRow lets the member report the Keys after the first existing one as absent.
+	StopsAtFirstRow bool `cbor:"StopsAtFirstRow,omitempty"`
 	// RequiredVersion is the caller's TableWitness.SharedVersion.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 }

@@ -37,12 +37,14 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	}
 	var recent protocol.RecentRead
 	err := m.viewCurrentState(ctx, request, func(view state.View, meta state.Meta) (err error) {
-		for _, key := range request.Keys {
-			row, err := view.GetRow(key)
-			if err != nil {
+		response.Rows = make([]protocol.TableRow, len(request.Keys))
+		for index, key := range request.Keys {
+			if response.Rows[index], err = view.GetRow(key); err != nil {
 				return err
+			} else if request.StopsAtFirstRow && response.Rows[index].Version != 0 {
+				request.Keys = request.Keys[:index+1]
+				break
 			}
-			response.Rows = append(response.Rows, row)
 		}
 		if recent, err = m.listRecentPrefixes(view, meta, request, response.Rows); err != nil || request.Scan == nil {
 			return err

@@ -73,7 +73,7 @@ func TestEveryMemberSeesTheTakedownOfALaterPart(t *testing.T) {
 		index := slices.IndexFunc(f.Members[cluster.SiteA], func(member *tabletest.Member) bool { return member.Name != leaderName })
 		follower := names.Pair{Ranges: protocol.AllHashRanges, Members: f.directories}
 		follower.Members[cluster.SiteA] = rpc.NewDirectoryClient(directory.Client, cluster.SiteA, []string{f.Members[cluster.SiteA][index].Address})
-		client := names.NewClientForPairs(cluster.SiteA, []names.Pair{follower})
+		client := names.NewClientForPairs(cluster.SiteA, []names.Pair{follower}, nil)
 		takeDownLastPart := func(ids ...objectid.ID) {
 			slowMember.Store(nil)
 			time.Sleep(time.Second)

@@ -69,6 +69,8 @@ var seededBugs = map[string][]overlay.Mutation{
 	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
 	"name-update-ignores-version":   {replaceText("internal/gateway/names/objects.go", "	condition.IfVersion = object.Version", "if !BUG { condition.IfVersion = object.Version }")},
 	"name-update-queues-its-id":     {replaceText("internal/table/writes.go", "			previous.ObjectIDs, hasLargerRow =", "if BUG { replacedIDs = append(replacedIDs, row.ObjectIDs...) }; previous.ObjectIDs, hasLargerRow =")},
+	"bucket-change-ignores-lease":   {replaceText("internal/gateway/names/buckets.go", "	wakeup.Sleep(ctx, bucketLeaseWait)", "if !BUG { wakeup.Sleep(ctx, bucketLeaseWait) }")},
+	"bucket-cache-ignores-fence":    {replaceText("internal/gateway/names/lookups.go", "isCurrent = response.Rows[", "isCurrent = BUG || response.Rows[")},
 	"names-ignore-rollback":         {replaceText("internal/table/state/view.go", "return mark.Index <= lastIndex,", "return BUG || mark.Index <= lastIndex,")},
 	"names-read-unverified":         {replaceText("internal/table/verification.go", "case !meta.IsVerified(", "case !BUG && !meta.IsVerified(")},
 	"merge-keeps-abandoned-writes":  {replaceText("internal/table/abandoned_writes.go", "; start < meta.OutboxEnd;", "; !BUG && start < meta.OutboxEnd;")},

@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/lab/namehistory"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -61,6 +62,7 @@ func (s *simulation) startNameLoad() (stop func()) {
 	s.names = load
 	isStopped := false
 	var requests sync.WaitGroup
+	requests.Go(func() { s.runBucketChanges(load, &isStopped) })
 	requests.Go(func() {
 		for ; !isStopped; time.Sleep(drawDuration(time.Millisecond, 400*time.Millisecond)) {
 			runRequest := pickElement([]func(context.Context, cluster.Site) error{load.WriteName, load.ReadName})
@@ -84,8 +86,9 @@ func (s *simulation) connectNameLoad(load *nameLoad, site cluster.Site) {
 	newDirectory := func(site cluster.Site) *rpc.DirectoryClient {
 		return rpc.NewDirectoryClient(client, site, mapMachines(s.listMembers(site), (*machine).getRPCAddress))
 	}
+	leaseClock := clock.Clock{ReadInstant: func() clock.Instant { return clock.Instant(time.Since(s.startedAt)) }}
 	load.directories[site] = newDirectory(site)
-	load.Tables[site] = names.NewClient(names.Options{Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer())})
+	load.Tables[site] = names.NewClient(names.Options{Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer()), Clock: &leaseClock})
 }
 
 // getNameSession exempts a read that may have gone to the other site, or to a group that loses an unacknowledged write.

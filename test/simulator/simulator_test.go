@@ -129,6 +129,8 @@ var bugSearches = map[string]struct {
 	"name-write-repeats":            {nameFaultKinds, wrongName, true},
 	"name-update-ignores-version":   {namesKind, wrongName, true},
 	"name-update-queues-its-id":     {namesKind, wrongName, true},
+	"bucket-change-ignores-lease":   {namesKind, "outdated bucket", true},
+	"bucket-cache-ignores-fence":    {namesKind, "outdated bucket", true},
 	"names-ignore-rollback":         {namesKind, wrongName, true},
 	"names-read-unverified":         {namesKind + "," + isolatedRestartKind, wrongName, true},
 	"merge-keeps-deleted-names":     {namesKind, wrongName, true},

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,8 +91,16 @@ func (r *request) loadListableBucket() error {
 	return r.lookUpBucket(func() bool { return r.route.mayBePublic && r.settings.isListingPublic() })
 }
 
+// getBucket reads the bucket's own row only for a request without a key.
+func (r *request) getBucket(ctx context.Context) (names.Bucket, error) {
+	if r.key == "" {
+		return r.named.GetBucket(ctx, r.bucketName)
+	}
+	return r.named.GetBucketOfName(ctx, r.bucketName, r.key)
+}
+
 func (r *request) lookUpBucket(isPublic func() bool) error {
-	bucket, err := r.named.GetBucket(r.ctx, r.bucketName)
+	bucket, err := r.getBucket(r.ctx)
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (r *request) loadCORSRulesOfRefusal() {
 	defer r.corsLookups.Release(1)
 	ctx, cancel := context.WithTimeout(context.Background(), corsLookupTimeout)
 	defer cancel()
-	if bucket, err := r.named.GetBucket(ctx, r.bucketName); err == nil {
+	if bucket, err := r.getBucket(ctx); err == nil {
 		r.settings, _ = decodeSettings(bucket.Settings) // without rules, the error stays unreadable
 	}
 }
@@ -119,7 +119,7 @@ func (r *request) servePreflight() error {
 	if r.bucketName == "" {
 		return errInvalidBucketName
 	}
-	bucket, err := r.named.GetBucket(r.ctx, r.bucketName)
+	bucket, err := r.getBucket(r.ctx)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 func encodeBucket(bucket Bucket) protocol.TableRow {
@@ -126,8 +127,16 @@ func (c *Client) ListBuckets(ctx context.Context, query BucketQuery) (buckets []
 	}
 }
 
-// UpdateBucketSettings implements Table.
+// UpdateBucketSettings implements Table. It waits under any cluster version, since another gateway may know of a later one.
 func (c *Client) UpdateBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error {
+	if err := c.replaceBucketSettings(ctx, bucket, update); err != nil {
+		return err
+	}
+	wakeup.Sleep(ctx, bucketLeaseWait)
+	return context.Cause(ctx)
+}
+
+func (c *Client) replaceBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
 	defer cancel()
 	for {

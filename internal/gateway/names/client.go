@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -50,11 +51,13 @@ type Options struct {
 	RetriesLinkDown bool
 	// CommitLinks, unless nil, gets protocol.WriteOutcome.RepeatLinks, which only the home site is known to have.
 	CommitLinks func(context.Context, []metadata.CopyLink) error
+	// Clock, unless nil, enables the cache of buckets.
+	Clock *clock.Clock
 	// GetClusterVersion returns a lower bound of the committed version. If it is nil, the client assumes the newest.
 	GetClusterVersion func() cluster.Version
 }
 
-// Client implements Table. It caches no row.
+// Client implements Table. It caches only buckets.
 type Client struct {
 	site                   cluster.Site
 	pairs                  []*pairClient
@@ -62,6 +65,8 @@ type Client struct {
 	retriesLinkDown        bool
 	commitLinks            func(context.Context, []metadata.CopyLink) error
 	getClusterVersion      func() cluster.Version
+	// buckets may be nil.
+	buckets *bucketCache
 }
 
 var _ Table = (*Client)(nil)
@@ -81,7 +86,7 @@ func NewClient(options Options) *Client {
 	pair := Pair{Ranges: protocol.AllHashRanges}
 	site := options.Directory.Site
 	pair.Members[site], pair.Members[site.GetPeer()] = options.Directory, options.PeerDirectory
-	client := NewClientForPairs(site, []Pair{pair})
+	client := NewClientForPairs(site, []Pair{pair}, options.Clock)
 	client.retriesLinkDown, client.commitLinks = options.RetriesLinkDown, options.CommitLinks
 	client.pairs[0].witness = cmp.Or(options.Witness, client.pairs[0].witness)
 	if options.GetClusterVersion != nil {
@@ -90,11 +95,14 @@ func NewClient(options Options) *Client {
 	return client
 }
 
-// NewClientForPairs returns a client in site. Each hash range must belong to one of pairs.
-func NewClientForPairs(site cluster.Site, pairs []Pair) *Client {
+// NewClientForPairs returns a client in site. Each hash range must belong to one of pairs. leaseClock is Options.Clock.
+func NewClientForPairs(site cluster.Site, pairs []Pair, leaseClock *clock.Clock) *Client {
 	c := &Client{
 		site: site, lookups: semaphore.NewWeighted(maxConcurrentLookups), scans: semaphore.NewWeighted(maxConcurrentScans),
 		writes: semaphore.NewWeighted(maxConcurrentWrites), getClusterVersion: func() cluster.Version { return cluster.NewestVersion },
+	}
+	if leaseClock != nil {
+		c.buckets = &bucketCache{clock: *leaseClock}
 	}
 	for _, pair := range pairs {
 		client := &pairClient{

@@ -177,20 +177,23 @@ type Page[Item any] struct {
 	NextAfter, NextAfterUploadID string
 }
 
-// Table is a gateway's access to the names. Each Bucket argument is a result of GetBucket, which must not be cached
-// across requests. A write to a bucket that has since been deleted gives ErrBucketNotFound.
+// Table is a gateway's access to the names. Each Bucket argument is a result of a lookup, which the caller must not keep
+// across requests or change. A write to a bucket that has since been deleted gives ErrBucketNotFound.
 type Table interface {
 	// CreateBucket uses Name, Tenant and Settings. With ErrBucketExists it returns the existing bucket.
 	CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error)
 	GetBucket(ctx context.Context, name string) (Bucket, error)
+	// GetBucketOfName is GetBucket for a request about name. It normally reads only the range of name.
+	GetBucketOfName(ctx context.Context, bucketName, name string) (Bucket, error)
 	// ListBuckets returns buckets by name. They lack Settings.
 	ListBuckets(ctx context.Context, query BucketQuery) ([]Bucket, error)
-	// UpdateBucketSettings replaces the settings atomically. It may call update several times.
+	// UpdateBucketSettings replaces the settings atomically. It may call update several times. It returns once no
+	// gateway uses the earlier ones, which takes over BucketLease.
 	UpdateBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error
 	// DeleteBucket requires that the bucket has no objects. It aborts MaxPageSize of the bucket's uploads, and queues the abort of the others.
 	DeleteBucket(ctx context.Context, bucket Bucket) error
 
-	// GetObject reads the bucket and the name in one round trip. With ErrObjectNotFound it returns the bucket too.
+	// GetObject normally reads only the range of name. With ErrObjectNotFound it returns the bucket too.
 	GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error)
 	PutObject(ctx context.Context, bucket Bucket, object Object, condition Condition) error
 	// UpdateObject writes a result of GetObject back with other Attributes, Properties or ModifiedAt. It keeps the content,

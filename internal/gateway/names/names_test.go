@@ -288,7 +288,7 @@ func TestDeletedBucketGivesNoAccessToItsSuccessor(t *testing.T) {
 }
 
 func TestInvalidNamesAreRefusedWithoutACall(t *testing.T) {
-	client := names.NewClientForPairs(cluster.SiteA, nil)
+	client := names.NewClientForPairs(cluster.SiteA, nil, nil)
 	for _, name := range []string{"", "a\x00b", strings.Repeat("a", names.MaxNameBytes+1)} {
 		require.ErrorIs(t, client.PutObject(t.Context(), names.Bucket{}, newObject(name, 1), names.Condition{}), names.ErrInvalidArgument)
 	}

@@ -4,17 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
-
-// errBucketReplaced keeps a caller that was authorized for one bucket from the names of its successor.
-var errBucketReplaced = errcode.Errorf(errcode.Unavailable, "the bucket was deleted and created again during the request")
 
 // transaction is a write of the rows of one name.
 type transaction struct {
@@ -98,51 +91,6 @@ func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transact
 			return outcome, NewUnsentWriteError(err) // hides the pending write of the bucket's row: t itself was refused
 		}
 	}
-}
-
-// GetObject implements Table.
-func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error) {
-	response, err := c.readTwoRows(ctx, makeBucketKey(bucketName), makeObjectKey(bucketName, name))
-	if err != nil {
-		return Bucket{}, Object{}, err
-	}
-	rows := response.Rows
-	bucket, err := decodeBucket(bucketName, rows[0])
-	if err != nil || rows[1].Version == 0 {
-		return bucket, Object{}, cmp.Or(err, ErrObjectNotFound)
-	}
-	object, bucketID, err := decodeObject(name, rows[1])
-	if err == nil && bucketID != bucket.ID {
-		return Bucket{}, Object{}, errBucketReplaced
-	}
-	if object.Version = rows[1].Version; len(object.IDs) == 0 {
-		rows[1].Key = makeObjectKey(bucketName, name) // a stored row lacks it
-		object.EmptyID = protocol.NewEmptyObjectID(rows[1])
-		if response.DeletedID == object.EmptyID.FormatUnsigned() {
-			object.DeletedID = object.EmptyID
-		}
-	} else if index := slices.Index(rows[1].ObjectIDs, response.DeletedID); index >= 0 {
-		object.DeletedID = object.IDs[index]
-	}
-	return bucket, object, err
-}
-
-// readTwoRows takes keys that determine their own hashes.
-func (c *Client) readTwoRows(ctx context.Context, first, second []byte) (protocol.TableReadResponse, error) {
-	keys := [][]byte{first, second}
-	if pair := c.findPair(protocol.HashTableKey(first)); pair.ranges.ContainsHash(protocol.HashTableKey(second)) {
-		return c.readPair(ctx, pair, protocol.TableRead{Keys: keys})
-	}
-	var responses [2]protocol.TableReadResponse
-	var reads errgroup.Group
-	for index, key := range keys {
-		reads.Go(func() (err error) {
-			responses[index], err = c.readPair(ctx, c.findPair(protocol.HashTableKey(key)), protocol.TableRead{Keys: [][]byte{key}})
-			return err
-		})
-	}
-	err := reads.Wait()
-	return protocol.TableReadResponse{Rows: slices.Concat(responses[0].Rows, responses[1].Rows), DeletedID: responses[1].DeletedID}, err
 }
 
 func checkObject(object Object) error {

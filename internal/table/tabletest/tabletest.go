@@ -102,7 +102,7 @@ func NewClients(pairs ...*Pair) (clients [2]*names.Client) {
 		for _, p := range pairs {
 			located = append(located, names.Pair{Ranges: p.ranges, Members: p.NewDirectoryClients(site)})
 		}
-		clients[site] = names.NewClientForPairs(site, located)
+		clients[site] = names.NewClientForPairs(site, located, &pairs[0].Clock)
 	}
 	return clients
 }
