@@ -44,7 +44,8 @@ The third run committed all that was offered, so its limit is unknown. Counting 
 Counting and folding were not measured apart.
 
 At 58,000/s the leader used 20 µs for each delete: 3.0 on Raft's goroutine (36 to 38 before), 3.8 to find the repeats, 0.7 to plan folds, and 3.2 in Pebble's compactions and flushes. At 179,000/s it used 35 µs.
-The model's deletes fall on 8,000 volumes, so they share reads. Among millions of volumes each delete is a read of its own, which has not been measured.
+The model's deletes fall on 8,000 volumes, so they share reads. Spread over 800,000 small volumes, with a cache of 48 MiB, each is a read of its own: at 30,000/s on three cores, the repeats took 10 µs and Raft's goroutine 3.9 (one run).
+No run had a state that exceeded the page cache.
 
 ## Check
 
