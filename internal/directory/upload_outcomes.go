@@ -11,7 +11,7 @@ import (
 
 func newOutcomeRecorder(l *leader) *outcomes.Recorder {
 	return outcomes.NewRecorder(outcomes.Options{
-		State: l.state, Client: l.options.Client, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
+		State: l.state, Client: l.options.Client, Peer: l.options.PeerDirectory, Archives: l.deleteHistory.Archives, Logger: l.options.Logger,
 		HasSweptWriter:  func(writer cluster.ProcessID) bool { return l.collector.HasSweptWriter(writer) },
 		HasWriterExited: l.HasWriterExited, DiscardNeedles: l.discardNeedles, LocateDeleted: l.locateDeleted, ListWriterVolumes: l.listVolumesOfWriter,
 	})

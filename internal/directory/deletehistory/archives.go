@@ -135,6 +135,28 @@ func (a *Archives) readRecords(ctx context.Context, archive metadata.HistoryArch
 	return a.useCached(archive.ObjectID, decoded.Records), nil
 }
 
+// ScanRecords visits at least the records from sinceUnixMilli on, first those in view and then the archived ones, until
+// visit returns false or an error.
+func (a *Archives) ScanRecords(ctx context.Context, view state.View, sinceUnixMilli int64, visit func([]metadata.DeleteRecord) (bool, error)) (err error) {
+	var records []metadata.DeleteRecord
+	proceed := true
+	for start := state.MakeHistoryKey(sinceUnixMilli); start != nil; {
+		if records, start, err = view.ReadHistoryPage(start, pageBytes); err == nil {
+			proceed, err = visit(records)
+		}
+		if !proceed || err != nil {
+			return err
+		}
+	}
+	scanErr := view.ScanArchives(state.MakeArchiveKey(sinceUnixMilli), func(_ []byte, archive metadata.HistoryArchive) bool {
+		if records, err = a.readRecords(ctx, archive); err == nil {
+			proceed, err = visit(records)
+		}
+		return proceed && err == nil
+	})
+	return errors.Join(scanErr, err)
+}
+
 // useCached returns the cached records of an object, or else caches and returns loaded.
 func (a *Archives) useCached(objectID string, loaded []metadata.DeleteRecord) []metadata.DeleteRecord {
 	a.mutex.Lock()

@@ -128,7 +128,7 @@ func (r *Recorder) discardDuplicates(ctx context.Context) error {
 				ended = append(ended, metadata.Duplicate{Needle: duplicate.Needle})
 			}
 		}
-		proven, historyErr := selectRequestedDuplicates(view, unproven)
+		proven, historyErr := r.selectRequestedDuplicates(ctx, view, unproven)
 		discards = append(discards, proven...)
 		return errors.Join(err, historyErr)
 	})

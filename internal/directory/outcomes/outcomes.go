@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/deletehistory"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -56,6 +57,7 @@ type Options struct {
 	ListWriterVolumes func(cluster.ProcessID) ([]cluster.VolumeID, error)
 	// LocateDeleted serves protocol.LocateDeleted.
 	LocateDeleted func(context.Context, protocol.VolumeNeedles) (protocol.LocateDeletedResponse, error)
+	Archives      *deletehistory.Archives
 	Logger        *slog.Logger
 }
 

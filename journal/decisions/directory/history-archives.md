@@ -26,4 +26,10 @@ An archive has consecutive positions of one site and epoch, so the feed finds an
 
 The leader reads whole archives, and caches 16. Consumers in more archives than that cause a read of 4 MiB for each page.
 An archive that both sites have lost makes that directory's feed answer 503 at its positions, and `recover` fail, until it expires. The other site's archives are separate objects.
-The search for a duplicate's deleted winner reads only the state, and keeps the duplicate if the record is archived, as it did if that was trimmed.
+
+## Check
+
+36 seeds of the simulator ran with a `delete_history_size` of 1 KiB, and one failed: a repeated upload's first attempt outlived the delete of its winner. The search for that delete read only the state.
+I had taken that for harmless, because it missed trimmed records too. It now reads the archives (`TestArchivedDeleteOfAWinnerDiscardsItsDuplicate`).
+
+With real processes and 64 KiB, the feed and `recover --dry-run` each returned all of 248,960 archived deletes, in 0.7 and 3.8 s (one run). No run has archived at 200,000 deletes/s.
