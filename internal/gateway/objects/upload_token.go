@@ -73,7 +73,7 @@ func (u *Upload) DeclareRetry(attempt uploadtoken.Attempt, arrivedAt time.Time, 
 	switch mayHaveSkipped := uploadtoken.IsEligible(u.size, ttl) || u.size < 0; {
 	case !mayHaveSkipped, arrivedAt.Sub(time.UnixMilli(attempt.FirstUnixMilli)) > idempotency.Lifetime:
 		return nil
-	case s.GetClusterVersion() != 0 && s.GetClusterVersion() < cluster.Version6: // before the first heartbeat, the token is the evidence
+	case s.GetClusterVersion() != 0 && !s.awaitClusterVersion(u.ctx, cluster.Version6): // before the first heartbeat, the token is the evidence
 		return errTokensUnsupported
 	case s.FirstAttempts.IsTenantFull(u.Tenant):
 		return errcode.Errorf(errcode.Busy, "the directory has too many retry records of tenant %d", u.Tenant)
