@@ -24,7 +24,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 |---|---|
 | [design](decisions/system/design.md) | What does the system start from, and which designs were rejected? |
 | [cluster-versions](decisions/system/cluster-versions.md) | How do builds of two releases run together, and when can they roll back? |
-| [old-versions](decisions/system/old-versions.md) | How was the support for running beside versions 1 and 2 removed? |
+| [old-versions](decisions/system/old-versions.md) | How was the support for running beside versions 1 to 4 removed? |
 | [layers](decisions/system/layers.md) | How were the packages grouped and the terms renamed? |
 | [memory-limit](decisions/system/memory-limit.md) | How does a node stay within a small machine's memory? |
 | [memory-budget](decisions/system/memory-budget.md) | How do all roles of a node share one memory limit without a deadlock? |
@@ -171,6 +171,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 
 | entry | question |
 |---|---|
+| [ci-duration](decisions/testing/ci-duration.md) | How did CI get from 22 minutes to 12? |
 | [fault-harness](decisions/testing/fault-harness.md) | How do faults get into real processes, and does the checker find bugs? |
 | [flaky-in-process-tests](decisions/testing/flaky-in-process-tests.md) | Which in-process tests depend on the machine's speed? |
 | [flaky-process-tests](decisions/testing/flaky-process-tests.md) | Why did the process tests fail in CI? |

@@ -1,4 +1,4 @@
-# Versions 1 and 2 no longer run beside this build
+# Versions 1 to 4 no longer run beside this build
 
 **Problem.** Four known issues existed only while version 2 was committed, in the seconds after it, or beside a gateway of version 1.
 Epoch 0 of the registers alone needed six flags in the table, two record kinds, and a second lookup of every key for 150 minutes after each start of a gateway.
