@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"maps"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -19,7 +18,6 @@ const (
 // logGatewayRegistrations logs each process of a gateway once per term on a gateway of the other site. A restore thus learns of one
 // that has joined since its backup, even if the volume maps no longer have it.
 func (l *leader) logGatewayRegistrations() {
-	loggedProcesses := map[string]cluster.ProcessID{} // by name
 	for ; l.term.Err() == nil; wakeup.Sleep(l.term, registrationLogInterval) {
 		var added []protocol.GatewayRegistration
 		addedProcesses := map[string]cluster.ProcessID{}
@@ -27,8 +25,8 @@ func (l *leader) logGatewayRegistrations() {
 			cursor := metadata.Cursor{Incarnation: topology.Meta.Incarnation, Version: topology.Meta.Version}
 			for name, record := range topology.Nodes {
 				if node := record.Node; record.Removed || node.URL == "" {
-					delete(loggedProcesses, name)
-				} else if loggedProcesses[name] != node.Process && len(added) < maxRegistrationsPerCall {
+					l.loggedProcesses.Delete(name)
+				} else if !l.isRegistrationLogged(node) && len(added) < maxRegistrationsPerCall {
 					added = append(added, protocol.GatewayRegistration{Name: name, Endpoint: node.Endpoint, HasStore: len(node.Disks) > 0, Cursor: cursor})
 					addedProcesses[name] = node.Process
 				}
@@ -41,6 +39,13 @@ func (l *leader) logGatewayRegistrations() {
 			l.options.Logger.Debug("no gateway of the other site has logged the registrations", "error", err)
 			continue
 		}
-		maps.Copy(loggedProcesses, addedProcesses)
+		for name, process := range addedProcesses {
+			l.loggedProcesses.Store(name, process)
+		}
 	}
+}
+
+func (l *leader) isRegistrationLogged(node cluster.Node) bool {
+	process, _ := l.loggedProcesses.Load(node.Name)
+	return process == node.Process
 }

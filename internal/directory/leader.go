@@ -70,6 +70,8 @@ type leader struct {
 	substitution       *substitution.Coordinator
 
 	pushSequencer sitesync.PushSequencer
+	// loggedProcesses has a cluster.ProcessID by the name of each gateway that logGatewayRegistrations has logged.
+	loggedProcesses sync.Map
 }
 
 func (d *Directory) leadTerm(term context.Context) {

@@ -72,6 +72,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	tableWitness := l.exchangeTableWitness(request)
 	response, err := l.HandleHeartbeat(ctx, request)
 	response.Table, response.HasGarbage = tableWitness, request.Node.URL != "" && l.table.TakeGarbageAnnouncement()
+	response.IsRegistrationLogged = l.isRegistrationLogged(request.Node)
 	l.guard.FillHeartbeatResponse(&response)
 	l.time.AnswerHeartbeat(request, &response)
 	response.Site, response.FullTenants = l.getSiteCondition(), l.outcomes.ListFullTenants()

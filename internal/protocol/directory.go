@@ -176,6 +176,8 @@ type HeartbeatResponse struct {
 	PredecessorUnix *int64 `cbor:"PredecessorUnix,omitempty"`
 	// PredecessorMark, unless zero, replaces Mark as the position of the directory at which that gateway was gone.
 	PredecessorMark metadata.Cursor `cbor:"PredecessorMark,omitzero"`
+	// IsRegistrationLogged is set once a gateway of the other site has logged the registration of this gateway process.
+	IsRegistrationLogged bool `cbor:"IsRegistrationLogged,omitempty"`
 	// SkippedRestoreUnix is set if a restore did not read the node's logs. It is no earlier than that restore.
 	SkippedRestoreUnix int64 `cbor:"SkippedRestoreUnix,omitempty"`
 	// ReplayStartUnix, unless zero, precedes that restore's backup.

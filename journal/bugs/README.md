@@ -43,7 +43,6 @@ Models found, fixed and checked all of these.
 - [HAProxy closed the connections of refused uploads without a response](balancers/haproxy-drops-early-refusal.md)
 - [Through HAProxy or nginx, an upload fails if its client shuts down its sending side](balancers/balancer-fails-half-closed-upload.md)
 - [A rebuilt directory that heard first from an empty node declared the site's registers lost](directory/rebuild-takes-new-node-for-lost-site.md)
-- [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](gateway/saturated-gateway-refuses-late.md)
 
 ## Only in unsupported configurations
@@ -59,6 +58,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A restore destroyed acknowledged S3 objects after a rollback that nothing had revealed](restore/restore-misses-undetected-rollback.md)
 - [One member's old disk could lose a committed entry just after a change of the voters](directory/old-disk-loses-entry-after-membership-change.md)
 - [The delete history can be shorter than the trash retention](deletes/history-ends-before-trash.md)

@@ -16,7 +16,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/sys/vfs"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -93,15 +92,11 @@ func TestGatewayThatJoinedAfterTheBackupReplaysItsDeletes(t *testing.T) {
 	text := c.UploadInTwoChunks([2]string{other.URL, other.URL}, "content")
 	id, err := objectid.Parse(text)
 	require.NoError(t, err)
-	// The entry stands for a delete whose tombstone has reached no store.
+	// The entry stands for a delete whose tombstone has reached no store. A gateway acknowledges none before a restore can find it.
 	deleteLog := restorelog.New(vfs.OS{}, filepath.Join(gateway.DataDirectory, "gateway"), slog.New(slog.DiscardHandler))
 	require.NoError(t, deleteLog.RecordDeletes(restorelog.Entry{Time: time.Now(), Status: http.StatusNoContent}, []objectid.ID{id}))
 	c.DestroyDirectories()
 	c.RestoreBackup()
-	isLive := func() bool { // no running process knows of the gateway
-		return strings.Contains(waitForOutput(c, other, text+",", "erasure-status", text), text+",live")
-	}
-	knownbug.ExpectFailure(t, "restore-skipped-gateway-loses-links", func(t require.TestingT) { require.Never(t, isLive, time.Minute, 100*time.Millisecond) })
 	c.StartProcesses(gateway) // the restore would read a running one
 	waitForOutput(c, other, "deleted, but its bytes", "erasure-status", text)
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func TestRestoreReadsTheLogsFromTheLatestRecordOfAPostdatedBackup(t *testing.T) {
@@ -31,4 +33,23 @@ func TestGatewaysRaiseTheClusterVersionOfAnOlderBackup(t *testing.T) {
 	require.Equal(t, cluster.Version4, r.header.ClusterVersion, "version 3 would drop the tenant")
 	r.addGatewayRecords(Store{}, protocol.GatewayRecords{ClusterVersion: cluster.Version5})
 	require.Equal(t, cluster.Version5, r.header.ClusterVersion)
+}
+
+func TestGatewayLearnsThatTheOtherSiteHasLoggedItsRegistration(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startDirectoryPair(t)
+		gateway := p.startLoggingGateway(cluster.SiteA, "first")
+		isLogged := func() bool {
+			time.Sleep(10 * time.Second)
+			p.heartbeatSenders[metadata.SkippedStore{Site: cluster.SiteA, Name: "first"}]()
+			return gateway.response.IsRegistrationLogged
+		}
+		require.False(t, isLogged(), "site b has no gateway")
+		peer := p.startLoggingGateway(cluster.SiteB, "second")
+		time.Sleep(2 * time.Second)
+		require.True(t, isLogged())
+		page, err := peer.log.ReadRestorePage(protocol.ListGatewayRecordsRequest{IsRemovalLog: true, ListDeletesRequest: protocol.ListDeletesRequest{BeforeUnixMilli: math.MaxInt64}})
+		require.NoError(t, err)
+		require.Equal(t, "first", page.Registrations[0].Name)
+	})
 }

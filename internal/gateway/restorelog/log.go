@@ -81,15 +81,21 @@ type Log struct {
 	// replicate, unless nil, sends entries to another gateway.
 	replicate ReplicateFunc
 	// requiresEntry is set once every gateway serves protocol.ReplicateLogLines.
-	requiresEntry  atomic.Bool
-	creation       logCreation
-	hasCorruptLine atomic.Bool
+	requiresEntry atomic.Bool
+	// registrationLogged is closed once a restore would know of this gateway. The other logs share it.
+	registrationLogged chan struct{}
+	creation           logCreation
+	hasCorruptLine     atomic.Bool
 }
 
 // New returns the log below dataDirectory, without reading it.
 func New(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
+	registrationLogged := make(chan struct{})
 	newLog := func(name string, retention time.Duration) *Log {
-		return &Log{fileSystem: fileSystem, name: name, directory: filepath.Join(dataDirectory, name), retention: retention, logger: logger, getTime: time.Now}
+		return &Log{
+			fileSystem: fileSystem, name: name, directory: filepath.Join(dataDirectory, name), retention: retention, logger: logger, getTime: time.Now,
+			registrationLogged: registrationLogged,
+		}
 	}
 	l := newLog("deletes", logRetention)
 	l.Takedowns = newLog("takedowns", logRetention)

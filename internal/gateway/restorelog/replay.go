@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,8 @@ type Replayer struct {
 	// replayedUnix is the end of the last interval that was replayed.
 	replayedUnix atomic.Int64
 	// isIncomplete is set if the replay has skipped a corrupt line.
-	isIncomplete atomic.Bool
+	isIncomplete     atomic.Bool
+	registrationOnce sync.Once
 }
 
 // FillHeartbeat reports the progress of the replay.
@@ -64,6 +66,9 @@ func (r *Replayer) HandleHeartbeat(_ protocol.HeartbeatRequest, response protoco
 	}
 	if response.ClusterVersion >= cluster.Version5 {
 		r.Log.requiresEntry.Store(true)
+	}
+	if response.IsRegistrationLogged || response.ClusterVersion < cluster.Version6 { // an earlier leader does not report it
+		r.registrationOnce.Do(func() { close(r.Log.registrationLogged) })
 	}
 	if response.SkippedRestoreUnix != 0 {
 		r.interval.Store(&metadata.ReplayInterval{StartUnix: response.ReplayStartUnix, EndUnix: response.SkippedRestoreUnix})

@@ -22,7 +22,8 @@ func (l *Log) SetReplication(replicate ReplicateFunc) {
 	l.replicate, l.Takedowns.replicate = replicate, replicate
 }
 
-// writeReplicatedLines waits for both copies. After logSyncTimeout one suffices.
+// writeReplicatedLines waits for both copies. After logSyncTimeout one suffices, but the own one only if a restore
+// would look for it.
 func (l *Log) writeReplicatedLines(entryTime time.Time, lines []byte) error {
 	if l.replicate == nil {
 		return l.writeLines(entryTime, lines)
@@ -31,10 +32,10 @@ func (l *Log) writeReplicatedLines(entryTime time.Time, lines []byte) error {
 	defer cancel()
 	var replicaErr error
 	replicaDone, replicaDeadline := make(chan struct{}), time.After(logSyncTimeout)
-	go func() {
-		defer close(replicaDone)
+	go func(done chan struct{}) {
+		defer close(done)
 		replicaErr = l.replicate(ctx, protocol.LogLines{LogName: l.name, Lines: lines})
-	}()
+	}(replicaDone)
 	localErr := l.writeLines(entryTime, lines)
 	if localErr != nil && l.requiresEntry.Load() {
 		if <-replicaDone; replicaErr != nil {
@@ -49,7 +50,19 @@ func (l *Log) writeReplicatedLines(entryTime time.Time, lines []byte) error {
 	case <-replicaDone:
 	case <-replicaDeadline:
 	}
-	return nil
+	for {
+		select {
+		case <-l.registrationLogged:
+			return nil
+		case <-replicaDone:
+			if replicaErr == nil {
+				return nil
+			}
+			replicaDone = nil
+		case <-ctx.Done():
+			return errcode.Errorf(errcode.Unavailable, "no other gateway has logged this delete, or the registration of this gateway, within %v", soleReplicaTimeout)
+		}
+	}
 }
 
 // AppendReplicatedLines serves protocol.ReplicateLogLines.

@@ -2,6 +2,7 @@ package restorelog
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -68,6 +69,24 @@ func TestSilentGatewaysDelayADeleteByAtMostTheSyncTimeout(t *testing.T) {
 		own, recordDelete := newReplicatedLog(cluster.Version4, awaitCancellation)
 		own.isDiskFull.Store(true)
 		require.NoError(t, recordDelete(), "the other gateways may lack the method")
+	})
+}
+
+func TestOwnEntrySufficesOnlyOnceTheRegistrationIsLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var replicaErr error
+		own, recordDelete := newReplicatedLog(cluster.Version6, func(context.Context, protocol.LogLines) error { return replicaErr })
+		start := time.Now()
+		require.NoError(t, recordDelete(), "another gateway has the entry")
+		require.Less(t, time.Since(start), logSyncTimeout)
+
+		replicaErr = errors.New("injected failure")
+		require.ErrorContains(t, recordDelete(), "the registration of this gateway")
+
+		time.AfterFunc(2*time.Second, func() {
+			(&Replayer{Log: own.Log}).HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{ClusterVersion: cluster.Version6, IsRegistrationLogged: true})
+		})
+		require.NoError(t, recordDelete())
 	})
 }
 
