@@ -29,7 +29,8 @@ An archive that both sites have lost makes that directory's feed answer 503 at i
 
 ## Check
 
-36 seeds of the simulator ran with a `delete_history_size` of 1 KiB, and one failed: a repeated upload's first attempt outlived the delete of its winner. The search for that delete read only the state.
-I had taken that for harmless, because it missed trimmed records too. It now reads the archives (`TestArchivedDeleteOfAWinnerDiscardsItsDuplicate`).
+36 seeds of the simulator ran with a `delete_history_size` of 1 KiB, and one failed: a retried upload's first attempt outlived the delete of its winner. I guessed that the search for that delete
+had missed an archived record. It did read only the state, and now reads the archives too (`TestArchivedDeleteOfAWinnerDiscardsItsDuplicate`). But the seed failed in the same way afterwards.
+Its fault had wiped two holders of the upload's register before the winner was recorded, and before the delete, so the history has no part in it.
 
 With real processes and 64 KiB, the feed and `recover --dry-run` each returned all of 248,960 archived deletes, in 0.7 and 3.8 s (one run). No run has archived at 200,000 deletes/s.
