@@ -50,5 +50,8 @@ and `.ci/run` keeps its phases in sequence if the builds lose a tenth. Neither h
 ## Few cores
 
 On two cores, `./test` and `./test/operations` passed in 463 s with four clusters at once, and kept the cores 80% busy.
-They have 28% of the clusters' CPU time, so all clusters should take 28 minutes. The other tests and the compiler add about 1,700 s of CPU, or 18 minutes at that utilization.
+On three cores, `upgrade`, `recovery` and `interfaces` took 620 s and 1,199 s of CPU, with the old releases in the build cache.
+One test failed there, by a real bug: the rolling upgrade's token retries got 503 at a gateway that learned of the commit 0.2 s or more after another. They now wait for it.
+
+With about 450 s for cold builds, all clusters should take 25 minutes on two cores. The other tests and the compiler add about 1,700 s of CPU, or 18 minutes at that utilization.
 The README's 50 minutes are this estimate; the whole command has not run on two cores.
