@@ -46,7 +46,7 @@ The first call later moved to the read's goroutine, and returned when the hedge 
 The tests had switched that path off. With one of eight nodes paused for half of the time, the read p99 was 68 ms with replicas, and 120 ms with stripes.
 
 The wait now skips only the hedges that were due at the last check. A decode follows after 1.5 times the percentile: it may take half of the elapsed time, so hard disks refuse it,
-and it is repeated after twice their prediction. The p99s became 17.6 and 28.5 ms (one run each, all nodes on one core). At first the repeat was charged again,
+and it is repeated after twice their prediction. The p99s became 17.6 and 17.7 ms with replicas, and 28.5 and 23.1 ms with stripes (all nodes on one core). At first the repeat was charged again,
 which emptied the budget within 32 reads of a paused hard disk.
 
 [one-connection-per-pair](../transport/one-connection-per-pair.md) gave the calls after a stall a budget too.

@@ -25,6 +25,31 @@ reads took 3 to 10 s until the run ended, with 40,000 handshakes. The causes, re
 All nodes of a site have one certificate, so the dialling node states its address in an ALPN name. The other node calls back on that connection only if the source
 address matches. Otherwise a replaced machine that still runs under its successor's name would receive its calls.
 
+## Results
+
+`a92e6b99` against `25166cce` on a 32-core EPYC VM with data in tmpfs, three alternating runs each, the three clusters side by side on disjoint cores. The transport and the budgets were not measured alone.
+
+| | before | after |
+|---|---|---|
+| **cold start,** 2 x 64 nodes on four cores, 300 requests/s, 30 s: handshakes | 36,100; 35,500; 37,000 | 19,700; 19,500; 20,900 |
+| image read p50 from 25 to 30 s after the start, ms | 1,596; 1,353; 2,643 | 7; 91; 361 |
+| **2 x 48 nodes** on 14 cores, 25 s of the mix with keys at 4,000/s: handshakes of a node since its start | 265; 222; 259 | 109; 108; 121 |
+| failed requests of 100,000, since the cores were saturated | 21,440; 10,022; 18,596 | 11,187; 9; 7,833 |
+| then 15 s of reads: sockets of a node, with those of HTTP | 473; 402; 466 | 173; 177; 193 |
+| CPU µs for a read | 1,781; 1,644; 1,676 | 1,606; 1,701; 1,676 |
+| **2 x 4 nodes** on four cores: CPU µs for an image at 4,000/s | 553; 525; 547 | 545; 537; 532 |
+| p99, ms | 7.3; 3.5; 3.6 | 3.8; 4.0; 3.9 |
+| images/s, closed loop | 8,014; 9,550; 9,225 | 10,086; 9,647; 9,291 |
+| clips/s, closed loop | 587; 700; 693 | 671; 704; 583 |
+| image p99 with 5% clips at 2,000/s, ms | 6.4; 4.8; 5.8 | 6.0; 5.9; 5.9 |
+
+**The cold start misses its goal of 15 s.** It had almost recovered after 30 s. A node still makes about 155 handshakes, of which its pairs explain 32 to 63 (computed). The others were counted
+only with 2 x 16 nodes, below. Three causes are left, all read in the code and none tried:
+
+- Each sample of the other site's nodes replaces all four peers, and while probes are late there is one every 0.9 s. Each new peer costs a probe's connection and a multiplexed one.
+- Each new volume dials four append streams, and each new relay at least four connections. Slow stores and relays are replaced.
+- A node learns the cluster version from its first heartbeat. The connections that it dials before are not shared, and are replaced later.
+
 ## Rejected
 
 | option | why |
@@ -38,5 +63,5 @@ address matches. Otherwise a replaced machine that still runs under its successo
 ## Wrong guesses
 
 - That the pairs' connections dominate a cold start. With them fixed, each of 2 x 16 nodes still made 93 handshakes in 30 s: 21 for probes, 17 for appends, 17 for its relays, 12 for calls across the link,
-  10 for directories, and 15 for calls within its site. Only the last two kinds of call depend on the site's size.
+  10 for directories, and 15 for calls within its site. Only the last kind depends on the site's size.
 - That a call's context has ended when the call returns with its deadline. The socket can notice first, and a request's short deadline then marked a healthy peer as failed.
