@@ -76,6 +76,7 @@ type Directory struct {
 	generations *substitution.Member
 	table       Table
 	feed        *routeFeed
+	takedowns   *takedownFeed
 	metrics     *metrics
 	// checker compares the members' states.
 	checker *statecheck.Checker
@@ -139,6 +140,8 @@ func Open(options Options) (*Directory, error) {
 	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
 	local.AddObserver(d.leases)
 	local.AddObserver(d.feed)
+	d.takedowns = newTakedownFeed()
+	local.AddObserver(d.takedowns)
 	return d, nil
 }
 
@@ -189,6 +192,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	})
 	handleAsLeader(d, server, protocol.RecordBackup, recordBackup)
 	handleAsLeader(d, server, protocol.TakeDownNeedles, (*leader).takeDownNeedles)
+	handleAsLeader(d, server, protocol.FollowTakedowns, (*leader).followTakedowns)
+	rpc.Handle(server, protocol.FindDeletedNeedles, d.findDeletedNeedles)
 	d.registerTimeHandlers(server)
 	registerTenancyHandlers(d, server)
 	d.registerSubstitutionHandlers(server)

@@ -3,8 +3,6 @@ package directory
 import (
 	"context"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -72,50 +70,6 @@ func (d *Directory) RecordTableGroup(group protocol.TableGroup) error {
 	}
 	_, err := d.state.Propose(l.term, state.RecordTableGroup(group))
 	return err
-}
-
-// maxFilterCacheBytes bounds the tombstones that one listing keeps, whose page may have 1,000 volumes.
-const maxFilterCacheBytes = 4 << 20
-
-// NewTakedownFilter implements table.Directory. Any tombstone counts, as it does for a read of the name.
-// For the needle of a protocol.NewEmptyObjectID, its link counts.
-func (d *Directory) NewTakedownFilter() func(cluster.NeedleKey) (bool, error) {
-	tombstonesByVolume, cachedBytes := map[cluster.VolumeID]*roaring.Bitmap{}, uint64(0)
-	return func(key cluster.NeedleKey) (bool, error) {
-		viewState := func(read func(state.View) error) error {
-			_, err := d.state.GetUsableMeta()
-			if err == nil {
-				err = d.state.View(read)
-			}
-			if err != nil {
-				return errcode.Errorf(errcode.Unavailable, "read the takedowns of volume %s: %v", key.Volume, err)
-			}
-			return nil
-		}
-		if metadata.IsTakedownGroup(key) {
-			var links []metadata.CopyLink
-			err := viewState(func(view state.View) (err error) {
-				links, err = view.ListCopyLinks(key.Volume, roaring.BitmapOf(uint32(key.Sequence)))
-				return err
-			})
-			return len(links) > 0, err
-		}
-		tombstones := tombstonesByVolume[key.Volume]
-		if tombstones == nil {
-			if err := viewState(func(view state.View) (err error) {
-				tombstones, err = view.GetTombstones(key.Volume, 0)
-				return err
-			}); err != nil {
-				return false, err
-			}
-			if cachedBytes > maxFilterCacheBytes {
-				clear(tombstonesByVolume)
-				cachedBytes = 0
-			}
-			tombstonesByVolume[key.Volume], cachedBytes = tombstones, cachedBytes+tombstones.GetSizeInBytes()
-		}
-		return tombstones.Contains(uint32(key.Sequence)), nil
-	}
 }
 
 // commitRepeatLinks serves protocol.CommitRepeatLinks.

@@ -25,6 +25,7 @@ func (l *leader) takeDownNeedles(ctx context.Context, request protocol.DeleteNee
 		return protocol.TakeDownResponse{}, err
 	}
 	outboxEnd, err := l.commitTombstones(deleteBatch{needles: request.Needles, requests: request.Requests, links: request.CopyLinks})
+	defer l.takedowns.awaitSubscribers(ctx, l.state.GetMeta().TakedownVersion)
 	return protocol.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil && l.CheckFence() == nil}, err
 }
 

@@ -112,7 +112,7 @@ type TableScan struct {
 	Delimiter     []byte `cbor:"Delimiter,omitempty"`
 	SuffixLength  uint8  `cbor:"SuffixLength,omitempty"`
 	OmitObjectIDs bool   `cbor:"OmitObjectIDs,omitempty"`
-	// OmitTakenDown omits the rows that have an object which is deleted in the member's site.
+	// OmitTakenDown omits the rows that have an object which is taken down in the member's site, or was deleted before a loss of names.
 	OmitTakenDown bool `cbor:"OmitTakenDown,omitempty"`
 	// Tenant, unless nil, selects the rows of that tenant's buckets. Builds of cluster version 5 ignore it.
 	Tenant *string `cbor:"Tenant,omitempty"`

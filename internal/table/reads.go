@@ -3,13 +3,11 @@ package table
 import (
 	"cmp"
 	"context"
-	"slices"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
+	"github.com/mipic/haystore/internal/table/takedowns"
 )
 
 const (
@@ -36,6 +34,8 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 		return response, cmp.Or(t.checkClusterVersion(), errNotRunning)
 	}
 	var recent protocol.RecentRead
+	var unprobed protocol.TableRow
+	var check *takedowns.Check
 	err := m.viewCurrentState(ctx, request, func(view state.View, meta state.Meta) (err error) {
 		response.Rows = make([]protocol.TableRow, len(request.Keys))
 		for index, key := range request.Keys {
@@ -46,18 +46,24 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 				break
 			}
 		}
+		if row, exists := findUnprobedRow(request.Keys, response.Rows); exists {
+			unprobed = row
+			if check, err = t.takedowns.NewCheck(view); err != nil {
+				return err
+			}
+		}
 		if recent, err = m.listRecentPrefixes(view, meta, request, response.Rows); err != nil || request.Scan == nil {
 			return err
 		}
-		rows, hasMore, err := view.ScanFilteredRows(*request.Scan, maxScanBytes, t.newRowFilter(*request.Scan))
+		rows, hasMore, err := t.scanView(ctx, view, *request.Scan)
 		response.Rows, response.HasMore = append(response.Rows, rows...), hasMore
 		return err
 	})
 	if err == nil && len(recent.Prefixes) > 0 {
 		err = m.confirmRead(ctx, recent)
 	}
-	if err == nil {
-		response.DeletedID, err = m.findDeletedPart(ctx, request.Keys, response.Rows)
+	if err == nil && check != nil {
+		response.DeletedID, err = check.FindDeletedID(ctx, unprobed)
 	}
 	if status := m.group.GetStatus(); !status.IsLeader && t.hasLeases() {
 		response.LeaderAddress = getLeaderAddress(status)
@@ -65,56 +71,28 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	return response, err
 }
 
-// newRowFilter implements protocol.TableScan.OmitTakenDown. A takedown deletes no row while the link is down.
-func (t *Table) newRowFilter(scan protocol.TableScan) state.RowFilter {
+// scanView implements protocol.TableScan.OmitTakenDown. A takedown deletes no row while the link is down.
+func (t *Table) scanView(ctx context.Context, view state.View, scan protocol.TableScan) (_ []protocol.TableRow, hasMore bool, _ error) {
 	if !scan.OmitTakenDown {
-		return nil
+		return view.ScanRows(scan, maxScanBytes)
 	}
-	isTakenDown := t.options.Directory.NewTakedownFilter()
-	return func(row protocol.TableRow) (bool, error) {
-		deletedID, err := findDeletedID(row, isTakenDown)
-		return deletedID != "", err
+	check, err := t.takedowns.NewCheck(view)
+	if err != nil {
+		return nil, false, err
 	}
+	return view.ScanFilteredRows(scan, maxScanBytes, check.NewRowFilter(ctx, view, scan, maxScanBytes))
 }
 
-// findDeletedID returns "" if no object of row is deleted.
-func findDeletedID(row protocol.TableRow, isDeleted func(cluster.NeedleKey) (bool, error)) (string, error) {
-	texts := row.ObjectIDs
-	if row.IsEmptyObject() {
-		texts = []string{protocol.NewEmptyObjectID(row).FormatUnsigned()}
-	}
-	for _, text := range texts {
-		id, err := objectid.Parse(text)
-		if err != nil {
-			continue // the row stays listed, so that a client can delete it
-		}
-		if hasTombstone, err := isDeleted(id.Needle); err != nil {
-			return "", err
-		} else if hasTombstone {
-			return text, nil
-		}
-	}
-	return "", nil
-}
-
-// findDeletedPart returns a protocol.TableReadResponse.DeletedID. The gateway itself probes only a row's first object.
-func (m *member) findDeletedPart(ctx context.Context, keys [][]byte, rows []protocol.TableRow) (string, error) {
-	rows = slices.Clone(rows[:len(keys)])
+// findUnprobedRow returns the first of rows for which a gateway needs protocol.TableReadResponse.DeletedID. It probes
+// only a row's first object itself.
+func findUnprobedRow(keys [][]byte, rows []protocol.TableRow) (protocol.TableRow, bool) {
 	for index, key := range keys {
-		rows[index].Key = key // a stored row lacks it
+		row := rows[index]
+		if row.Key = key; len(row.ObjectIDs) > 1 || row.IsEmptyObject() { // a stored row lacks its key
+			return row, true
+		}
 	}
-	index := slices.IndexFunc(rows, func(row protocol.TableRow) bool { return len(row.ObjectIDs) > 1 || row.IsEmptyObject() })
-	if index < 0 {
-		return "", nil
-	}
-	if err := m.options.Directory.GetGroup().AwaitReadBarrier(ctx); err != nil {
-		return "", err
-	}
-	if err := m.limits.activeLookups.Acquire(ctx, 1); err != nil {
-		return "", err
-	}
-	defer m.limits.activeLookups.Release(1)
-	return findDeletedID(rows[index], m.options.Directory.NewTakedownFilter())
+	return protocol.TableRow{}, false
 }
 
 // viewCurrentState calls read with a state that has every write of request.Ranges that was acknowledged before the call.
@@ -132,11 +110,6 @@ func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRea
 	defer pending.Release(1)
 	if err := m.group.AwaitLeaseOrBarrier(ctx); err != nil {
 		return err
-	}
-	if request.Scan != nil && request.Scan.OmitTakenDown { // the directory's member may lag behind an acknowledged takedown
-		if err := m.options.Directory.GetGroup().AwaitReadBarrier(ctx); err != nil {
-			return err
-		}
 	}
 	if err := active.Acquire(ctx, 1); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/monotonic"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/table/takedowns"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -55,8 +57,6 @@ type Directory interface {
 	// CheckFence refuses writes while a replaced site may serve names.
 	CheckFence() error
 	GetClusterVersion() cluster.Version
-	// NewTakedownFilter returns a test, for one request, of whether a takedown has deleted an object in this site.
-	NewTakedownFilter() func(cluster.NeedleKey) (bool, error)
 	// LogNameRows calls protocol.LogNameRows on one gateway of this site.
 	LogNameRows(context.Context, []protocol.TableRow) protocol.NameLogResult
 	GetTableGroup() protocol.TableGroup
@@ -94,6 +94,7 @@ type Table struct {
 	options       Options
 	dataDirectory string
 	router        *consensus.Router
+	takedowns     *takedowns.Subscription
 	// member is set while one runs, and failure after one has failed.
 	member  atomic.Pointer[member]
 	failure atomic.Pointer[error]
@@ -106,6 +107,7 @@ func New(options Options) *Table {
 	options.FS, options.Logger = unpreallocatedFS{cmp.Or(options.FS, vfs.Default)}, options.Logger.With("group", "table")
 	options.Consensus.CacheSize = options.Config.CacheSize
 	t := &Table{options: options, dataDirectory: filepath.Join(options.ParentDirectory, DirectoryName), router: consensus.NewRouter(consensusMethods)}
+	t.takedowns = &takedowns.Subscription{Endpoint: options.Endpoint, Directory: options.Members, GetClusterVersion: options.Directory.GetClusterVersion, Clock: options.Clock}
 	t.registerMetrics()
 	return t
 }
@@ -166,6 +168,9 @@ func (t *Table) getLeader() *leader {
 
 // Run serves until ctx ends. The RPC server has to outlive it, so that a leader can hand over.
 func (t *Table) Run(ctx context.Context) {
+	var subscribing sync.WaitGroup
+	defer subscribing.Wait()
+	subscribing.Go(func() { t.takedowns.Run(ctx) })
 	abandonedCount := 0
 	for t.awaitGroupRecord(ctx); ctx.Err() == nil; t.awaitGroupRecord(ctx) {
 		err := t.runMember(ctx)

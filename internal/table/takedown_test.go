@@ -12,24 +12,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 func TestListingOmitsTakenDownNamesAndTheirCommonPrefixes(t *testing.T) {
 	runWithPair(t, 1, func(t *testing.T, f *fixture) {
 		client := f.clients[cluster.SiteA]
 		var needles []cluster.NeedleKey
-		for index, name := range []string{"a/taken-down", "b/taken-down", "b/visible", "deleted", "marked", "taken-down"} {
+		for index, name := range []string{"a/taken-down", "b/taken-down", "b/visible", "marked", "taken-down"} {
 			id := newPartID(index)
 			require.NoError(t, client.PutObject(t.Context(), f.bucket, names.Object{Name: name, IDs: []objectid.ID{id}}, names.Condition{}))
 			switch name {
 			case "b/visible":
-			case "deleted":
-				needles = append(needles, id.Needle)
 			case "marked":
 				needles = append(needles, id.Needle.WithFlag(cluster.TakedownMark))
 			default:
@@ -49,7 +50,7 @@ func TestListingOmitsTakenDownNamesAndTheirCommonPrefixes(t *testing.T) {
 		}
 		require.Equal(t, []string{"marked", "b/"}, listNames(names.ListQuery{Delimiter: "/", Limit: 10}))
 		require.Equal(t, []string{"b/visible"}, listNames(names.ListQuery{Limit: 1}))
-		require.Len(t, listNames(names.ListQuery{Limit: 10, IncludesTakenDown: true}), 6)
+		require.Len(t, listNames(names.ListQuery{Limit: 10, IncludesTakenDown: true}), 5)
 	})
 }
 
@@ -82,7 +83,8 @@ func TestEveryMemberSeesTheTakedownOfALaterPart(t *testing.T) {
 			require.NoError(t, err)
 			require.Zero(t, object.DeletedID)
 			slowMember.Store(f.Members[cluster.SiteA][index])
-			_, err = rpc.CallDirectory(t.Context(), directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{ids[len(ids)-1].Needle}})
+			last := ids[len(ids)-1].Needle
+			_, err = rpc.CallDirectory(t.Context(), directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{last, last.WithFlag(cluster.TakedownMark)}})
 			require.NoError(t, err)
 		}
 
@@ -97,5 +99,44 @@ func TestEveryMemberSeesTheTakedownOfALaterPart(t *testing.T) {
 		require.Equal(t, newContentID(3, 3), object.DeletedID)
 		slowMember.Store(nil)
 		time.Sleep(time.Second)
+	})
+}
+
+func TestListingOmitsATakedownFromBeforeClusterVersion6(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		pair := tabletest.StartPairAtVersion(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1, cluster.Version5)
+		client, directory := tabletest.NewClients(pair)[cluster.SiteA], pair.NewDirectoryClients(cluster.SiteA)[cluster.SiteA]
+		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
+		require.NoError(t, err)
+		for _, object := range []names.Object{{Name: "empty"}, {Name: "kept"}, {Name: "photo", IDs: []objectid.ID{newPartID(1)}}} {
+			require.NoError(t, client.PutObject(t.Context(), bucket, object, names.Condition{}))
+		}
+		_, empty, err := client.GetObject(t.Context(), bucket.Name, "empty")
+		require.NoError(t, err)
+		_, err = rpc.CallDirectory(t.Context(), directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{
+			Needles:   []cluster.NeedleKey{newPartID(1).Needle, newPartID(1).Needle.WithFlag(cluster.TakedownMark)},
+			CopyLinks: []metadata.CopyLink{{Object: empty.EmptyID.Needle, CopyID: empty.EmptyID.FormatUnsigned()}},
+		})
+		require.NoError(t, err)
+		requireListing := func() {
+			page, err := client.ListObjects(t.Context(), bucket, names.ListQuery{Limit: 10})
+			require.NoError(t, err)
+			require.Len(t, page.Items, 1)
+			require.Equal(t, "kept", page.Items[0].Name)
+		}
+		requireListing()
+
+		pair.MaxVersion = cluster.Version6
+		for site := range cluster.Site(2) {
+			pair.StopSite(site)
+			pair.StartSite(site)
+			pair.AwaitService()
+		}
+		waittest.WaitUntil(t, "the takedown log has both", func() bool {
+			page, _ := rpc.CallDirectory(t.Context(), pair.NewMemberClient(cluster.SiteA), protocol.FollowTakedowns, protocol.FollowTakedownsRequest{})
+			return len(page.Needles) == 2
+		})
+		time.Sleep(time.Second)
+		requireListing()
 	})
 }

@@ -71,6 +71,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"name-update-queues-its-id":     {replaceText("internal/table/writes.go", "			previous.ObjectIDs, hasLargerRow =", "if BUG { replacedIDs = append(replacedIDs, row.ObjectIDs...) }; previous.ObjectIDs, hasLargerRow =")},
 	"bucket-change-ignores-lease":   {replaceText("internal/gateway/names/buckets.go", "	wakeup.Sleep(ctx, bucketLeaseWait)", "if !BUG { wakeup.Sleep(ctx, bucketLeaseWait) }")},
 	"bucket-cache-ignores-fence":    {replaceText("internal/gateway/names/lookups.go", "isCurrent = response.Rows[", "isCurrent = BUG || response.Rows[")},
+	"subscriber-skips-history":      {replaceText("internal/directory/state/takedown_log.go", "	page.Cursor.Incarnation = meta.Incarnation", "page.Cursor.Incarnation = meta.Incarnation; if BUG { page.Cursor.Version = meta.TakedownVersion }")},
 	"names-ignore-rollback":         {replaceText("internal/table/state/view.go", "return mark.Index <= lastIndex,", "return BUG || mark.Index <= lastIndex,")},
 	"names-read-unverified":         {replaceText("internal/table/verification.go", "case !meta.IsVerified(", "case !BUG && !meta.IsVerified(")},
 	"merge-keeps-abandoned-writes":  {replaceText("internal/table/abandoned_writes.go", "; start < meta.OutboxEnd;", "; !BUG && start < meta.OutboxEnd;")},

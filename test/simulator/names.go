@@ -62,6 +62,7 @@ func (s *simulation) startNameLoad() (stop func()) {
 	s.names = load
 	isStopped := false
 	var requests sync.WaitGroup
+	requests.Go(func() { s.runNameTakedowns(load, &isStopped) })
 	requests.Go(func() { s.runBucketChanges(load, &isStopped) })
 	requests.Go(func() {
 		for ; !isStopped; time.Sleep(drawDuration(time.Millisecond, 400*time.Millisecond)) {

@@ -131,6 +131,7 @@ var bugSearches = map[string]struct {
 	"name-update-queues-its-id":     {namesKind, wrongName, true},
 	"bucket-change-ignores-lease":   {namesKind, "outdated bucket", true},
 	"bucket-cache-ignores-fence":    {namesKind, "outdated bucket", true},
+	"subscriber-skips-history":      {namesKind, "after its takedown", true},
 	"names-ignore-rollback":         {namesKind, wrongName, true},
 	"names-read-unverified":         {namesKind + "," + isolatedRestartKind, wrongName, true},
 	"merge-keeps-deleted-names":     {namesKind, wrongName, true},

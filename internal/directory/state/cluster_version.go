@@ -90,6 +90,9 @@ func (c RaiseClusterVersion) applyTo(t *transaction) error {
 		if t.meta.ClusterVersion == cluster.Version5 {
 			t.meta.Version4Time = t.meta.Time
 		}
+		if t.meta.ClusterVersion == cluster.Version6 {
+			t.logEarlierTakedowns()
+		}
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ func (t *transaction) mergeCopyLinks(links []metadata.CopyLink) {
 		}
 		key := makeCopyLinkKey(prefixCopyLink, link.Object, id.Needle)
 		t.setRecord(key, link)
+		t.logEmptyTakedown(link.Object, id.Needle)
 		if id.ExpiresUnix != 0 && !id.IsManifest { // the parts of a manifest may outlast its volume
 			t.setValue(makeCopyLinkKey(prefixExpiringCopy, id.Needle, link.Object), key)
 		}

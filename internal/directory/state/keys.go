@@ -13,6 +13,7 @@
 //	f version             FeedEntry: the latest route of a volume, record of a node, or set of dropped volumes
 //	g volume              droppedRoutes of the metadata.VolumeSetSize volumes from that one on
 //	t volume version time Roaring bitmap: tombstones
+//	D version             metadata.TombstoneSet of needles with a takedown, from cluster version 6 on
 //	e version             version (8): the last one before the epoch that starts at the key's version
 //	o sequence            metadata.SyncRecords that the other site has not confirmed
 //	k site name           metadata.SkippedStore
@@ -90,6 +91,7 @@ const (
 	prefixUncountedDelete = 'P'
 
 	prefixRegisterLog = 'Y'
+	prefixTakedown    = 'D'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {

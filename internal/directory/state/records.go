@@ -43,6 +43,8 @@ type Meta struct {
 	FeedVersion uint64 `cbor:"FeedVersion"`
 	// TenancyVersion is Version at the last change of a tenant or a credential.
 	TenancyVersion uint64 `cbor:"TenancyVersion,omitempty" since:"4"`
+	// TakedownVersion is that of the last entry of the takedown log.
+	TakedownVersion uint64 `cbor:"TakedownVersion,omitempty" since:"6"`
 	// VolumeCounter is the counter of the next volume ID.
 	VolumeCounter uint64 `cbor:"VolumeCounter"`
 	// CounterEpoch is the EpochStart under which VolumeCounter last skipped IDs.

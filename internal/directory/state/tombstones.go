@@ -71,6 +71,7 @@ func (t *transaction) addTombstones(set metadata.TombstoneSet, deleteUnix int64)
 	}
 	t.setValue(key, set.Bitmap)
 	t.changes.Tombstones = append(t.changes.Tombstones, set)
+	t.logTakedownMarks(set)
 }
 
 // GetTombstones returns at least the volume's tombstones that were committed after a version.

@@ -31,16 +31,16 @@ import (
 type Pair struct {
 	// Members is indexed by site.
 	Members [2][]*Member
-	// Config applies to the members that start later.
-	Config table.Config
+	// Config and MaxVersion apply to the members that start later.
+	Config     table.Config
+	MaxVersion cluster.Version
 	// Clock does so too. Its instants follow virtual time, plus the time.Duration in SuspendedTime.
 	Clock         clock.Clock
 	SuspendedTime atomic.Int64
 
-	t          testing.TB
-	network    *rpctest.Cluster
-	ranges     protocol.HashRanges
-	maxVersion cluster.Version
+	t       testing.TB
+	network *rpctest.Cluster
+	ranges  protocol.HashRanges
 }
 
 // Member is one process.
@@ -79,7 +79,7 @@ func StartPair(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRange
 
 // StartPairAtVersion is StartPair for directories that commit at most maxVersion.
 func StartPairAtVersion(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int, maxVersion cluster.Version) *Pair {
-	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges, maxVersion: maxVersion}
+	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges, MaxVersion: maxVersion}
 	p.Clock.ReadInstant = func() clock.Instant {
 		return clock.Instant(time.Now().UnixNano()) + clock.Instant(p.SuspendedTime.Load())
 	}
@@ -181,7 +181,7 @@ func (p *Pair) AwaitService() {
 
 func (m *Member) newOptions() directory.Options {
 	config := directory.DefaultConfig()
-	config.MaxClusterVersion = int(m.pair.maxVersion)
+	config.MaxClusterVersion = int(m.pair.MaxVersion)
 	for _, other := range m.pair.Members[m.site] {
 		config.MemberNames = append(config.MemberNames, other.Name)
 	}
