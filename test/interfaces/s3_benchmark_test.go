@@ -31,30 +31,7 @@ import (
 func BenchmarkS3AgainstNative(b *testing.B) {
 	const objectCount, objectSize, uploadRate, readCount, readRate = 1500, 150_000, 300, 16_000, 2000
 	c := harness.StartCluster(b, harness.Options{NodesPerSite: 6, Settings: []string{harness.NoCache}})
-	c.CreateBucket(c.NewNameClient(0), "probe") // waits for the name table
-	description, gatewayURL := c.GetDescription(), c.Sites[0].Nodes[0].URL
-	key, signer := aws.Credentials{AccessKeyID: description.S3AccessKey, SecretAccessKey: description.S3SecretKey}, v4.NewSigner()
-	transport := &http.Transport{MaxIdleConnsPerHost: 1000}
-	sendRequest := func(method, url string, body []byte) []byte {
-		request, _ := http.NewRequestWithContext(b.Context(), method, url, bytes.NewReader(body))
-		if strings.HasPrefix(request.URL.Path, "/v1/") {
-			request.Header.Set("Authorization", "Bearer "+description.Token)
-		} else {
-			payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
-			request.Header.Set("X-Amz-Content-Sha256", payloadHash)
-			assert.NoError(b, signer.SignHTTP(b.Context(), key, request, payloadHash, "s3", "us-east-1", time.Now()))
-		}
-		response, err := transport.RoundTrip(request)
-		if !assert.NoError(b, err) {
-			return nil
-		}
-		defer response.Body.Close()
-		content := make([]byte, response.ContentLength)
-		_, err = io.ReadFull(response.Body, content)
-		assert.NoError(b, err)
-		assert.Less(b, response.StatusCode, http.StatusMultipleChoices)
-		return content
-	}
+	sendRequest, gatewayURL := newRequestSender(b, c), c.Sites[0].Nodes[0].URL
 	sendRequest("PUT", gatewayURL+"/images", nil)
 	contents := make([][]byte, objectCount)
 	for index := range contents {
@@ -83,20 +60,92 @@ func BenchmarkS3AgainstNative(b *testing.B) {
 	}
 }
 
-func measureRequests(b *testing.B, c *harness.Cluster, name string, requestCount, requestsPerSecond int, sendRequest func(index int)) {
-	sumCPUSeconds := func() (seconds float64) {
-		for _, site := range c.GetDescription().Sites {
-			for _, process := range slices.Concat(site.Nodes, site.Directory) {
-				handle, err := procfs.NewProc(process.PID)
-				require.NoError(b, err)
-				status, err := handle.Stat()
-				require.NoError(b, err)
-				seconds += status.CPUTime()
-			}
+// BenchmarkSmallS3Reads reports the CPU time of the whole cluster for a read of 15 KB through each API, closed-loop and
+// without the gateways' cache of objects. Run it with -benchtime 1x.
+func BenchmarkSmallS3Reads(b *testing.B) {
+	const objectCount, objectSize, readCount, roundCount, callerCount = 2000, 15_000, 30_000, 3, 64
+	c := harness.StartCluster(b, harness.Options{Build: harness.ReleaseBuild, NodesPerSite: 3, Settings: []string{harness.NoCache}})
+	sendRequest, gateways := newRequestSender(b, c), c.Sites[0].Nodes
+	runCallers := func(count int, run func(index int)) {
+		var callers sync.WaitGroup
+		for caller := range callerCount {
+			callers.Go(func() {
+				for index := caller; index < count; index += callerCount {
+					run(index)
+				}
+			})
 		}
-		return seconds
+		callers.Wait()
 	}
-	latencies, initialSeconds, start := make([]time.Duration, requestCount), sumCPUSeconds(), time.Now()
+	sendRequest("PUT", gateways[0].URL+"/images", nil)
+	contents, paths := make([][]byte, objectCount), map[string][]string{"native": make([]string, objectCount), "s3": make([]string, objectCount)}
+	runCallers(objectCount, func(index int) {
+		var created struct{ ID string }
+		contents[index] = needletest.GenerateContent(uint64(index), objectSize)
+		assert.NoError(b, json.Unmarshal(sendRequest("POST", gateways[0].URL+"/v1/objects", contents[index]), &created))
+		paths["native"][index], paths["s3"][index] = "/v1/objects/"+created.ID, fmt.Sprint("/images/", index)
+		sendRequest("PUT", gateways[0].URL+paths["s3"][index], contents[index])
+	})
+	seconds := map[string]float64{}
+	for range roundCount {
+		for _, api := range []string{"native", "s3"} {
+			initialSeconds := sumCPUSeconds(b, c)
+			runCallers(readCount, func(int) {
+				index := rand.N(objectCount)
+				assert.True(b, bytes.Equal(contents[index], sendRequest("GET", gateways[rand.N(len(gateways))].URL+paths[api][index], nil)))
+			})
+			seconds[api] += sumCPUSeconds(b, c) - initialSeconds
+		}
+	}
+	for api, total := range seconds {
+		b.ReportMetric(total*1e6/(readCount*roundCount), api+"-cpu-us")
+	}
+	b.ReportMetric(seconds["s3"]/seconds["native"], "ratio")
+}
+
+// newRequestSender returns a function that authenticates a request for either API, and returns the response's body.
+func newRequestSender(b *testing.B, c *harness.Cluster) func(method, url string, body []byte) []byte {
+	c.CreateBucket(c.NewNameClient(0), "probe") // waits for the name table
+	description := c.GetDescription()
+	key, signer := aws.Credentials{AccessKeyID: description.S3AccessKey, SecretAccessKey: description.S3SecretKey}, v4.NewSigner()
+	transport := &http.Transport{MaxIdleConnsPerHost: 1000}
+	return func(method, url string, body []byte) []byte {
+		request, _ := http.NewRequestWithContext(b.Context(), method, url, bytes.NewReader(body))
+		if strings.HasPrefix(request.URL.Path, "/v1/") {
+			request.Header.Set("Authorization", "Bearer "+description.Token)
+		} else {
+			payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
+			request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+			assert.NoError(b, signer.SignHTTP(b.Context(), key, request, payloadHash, "s3", "us-east-1", time.Now()))
+		}
+		response, err := transport.RoundTrip(request)
+		if !assert.NoError(b, err) {
+			return nil
+		}
+		defer response.Body.Close()
+		content := make([]byte, response.ContentLength)
+		_, err = io.ReadFull(response.Body, content)
+		assert.NoError(b, err)
+		assert.Less(b, response.StatusCode, http.StatusMultipleChoices)
+		return content
+	}
+}
+
+func sumCPUSeconds(b *testing.B, c *harness.Cluster) (seconds float64) {
+	for _, site := range c.GetDescription().Sites {
+		for _, process := range slices.Concat(site.Nodes, site.Directory) {
+			handle, err := procfs.NewProc(process.PID)
+			require.NoError(b, err)
+			status, err := handle.Stat()
+			require.NoError(b, err)
+			seconds += status.CPUTime()
+		}
+	}
+	return seconds
+}
+
+func measureRequests(b *testing.B, c *harness.Cluster, name string, requestCount, requestsPerSecond int, sendRequest func(index int)) {
+	latencies, initialSeconds, start := make([]time.Duration, requestCount), sumCPUSeconds(b, c), time.Now()
 	var requests sync.WaitGroup
 	for index := range latencies {
 		scheduledAt := start.Add(time.Duration(index) * time.Second / time.Duration(requestsPerSecond))
@@ -108,7 +157,7 @@ func measureRequests(b *testing.B, c *harness.Cluster, name string, requestCount
 	}
 	requests.Wait()
 	slices.Sort(latencies)
-	b.ReportMetric((sumCPUSeconds()-initialSeconds)*1e6/float64(requestCount), name+"-cpu-us")
+	b.ReportMetric((sumCPUSeconds(b, c)-initialSeconds)*1e6/float64(requestCount), name+"-cpu-us")
 	b.ReportMetric(latencies[requestCount/2].Seconds()*1e3, name+"-p50-ms")
 	b.ReportMetric(latencies[requestCount*99/100].Seconds()*1e3, name+"-p99-ms")
 }
