@@ -12,20 +12,36 @@ import (
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // NewNameClient returns a client of the name table with the settings of a node of site.
 func (c *Cluster) NewNameClient(site cluster.Site) *names.Client {
+	directory, peerDirectory := c.newNodeDirectoryClients(site)
+	return names.NewClient(names.Options{Directory: directory, PeerDirectory: peerDirectory})
+}
+
+// RecordNameLoss leaves the tombstone of "admin accept-name-loss" in a table that has lost nothing.
+func (c *Cluster) RecordNameLoss() {
+	directory, _ := c.newNodeDirectoryClients(cluster.SiteA)
+	var base protocol.WriteBase
+	for _, isDeleted := range []bool{false, false, true} { // the first write only returns a base
+		write := protocol.TableWrite{ID: protocol.WriteID{Base: base}, Rows: []protocol.TableRow{{Key: []byte(protocol.LossAcceptanceKey), IsDeleted: isDeleted}}}
+		response, err := rpc.CallDirectory(c.T.Context(), directory, protocol.WriteTable, write)
+		require.NoError(c.T, err)
+		base = response.Base
+	}
+}
+
+func (c *Cluster) newNodeDirectoryClients(site cluster.Site) (directory, peerDirectory *rpc.DirectoryClient) {
 	settings := node.DefaultConfig()
 	require.NoError(c.T, config.Load(&settings, config.Sources{File: c.GetConfigPath(c.Sites[site].Nodes[0].Name)}))
 	options, err := settings.LoadRPCOptions()
 	require.NoError(c.T, err)
 	client := rpc.NewClient(options)
 	c.T.Cleanup(client.Close)
-	return names.NewClient(names.Options{
-		Directory: rpc.NewDirectoryClient(client, site, settings.DirectoryMembers), PeerDirectory: rpc.NewDirectoryClient(client, site.GetPeer(), settings.PeerDirectoryMembers),
-	})
+	return rpc.NewDirectoryClient(client, site, settings.DirectoryMembers), rpc.NewDirectoryClient(client, site.GetPeer(), settings.PeerDirectoryMembers)
 }
 
 // WaitForNameTables waits until every directory member has started its name table, and merged the other site's.

@@ -1,7 +1,6 @@
 package interfaces
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -11,10 +10,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
-	"github.com/mipic/haystore/test/harness"
 )
 
-// checkS3DeletedContent binds a name to a deleted object, as a restore with incomplete name logs does.
+// checkS3DeletedContent binds a name to a deleted object, and records a loss, as a restore with incomplete name logs does.
 func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 	f.putText("key", "text")
 	table := f.cluster.NewNameClient(cluster.SiteB)
@@ -26,17 +24,14 @@ func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 	require.NoError(t, err)
 	object.IDs = []objectid.ID{deletedID}
 	require.NoError(t, table.PutObject(t.Context(), bucket, object, names.Condition{}))
+	f.cluster.RecordNameLoss()
 
 	// rclone sends HEAD before an overwrite or a delete.
 	_, err = f.sites[1].HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket, Key: new("key")}, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
 	require.ErrorContains(t, err, "StatusCode: 404")
-	harness.WaitUntil(t, "the listing omits the key", func() error { // a follower of the directory may lag
-		listed, err := f.sites[1].ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket})
-		if err == nil && len(listed.Contents) > 0 {
-			return fmt.Errorf("the listing has %d keys", len(listed.Contents))
-		}
-		return err
-	})
+	listed, err := f.sites[1].ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket})
+	require.NoError(t, err)
+	require.Empty(t, listed.Contents)
 	for _, etag := range []string{object.ETag, "other", "*"} {
 		f.sendSigned("PUT", "/key", "refused", "If-Match", etag).requireResult(404, "NoSuchKey")
 		f.sendSigned("DELETE", "/key", "", "If-Match", etag).requireResult(404, "NoSuchKey")
@@ -60,6 +55,7 @@ func checkS3DeletedContent(t *testing.T, f *s3Fixture) {
 	require.NoError(t, err)
 	object.IDs, object.Size = append(object.IDs, deletedID), object.Size+deletedID.Size
 	require.NoError(t, table.PutObject(t.Context(), bucket, object, names.Condition{}))
+	f.cluster.RecordNameLoss()
 	for _, method := range []string{"HEAD", "GET"} {
 		require.Equal(t, 404, f.sendSigned(method, "/key", "").status, "only the second part is deleted")
 	}

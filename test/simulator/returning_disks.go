@@ -36,7 +36,10 @@ func returnCurrentDisks(f *fault) {
 			time.Sleep(drawDuration(time.Second, 20*time.Second))
 			f.overwriteProbeNames(site)
 			if drawChance(0.5) {
-				swapDisks(func() { f.rebuildDirectory(f.addTargets(f.listMembers(site.GetPeer())...)) })
+				swapDisks(func() {
+					f.rebuildDirectory(f.addTargets(f.listMembers(site.GetPeer())...))
+					f.names.takedownTimes = map[string]time.Time{}
+				})
 			} else {
 				f.recordChange("stops the members of site %s", site.GetPeer())
 				startPeer := stopMachines(f.addTargets(f.listMembers(site.GetPeer())...))
