@@ -47,6 +47,8 @@ type Options struct {
 	DataDirectory string
 	// FileSystem holds the files of DataDirectory that are outside the database.
 	FileSystem sysvfs.FS
+	// PeerStandbysPath, unless empty, names a file for ReadPeerStandbys in FileSystem.
+	PeerStandbysPath string
 	// Name is one of Config.MemberNames, if those are set.
 	Name string
 	// Endpoint is this member's internal address.

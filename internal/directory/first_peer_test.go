@@ -1,16 +1,26 @@
 package directory_test
 
 import (
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
+
+func (s *testSite) listPeerStandby(standby *testSite) {
+	s.peerStandbysPath = filepath.Join(s.t.TempDir(), directory.PeerStandbysFileName)
+	content, err := json.Marshal(directory.PeerStandbys{1: standby.addresses})
+	require.NoError(s.t, err)
+	require.NoError(s.t, os.WriteFile(s.peerStandbysPath, content, 0o600))
+}
 
 // rebuildBesideReplacedSite starts an unfenced, replaced site b and a new directory of site a while the substitute is down.
 func rebuildBesideReplacedSite(t *testing.T, namesSubstitute bool) (rebuilt, substitute *testSite) {
@@ -25,6 +35,7 @@ func rebuildBesideReplacedSite(t *testing.T, namesSubstitute bool) (rebuilt, sub
 	substitute.stopDirectory()
 	if !namesSubstitute {
 		a.sites[cluster.SiteB] = replaced
+		a.listPeerStandby(substitute)
 	}
 	replaced.startMembers(replaced.members)
 	a.bootstrapDirectory()
@@ -43,8 +54,33 @@ func TestNewDirectoryImportsNothingFromASiteThatItsSettingsDoNotName(t *testing.
 
 func TestNewDirectoryImportsNothingFromAReplacedSiteThatItsSettingsName(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		rebuilt, _ := rebuildBesideReplacedSite(t, false)
-		isImported := rebuilt.getStatus().Directory.Imported
-		knownbug.ExpectFailure(t, "rebuilt-survivor-imports-replaced-site", func(t require.TestingT) { require.False(t, isImported) })
+		rebuilt, substitute := rebuildBesideReplacedSite(t, false)
+		require.False(t, rebuilt.getStatus().Directory.Imported)
+		substitute.startMembers(substitute.members)
+		time.Sleep(time.Minute)
+		require.Equal(t, substitute.getStatus().Link.Up, rebuilt.getStatus().Directory.Imported)
 	})
+}
+
+func TestUnusedStandbyDelaysARebuildOnlyWhileItIsListedAndSilent(t *testing.T) {
+	t.Parallel()
+	for name, endRefusal := range map[string]func(site, standby *testSite){
+		"started":  func(_, standby *testSite) { standby.startMembers(standby.members) },
+		"unlisted": func(site, _ *testSite) { require.NoError(site.t, os.Remove(site.peerStandbysPath)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				site, _ := startCluster(t, newTestConfig(), 1, 2)
+				standby := site.startStandby(cluster.SiteB)
+				standby.stopDirectory()
+				site.stopDirectory()
+				site.listPeerStandby(standby)
+				site.bootstrapDirectory()
+				time.Sleep(time.Minute)
+				require.False(t, site.getStatus().Directory.Imported)
+				endRefusal(site, standby)
+				site.awaitStatus("the directory has imported", func(status protocol.SiteStatus) bool { return status.Directory.Imported })
+			})
+		})
+	}
 }

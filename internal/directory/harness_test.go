@@ -56,6 +56,9 @@ type testCluster struct {
 }
 
 type testSite struct {
+	// peerStandbysPath, unless empty, is that of the next bootstrap, which then declares no new cluster.
+	peerStandbysPath string
+
 	*testCluster
 	// network issues the credentials of the site's generation.
 	network *rpctest.Cluster
@@ -181,6 +184,9 @@ func (s *testSite) bootstrapDirectory() {
 			Logger: slog.New(slog.NewTextHandler(&s.rollbackErrors, &slog.HandlerOptions{Level: slog.LevelError})),
 		}
 		require.NoError(s.t, directory.Bootstrap(member.options))
+		if member.options.PeerStandbysPath = s.peerStandbysPath; s.peerStandbysPath != "" {
+			require.NoError(s.t, directory.RecordBootstrapTime(vfs.OS{}, member.options.DataDirectory, time.Now()))
+		}
 		s.startMember(member)
 	}
 }

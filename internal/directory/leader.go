@@ -89,7 +89,7 @@ func (d *Directory) leadTerm(term context.Context) {
 		return
 	}
 	l := d.newLeader(term)
-	l.endTerm = endTerm
+	l.endTerm, l.sender.CheckPeer = endTerm, l.checkPeerStandbys
 	l.heartbeatAt.Store(new(time.Now()))
 	d.leader.Store(l)
 	defer d.leader.Store(nil)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory"
@@ -58,6 +59,7 @@ func withDirectoryProcess(environment Environment, config DirectoryConfig, logge
 		Config: config.Directory, DataDirectory: config.DataDirectory, Name: config.Name, Endpoint: p.endpoint,
 		Members: config.DirectoryMembers, Client: p.client, Directory: p.directory, PeerDirectory: p.peerDirectory,
 		Clock: p.Clock, FS: p.DatabaseFS, FileSystem: p.FS, Logger: p.logger, Registerer: p.registry,
+		PeerStandbysPath: filepath.Join(filepath.Dir(config.Security.CertificateFile), directory.PeerStandbysFileName),
 	})
 }
 

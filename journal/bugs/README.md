@@ -32,7 +32,6 @@ Models found, fixed and checked all of these.
 - [An S3 read can return an older value than an earlier read](names/s3-read-misses-earlier-read.md)
 - [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
 - [Each site can be substituted from the other during a cut](operations/each-site-substitutes-the-other.md)
-- [A rebuilt survivor takes its state from the replaced site](operations/rebuilt-survivor-imports-replaced-site.md)
 - [Live objects answered 404 after both directories had lost their key](restore/bootstrap-denies-ids-of-stopped-holders.md)
 - [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
 - [The object of an upload that got 409 or 422 stays live](uploads/refused-upload-keeps-object.md)
@@ -58,6 +57,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [A rebuilt survivor takes its state from the replaced site](operations/rebuilt-survivor-imports-replaced-site.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A restore destroyed acknowledged S3 objects after a rollback that nothing had revealed](restore/restore-misses-undetected-rollback.md)
 - [One member's old disk could lose a committed entry just after a change of the voters](directory/old-disk-loses-entry-after-membership-change.md)

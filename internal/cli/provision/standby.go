@@ -2,9 +2,11 @@ package provision
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +16,9 @@ import (
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // GetSiteDirectory returns the directory with the bundles of one generation of site.
@@ -74,7 +78,27 @@ func CreateStandby(clusterDirectory string, site cluster.Site, requested cluster
 			return 0, err
 		}
 	}
-	return generation, files.writeAll(clusterDirectory)
+	if err := files.writeAll(clusterDirectory); err != nil {
+		return 0, err
+	}
+	return generation, recordPeerStandby(clusterDirectory, added[0], members)
+}
+
+// recordPeerStandby lists standby in the first bundle of the other site. A later generation that has lost its state accepts no peer.
+func recordPeerStandby(clusterDirectory string, standby bundle, members []string) error {
+	peer := bundle{Site: standby.Site.GetPeer(), Role: cluster.DirectoryRole}
+	path := filepath.Join(clusterDirectory, peer.getDirectory(), directory.PeerStandbysFileName)
+	standbys, err := directory.ReadPeerStandbys(vfs.OS{}, path)
+	if err != nil {
+		return err
+	}
+	extended := directory.PeerStandbys{standby.Generation: members}
+	maps.Copy(extended, standbys)
+	content, err := json.Marshal(extended)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(vfs.OS{}, path, append(content, '\n'))
 }
 
 func readMembers(settingsPath string) ([]string, error) {

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 func TestStandbyGenerationCanBeRaisedButNotReused(t *testing.T) {
@@ -22,6 +24,9 @@ func TestStandbyGenerationCanBeRaisedButNotReused(t *testing.T) {
 	generation, err = CreateStandby(output, cluster.SiteB, 0, members)
 	require.NoError(t, err)
 	require.EqualValues(t, 4, generation)
+	standbys, err := directory.ReadPeerStandbys(vfs.OS{}, filepath.Join(output, "site-a", "directory", directory.PeerStandbysFileName))
+	require.NoError(t, err)
+	require.Equal(t, directory.PeerStandbys{3: members, 4: members}, standbys)
 }
 
 func TestStandbyGetsNoTokenThatALaterBundleHasDropped(t *testing.T) {

@@ -20,6 +20,9 @@ const LinkTimeout = pair.LinkTimeout
 // Sender pushes sync records to the other site during one term of leadership.
 type Sender struct {
 	*pair.Sender
+	// CheckPeer precedes each session. It is set before Run.
+	CheckPeer func(context.Context) error
+
 	local                *replicated.State
 	peer                 *rpc.DirectoryClient
 	logger               *slog.Logger
@@ -62,6 +65,9 @@ func (s *Sender) Run(ctx context.Context) {
 
 // OpenSession implements pair.Source.
 func (s *Sender) OpenSession(ctx context.Context) (session pair.Session, _ error) {
+	if err := s.CheckPeer(ctx); err != nil {
+		return session, err
+	}
 	response, err := s.pushSyncRecords(ctx, metadata.SyncBatch{})
 	if err != nil {
 		return session, err
