@@ -36,7 +36,7 @@ type fixture struct {
 	// isErased makes the store omit every header.
 	isErased    atomic.Bool
 	kind        needle.Kind
-	readHeaders func(context.Context, protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error)
+	readHeaders atomic.Pointer[func(context.Context, protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error)]
 }
 
 func (f *fixture) GetMeta() state.Meta { return f.local.MustGetMeta() }
@@ -56,7 +56,7 @@ func (f *fixture) Propose(_ context.Context, command state.Command) (state.Resul
 func newFixture(t *testing.T) *fixture {
 	f, network := &fixture{t: t}, rpctest.NewCluster(t)
 	f.local, f.peer = statetest.NewPair(t)
-	f.readHeaders = f.readOneHeader
+	f.readHeaders.Store(new(f.readOneHeader))
 	f.volume = f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{WriterNode: "a-1", WriterProcess: writerProcess}}).Volume
 	store, _ := network.StartServer(cluster.SiteB, cluster.NodeRole, func(*rpc.Server) {})
 	member, _ := network.StartServer(cluster.SiteB, cluster.DirectoryRole, func(server *rpc.Server) {
@@ -66,7 +66,7 @@ func newFixture(t *testing.T) *fixture {
 	})
 	gateway, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.ReadHeaders, func(ctx context.Context, request protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error) {
-			return f.readHeaders(ctx, request)
+			return (*f.readHeaders.Load())(ctx, request)
 		})
 		rpc.Handle(server, protocol.FindWinners, func(context.Context, []metadata.UnacknowledgedNeedle) ([]metadata.Duplicate, error) {
 			return []metadata.Duplicate{{Needle: f.getKey(0), Winner: f.getKey(1)}}, nil

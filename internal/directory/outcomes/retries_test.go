@@ -40,11 +40,11 @@ func (f *fixture) endFenceDelay() {
 }
 
 // newGoneWriterFixture dates each needle by its sequence number, in seconds.
-func newGoneWriterFixture(t *testing.T, attributesBySequence map[cluster.Sequence]needle.Attributes) (f *fixture, readCount *atomic.Int64) {
-	f, readCount = newFixture(t), &atomic.Int64{}
+func newGoneWriterFixture(t *testing.T, attributesBySequence map[cluster.Sequence]needle.Attributes) (*fixture, *atomic.Int64) {
+	f, readCount := newFixture(t), &atomic.Int64{}
 	f.recorder.HasWriterExited = func(volume cluster.Volume) bool { return volume.ID.GetIncarnation() == f.GetMeta().Incarnation }
 	f.recorder.ListWriterVolumes = func(cluster.ProcessID) ([]cluster.VolumeID, error) { return []cluster.VolumeID{f.volume}, nil }
-	f.readHeaders = func(_ context.Context, request protocol.ReadHeadersRequest) (response protocol.ReadHeadersResponse, _ error) {
+	f.readHeaders.Store(new(func(_ context.Context, request protocol.ReadHeadersRequest) (response protocol.ReadHeadersResponse, _ error) { //nolint:unparam // a handler returns an error
 		response.Next = min(request.Start+cluster.Sequence(request.Limit), request.Volume.FinalLength)
 		for sequence := request.Start; sequence < response.Next; sequence++ {
 			header := f.getHeader(sequence)
@@ -54,7 +54,7 @@ func newGoneWriterFixture(t *testing.T, attributesBySequence map[cluster.Sequenc
 		}
 		response.More = response.Next < request.Volume.FinalLength
 		return response, nil
-	}
+	}))
 	return f, readCount
 }
 

@@ -31,6 +31,20 @@ The balancer is the price of closing the replay: if any gateway may skip the reg
 | a fixed lifetime of tokens instead of their stated age | The leader would wait that long for a silent writer, and a client with many gateways would rarely have a valid token. |
 | expiry of unresolved records | the model then reports a false `erased` |
 
+## What it gains alone
+
+`e63e9756` and `29ea4c41`, alternately, three runs each, on three cores of a busy machine, on tmpfs, with a link of 20 ms. The nodes shared one core.
+
+| measure | before | with tokens |
+|---|---|---|
+| nodes' CPU time for 1,000 bytes, 64 clients (`compare breakdown --nodes-per-site 4 tiny:6000:64`), µs | 1,387; 1,164; 1,245 | 383; 377; 395 |
+| the same at 400/s, with the nodes' idle work (`tiny:2000:400/s`), µs | 1,465; 1,445; 1,436 | 862; 805; 828 |
+| image uploads of the Go client above 70 ms while one of a site's eight nodes is paused, of about 500 | 213; 269; 195 | 23; 6; 0 |
+| their p99, ms | 455; 504; 220 | 522; 78; 35 |
+
+The target of 500 µs is met only under load. A new client with 512 concurrent uploads gained little in its first 4 s on that one core (3.2 times the CPU time of uploads without a key, against 5.0; one run each):
+it has no tokens until its first responses, and those took seconds.
+
 ## The model
 
 `token_model_test.go` searches 24 million states with `-full-token-model`, and single faults in CI. It catches 16 wrong rules. One of them was the first implementation's: it committed a record in the writer's
