@@ -99,6 +99,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [background-pacing](decisions/store/background-pacing.md) | How do jobs use an idle disk fully and yield to reads? |
 | [damaged-files](decisions/store/damaged-files.md) | What does a damaged file still serve? |
 | [hard-disk-writes](decisions/store/hard-disk-writes.md) | Does a journal or a zeroed extent make appends cheaper on hard disks? |
+| [background-seeks](decisions/store/background-seeks.md) | Which seeks of background work and degraded reads can be saved? |
 | [disk-queue](decisions/store/disk-queue.md) | In which order does a disk serve reads, appends and jobs? |
 | [record-cache](decisions/store/record-cache.md) | Why does a store cache records itself, and append past the page cache? |
 | [zero-copy](decisions/store/zero-copy.md) | When does a splice beat a copy, and how can the ring be reused under it? |
@@ -162,6 +163,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [client-read-cost](decisions/tools/client-read-cost.md) | Why did the Go client collapse under a backlog, and what does a read cost it? |
 | [client-write-hedging](decisions/tools/client-write-hedging.md) | When does the Go client replace an overdue upload or delete? |
 | [bulk-transfers](decisions/tools/bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |
+| [deciding-benchmark](decisions/tools/deciding-benchmark.md) | What did the aged benchmark need in order to rank two builds, and what is its baseline? |
 | [benchmark-method](decisions/tools/benchmark-method.md) | How does the load generator verify every byte and stay cheap? |
 | [link-emulator](decisions/tools/link-emulator.md) | How is the link between the sites emulated without root? |
 | [status-page](decisions/tools/status-page.md) | How does the status page refresh without losing its state? |
