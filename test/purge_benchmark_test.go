@@ -138,5 +138,5 @@ func BenchmarkEraseAccount(b *testing.B) {
 	b.ReportMetric(time.Since(startedAt).Seconds(), "erase-s")
 	b.ReportMetric(c.sumMetric("haystore_purge_bytes_total")/1e6, "patched-MB")
 	shell.RunCommand("admin", "erasure-status", path)
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 }

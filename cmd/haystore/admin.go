@@ -46,7 +46,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand(flags, protocol.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
 		newOperationCommand(flags, protocol.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
 		newRecoverObjectsCommand(flags), newTakedownCommand(flags), newEraseCommand(flags), newErasureStatusCommand(flags), newConfirmInUseCommand(flags),
-		newAcceptLossCommand(flags), newAuditCommand(flags), newListCommand(flags), newExportCommand(flags),
+		newAcceptLossCommand(flags), newConfirmTailsCommand(flags), newAuditCommand(flags), newListCommand(flags), newExportCommand(flags),
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
 		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newConfirmDestroyedCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags), newConfirmDisksCommand(flags), newConfirmTimeCommand(flags),

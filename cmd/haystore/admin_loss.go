@@ -14,7 +14,11 @@ They raise no more alarm and keep answering 503. If an intact copy returns, they
 that cannot be read, or a fragment of a stripe that cannot be decoded, is no longer kept for their sake.
 
 VOLUME is 16 hexadecimal digits or the ID of an object in the volume. The exit code is 1 if anything failed.`
-	// The command takes only a commit, and the audit that follows it must see the result.
+	return waitByDefault(command)
+}
+
+// waitByDefault is for an operation that takes only a commit. The audit that follows it must see the result.
+func waitByDefault(command *cobra.Command) *cobra.Command {
 	wait := command.Flags().Lookup("wait")
 	wait.DefValue = "true"
 	_ = wait.Value.Set(wait.DefValue) // a valid value

@@ -106,8 +106,9 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "List the volumes that lack copies, and why",
-		Long:  "List the volumes that lack copies, and why. The exit code is 0 only if the stores have confirmed every copy since the command began.",
-		Args:  cobra.NoArgs,
+		Long: `List the volumes that lack copies, and why. The exit code is 0 only if the stores have confirmed every copy since the command began.
+It is 3 if they have, but a volume's tail is unverified: see "haystore admin confirm-tails".`,
+		Args: cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&printsJSON, "json", false, "print a JSON array")
 	command.Flags().BoolVar(&waits, "wait", false, "show the progress of the repairs, and return when no volume lacks a copy")
@@ -122,7 +123,7 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 		if len(underReplicated) > 0 {
 			err = errors.Join(fmt.Errorf("%d volumes fail the audit", len(underReplicated)), err)
 		} else if err == nil {
-			err = session.reportUnverifiedTails(ctx)
+			err = session.checkUnverifiedTails(ctx)
 		}
 		switch {
 		case printsJSON:

@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -18,6 +19,9 @@ func RunRootCommand(root *cobra.Command) {
 	context.AfterFunc(ctx, stop)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		if exit := (*ExitError)(nil); errors.As(err, &exit) {
+			os.Exit(exit.Code)
+		}
 		os.Exit(1)
 	}
 }
@@ -29,3 +33,11 @@ func RequireKnownSubcommand(group *cobra.Command) *cobra.Command {
 	group.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 	return group
 }
+
+// ExitError makes RunRootCommand exit with Code instead of 1.
+type ExitError struct {
+	Code  int
+	Cause error
+}
+
+func (e *ExitError) Error() string { return e.Cause.Error() }

@@ -3,14 +3,12 @@ package directory_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -53,7 +51,7 @@ func TestLengthCoversTheReportedNeedlesThatAllWriteReplicasLost(t *testing.T) {
 
 func (s *testSite) awaitUnverifiedTails(expected ...cluster.VolumeID) {
 	s.t.Helper()
-	waittest.WaitUntil(s.t, "the audit passes with the expected unverified tails", func() bool {
+	waittest.WaitUntil(s.t, "the audit finds only the expected unverified tails", func() bool {
 		response := mustCall(s, protocol.AuditVolumes, protocol.PageRequest{})
 		return len(response.Volumes) == 0 && slices.Equal(expected, response.UnverifiedTails)
 	})
@@ -72,12 +70,28 @@ func TestAuditReportsATailThatAllWriteReplicasMayHaveLost(t *testing.T) {
 	})
 }
 
-func TestAuditFailsAfterAllWriteReplicasHaveLostTheirTail(t *testing.T) {
+func TestConfirmationOfATailGivesUpNothing(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		site, _ := sealAfterRollback(t, 5)
-		time.Sleep(time.Minute) // virtual
-		unsafeVolumes := site.listUnderReplicated()
-		knownbug.ExpectFailure(t, "audit-passes-after-given-up-replica", func(t require.TestingT) { require.NotEmpty(t, unsafeVolumes) })
+		site, volume := sealAfterRollback(t, 5)
+		site.awaitUnverifiedTails(volume)
+		require.Zero(t, site.runOperation(protocol.OperationConfirmTails).FailedCount)
+		for _, audited := range site.sites {
+			audited.awaitUnverifiedTails()
+			require.Zero(t, audited.getVolume(volume).AcceptedLoss)
+		}
+	})
+}
+
+func TestConfirmationOfTailsKeepsTheAlarmForASilentWriteReplica(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startUpgradedCluster(t, 1)
+		volume := site.nodes[0].openVolume(9, 9, 9, 9)
+		site.restartWithoutLastHolder(volume)
+		waittest.WaitUntil(t, "the tail is unverified", func() bool { return site.getVolume(volume.ID).HasUnverifiedTail() })
+		require.Zero(t, site.runOperation(protocol.OperationConfirmTails).FailedCount)
+		require.False(t, site.getVolume(volume.ID).HasUnverifiedTail())
+		require.False(t, site.getVolume(volume.ID).IsLengthConfirmed())
+		require.NotEmpty(t, site.listUnderReplicated())
 	})
 }
 

@@ -236,6 +236,8 @@ const (
 	OperationScrub OperationKind = "scrub"
 	// OperationAcceptLoss gives up missing needles, and those that only a silent write replica may have.
 	OperationAcceptLoss OperationKind = "accept-loss"
+	// OperationConfirmTails is an operator's statement that the write replicas did not all come from old disks. It gives nothing up.
+	OperationConfirmTails OperationKind = "confirm-tails"
 	// OperationDrain occurs only in a SiteStatus. It counts shards.
 	OperationDrain OperationKind = "drain"
 )

@@ -36,7 +36,6 @@ Models found, fixed and checked all of these.
 - [A substitution leaves live duplicates of deleted objects](uploads/substitution-keeps-duplicate.md)
 - [The object of an upload that got 409 or 422 stays live](uploads/refused-upload-keeps-object.md)
 - [A site with one usable machine kept deleted bytes beyond `erase_deadline`](gateway/single-machine-site-keeps-deleted.md)
-- [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
 - [The proxies reset a download that paused for six minutes near its end](balancers/balancers-truncate-pause-near-end.md)
 - [The audit passed although the last acknowledged needle of the only surviving write replica was corrupt](store/corrupt-last-needle-raises-no-alarm.md)
 - [HAProxy closed the connections of refused uploads without a response](balancers/haproxy-drops-early-refusal.md)
@@ -57,6 +56,7 @@ Models found, fixed and checked all of these.
 
 ## Fixed
 
+- [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](operations/audit-passes-after-given-up-replica.md)
 - [A rebuilt survivor takes its state from the replaced site](operations/rebuilt-survivor-imports-replaced-site.md)
 - [A gateway that a restore did not read never returned its copy links, takedowns and deletes](restore/restore-skipped-gateway-loses-links.md)
 - [A restore destroyed acknowledged S3 objects after a rollback that nothing had revealed](restore/restore-misses-undetected-rollback.md)

@@ -3,6 +3,7 @@ package harness
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -180,10 +181,21 @@ func (c *Cluster) RestartProcess(process clusterfile.Process) {
 	require.NoError(c.T, c.WaitUntilReady(c.T.Context(), process.Name))
 }
 
+// RunAudit is "admin audit --wait" for an operator who knows that no volume had only old disks.
+func (s Shell) RunAudit() {
+	s.T.Helper()
+	_, err := s.TryCommand("admin", "audit", "--wait")
+	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.ExitCode() == 3 {
+		s.RunCommand("admin", "confirm-tails", "--all")
+		_, err = s.TryCommand("admin", "audit", "--wait")
+	}
+	require.NoError(s.T, err)
+}
+
 // VerifyAllObjects ends a runbook: the disks hold every shard, and both sites serve what the history demands.
 func (c *Cluster) VerifyAllObjects() {
 	c.T.Helper()
-	c.GetShell().RunCommand("admin", "audit", "--wait")
+	c.GetShell().RunAudit()
 	c.AuditObjects(ConvergenceTimeout)
 	c.RequireNoViolations()
 }

@@ -38,7 +38,7 @@ func TestRunbookSettleClash(t *testing.T) {
 	disk := filepath.Join(clone.DataDirectory, "disk")
 	require.NoError(t, errors.Join(os.Rename(disk, image), os.Mkdir(disk, 0o700)))
 	c.StartProcesses(clone)
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 	c.WaitUntilRedundant()
 	require.Empty(t, shell.WaitUntilHealthy().Summary.Warnings)
 }

@@ -72,7 +72,7 @@ func TestRunbookReplaceDiskOfARunningNode(t *testing.T) {
 		shell.RequireRefusal("create its directory", "admin", "add-disk", node.Name, disk)
 		require.NoError(t, os.Mkdir(disk, 0o700))
 		shell.RunCommand("admin", "add-disk", node.Name, disk)
-		shell.RunCommand("admin", "audit", "--wait")
+		shell.RunAudit()
 		after := shell.WaitForStatus("the new disk is registered", func(status admin.Status) bool { return status.Sites[site].Nodes[0].CapacityBytes > 0 })
 		require.Equal(t, before.Sites[site].Nodes[0].Process, after.Sites[site].Nodes[0].Process)
 		shell.RunCommand("admin", "drain", c.Sites[site].Nodes[1].Name, "--wait") // needs the new disk

@@ -89,7 +89,7 @@ func TestErasePurgesInPlaceAndSurvivesOldDisks(t *testing.T) {
 	}
 	c.StartProcesses(rolledBack...)
 	c.WaitUntilRecovered()
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 	harness.WaitUntil(t, "the old disks are purged without a request", func() error {
 		_, err := shell.TryCommand(append([]string{"admin", "erasure-status"}, harness.ListIDs(erased)...)...)
 		return err

@@ -46,7 +46,7 @@ func TestRunbookLimitResync(t *testing.T) {
 		return resync.RemainingSeconds != nil && resync.BitsPerSecond < 2e6
 	})
 	setBudget("default")
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 	c.KillProcesses(c.ListSiteProcesses(cluster.SiteB)...)
 	c.AuditObjects(harness.ConvergenceTimeout)
 	c.RequireNoViolations()

@@ -180,7 +180,7 @@ func TestRunbookRebuildSite(t *testing.T) {
 
 	c.StartProcesses(c.Sites[0].Nodes...)
 	c.BootstrapDirectory(cluster.SiteA)
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 
 	// The end of the audit means that the new site needs the other no longer.
 	c.KillProcesses(c.ListSiteProcesses(cluster.SiteB)...)

@@ -118,7 +118,7 @@ func requirePartsSurviveDiskReplacement(t *testing.T, version cluster.Version) {
 	expectedWarning := "may be a manifest"
 	if version == cluster.Version2 {
 		expectedWarning = "may have had one beyond its provisional length"
-		c.GetShell().RunCommand("admin", "audit", "--wait")
+		c.GetShell().RunAudit()
 	} else {
 		harness.WaitUntil(t, "the audit reports the manifest as missing", func() error {
 			if output, err := c.GetShell().TryCommand("admin", "audit"); err == nil || !strings.Contains(output, "no job has found a source") {

@@ -253,7 +253,7 @@ func TestFreezeFormats(t *testing.T) {
 	f.deleteFrozenObject(len(f.objects) - 1)
 	f.addExpiringObject("replicated", f.Sites[0].Nodes[0])
 	shell.RunCommand("admin", "seal", "--all", "--wait")
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 	require.Positive(t, f.WaitUntilRedundant(), "no stripe exists")
 
 	f.addObjects("open")

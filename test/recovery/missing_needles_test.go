@@ -87,7 +87,7 @@ func TestBadNeedleOfTheLastReplicaIsMissingUntilASourceReturns(t *testing.T) {
 			})
 			shell.RequireRefusal("no job has found a source", "admin", "audit")
 			shell.RunCommand("admin", "accept-loss", bad.ID)
-			shell.RunCommand("admin", "audit", "--wait")
+			shell.RunAudit()
 			require.Contains(t, shell.RunCommand("admin", "list"), uploads[9].ID)
 			response, err := http.Get(lastHolder.URL + "/v1/objects/" + bad.ID) //nolint:noctx // the gateway bounds its read
 			require.NoError(t, err)

@@ -22,7 +22,7 @@ func TestRestoreAwaitsASkippedGatewayThatReturnsDisabled(t *testing.T) {
 	require.NoError(t, os.WriteFile(configPath, append([]byte("enable_gateway = false\n"), config...), 0o600))
 	c.StartProcesses(gateway)
 	// The audit passes once the store is settled, and the same command settles gateways.
-	c.GetShell().RunCommand("admin", "audit", "--wait")
+	c.GetShell().RunAudit()
 	waitForOutput(c, other, "with this build and enable_gateway = true", "takedown", recoveredID)
 
 	c.KillProcesses(gateway)

@@ -31,7 +31,7 @@ func TestSkippedStoreOfTheOtherSiteBlocksTheCollectorUntilItIsRemoved(t *testing
 	c.SaveBackup()
 	c.DestroyDirectories()
 	c.RestoreBackup("--skip-store", "b=absent")
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 
 	output, _ := shell.TryCommand("admin", "compact", "--all", "--purge-trash", "--wait", "--force")
 	require.Contains(t, output, "that the restore skipped")

@@ -219,6 +219,7 @@ func (f *faultInjector) waitUntilReportedSafe() {
 	})
 	for _, arguments := range [][]string{{"admin", "audit"}, {"admin", "scrub", "--all", "--wait"}, {"admin", "audit"}} {
 		harness.WaitUntil(f.T, fmt.Sprint(arguments, " succeeds"), func() error {
+			_, _ = shell.TryCommand("admin", "confirm-tails", "--all") // the audit fails without it
 			_, err := shell.TryCommand(arguments...)
 			return err
 		})

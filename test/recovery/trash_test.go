@@ -26,7 +26,7 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	holder := c.FindHolder(cluster.SiteA, deleted)
 	c.DestroyProcesses(holder)
 	c.StartProcesses(holder)
-	shell.RunCommand("admin", "audit", "--wait")
+	shell.RunAudit()
 	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
 	shell.ConvertAll()
 	shell.RunCommand("admin", "compact", "--all", "--wait")

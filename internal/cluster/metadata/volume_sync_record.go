@@ -71,7 +71,8 @@ const (
 	TailUnassessed TailState = iota
 	// TailUnverified means that the length rests only on disks, which may all be old.
 	TailUnverified
-	// TailVerified means that it covers the count of a process that has run since the volume's creation.
+	// TailVerified means that it covers the count of a process that has run since the volume's creation, or that an
+	// operator has confirmed the disks.
 	TailVerified
 )
 

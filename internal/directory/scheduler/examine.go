@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -192,13 +193,13 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	}
 	purgeAt := s.schedulePurge(e, assessed)
 	nextAt = planner.GetEarliest(nextAt, purgeAt)
-	acceptance, isAcceptance := command.(state.SealVolume)
+	acceptance, isSeal := command.(state.SealVolume)
 	switch {
 	case isDue(recoverAt):
 		s.startRecovery(e, volume)
 	case command != nil && now.Before(e.commandRetryAt):
 		return planner.GetEarliest(recoverAt, e.commandRetryAt)
-	case isAcceptance:
+	case isSeal && acceptance.Tail != metadata.TailVerified:
 		s.startLossAcceptance(e, volume, acceptance)
 	case command != nil:
 		s.startCommand(e, command)
@@ -235,6 +236,8 @@ func (e *entry) chooseCommand(assessed *assessment) state.Command {
 		return *assessed.Revise
 	case assessed.redating != nil:
 		return assessed.redating
+	case e.hasOperation(protocol.OperationConfirmTails) && assessed.Volume.HasUnverifiedTail():
+		return state.SealVolume{Volume: e.volume, FinalLength: new(assessed.Volume.FinalLength), Unanswered: assessed.Volume.Unanswered, Tail: metadata.TailVerified}
 	case e.hasOperation(protocol.OperationAcceptLoss):
 		if acceptance := assessed.planLossAcceptance(); acceptance != nil {
 			return *acceptance

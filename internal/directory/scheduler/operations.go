@@ -50,9 +50,12 @@ func (s *Scheduler) StartOperation(ctx context.Context, request protocol.StartOp
 	if !s.options.State.GetMeta().IsImported() {
 		return protocol.Operation{}, state.ErrNotImported
 	}
-	kinds := []protocol.OperationKind{protocol.OperationSeal, protocol.OperationConvert, protocol.OperationCompact, protocol.OperationScrub, protocol.OperationAcceptLoss}
+	kinds := []protocol.OperationKind{
+		protocol.OperationSeal, protocol.OperationConvert, protocol.OperationCompact, protocol.OperationScrub, protocol.OperationAcceptLoss,
+		protocol.OperationConfirmTails,
+	}
 	if !slices.Contains(kinds, request.Kind) {
-		return protocol.Operation{}, errcode.Errorf(errcode.Invalid, "operation kind is %q, expected seal, convert, compact, scrub or accept-loss", request.Kind)
+		return protocol.Operation{}, errcode.Errorf(errcode.Invalid, "operation kind is %q, expected seal, convert, compact, scrub, accept-loss or confirm-tails", request.Kind)
 	}
 	var volume *state.Volume
 	if request.Volume != nil {
@@ -97,7 +100,7 @@ func (s *Scheduler) addOperation(request protocol.StartOperationRequest, volume 
 		added.isEnumerated = true
 	case request.Kind == protocol.OperationCompact:
 		go s.startFullCompaction(added, request.IsForced)
-	case request.Kind == protocol.OperationSeal:
+	case request.Kind == protocol.OperationSeal, request.Kind == protocol.OperationConfirmTails:
 		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListPendingWorkIDs, operation: added})
 	default:
 		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListVolumeIDs, operation: added})
@@ -214,6 +217,8 @@ func evaluateOperation(kind protocol.OperationKind, wasCompacted bool, assessed 
 	switch {
 	case kind == protocol.OperationSeal:
 		return class != state.Unsealed, ""
+	case kind == protocol.OperationConfirmTails:
+		return !assessed.Volume.HasUnverifiedTail(), ""
 	case assessed.Revise != nil:
 		return false, ""
 	case kind == protocol.OperationAcceptLoss:

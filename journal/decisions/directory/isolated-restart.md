@@ -35,7 +35,7 @@ On real processes, both reproductions now give no answer but 503.
 ## The audit
 
 An unverified tail is reported, and does not fail the audit. Every power loss of both sites leaves one, so a failure would hang each runbook's `audit --wait`,
-and teach operators to accept losses without evidence.
+and teach operators to accept losses without evidence. It later got [its own exit code and confirmation](../../bugs/operations/audit-passes-after-given-up-replica.md).
 
 ## Executions that cannot be told apart
 
