@@ -192,8 +192,8 @@ func TestSchedulesFindSeededLeaseBugs(t *testing.T) {
 	}
 }
 
-func startLeasedGroup(t *testing.T, seed uint64) (*simulation, *simulatedProcess) {
-	s := newSimulation(seed, 5)
+func startLeasedGroup(t *testing.T) (*simulation, *simulatedProcess) {
+	s := newSimulation(1, 5)
 	s.enableLeases(nil)
 	require.GreaterOrEqual(t, s.runUntil(convergenceTicks, s.hasLease), 0)
 	s.runTicks(2 * electionTicks)
@@ -208,7 +208,7 @@ func (s *simulation) hasLease() (hasLease bool) {
 }
 
 func TestTransferDoesNotWaitForLease(t *testing.T) {
-	s, leader := startLeasedGroup(t, 1)
+	s, leader := startLeasedGroup(t)
 	require.True(t, leader.core.transferLeadership())
 	s.runTicks(2 + heartbeatTicks)
 	require.NotSame(t, leader, s.findLeader())
@@ -218,7 +218,7 @@ func TestTransferDoesNotWaitForLease(t *testing.T) {
 
 // The successor is cut off, and gets its MsgTimeoutNow after the leader has given up and has a lease again.
 func TestLateTransferRevokesNoLaterLease(t *testing.T) {
-	s, leader := startLeasedGroup(t, 1)
+	s, leader := startLeasedGroup(t)
 	require.True(t, leader.core.transferLeadership())
 	require.NoError(t, leader.core.flush())
 	held := s.packets[len(s.packets)-1]
@@ -238,7 +238,7 @@ func TestLateTransferRevokesNoLaterLease(t *testing.T) {
 
 // A member of cluster version 5 ignores the requests.
 func TestLeaseNeedsQuorumOfGrants(t *testing.T) {
-	s, leader := startLeasedGroup(t, 1)
+	s, leader := startLeasedGroup(t)
 	grantorID := leader.core.id%5 + 1
 	s.tamper = func(sent *envelope, recipient uint64) {
 		if recipient != leader.core.id && recipient != grantorID {
@@ -247,5 +247,18 @@ func TestLeaseNeedsQuorumOfGrants(t *testing.T) {
 	}
 	s.runTicks(grantTicks + 1)
 	require.Same(t, leader, s.findLeader())
+	require.False(t, s.hasLease())
+}
+
+// The earlier start of the grantor may be a clone that goes on granting, while the later one votes.
+func TestLeaderDiscardsGrantOfEarlierStart(t *testing.T) {
+	s, leader := startLeasedGroup(t)
+	followers := slices.DeleteFunc(slices.Clone(s.processes), func(p *simulatedProcess) bool { return p == leader })
+	s.setLinks(linkDropping, processList{leader}, followers[2:])
+	s.runTicks(grantTicks + 1)
+	require.True(t, s.hasLease())
+	followers[0].crash()
+	followers[0].start()
+	s.runStep()
 	require.False(t, s.hasLease())
 }

@@ -19,6 +19,19 @@ import (
 
 var routedMethods = consensus.DeclareMethods("RouterTest")
 
+// runMember opens a member, and runs it until the test ends.
+func runMember(t *testing.T, options consensus.Options) *consensus.Group {
+	group, err := consensus.Open(options)
+	require.NoError(t, err)
+	exited := make(chan error)
+	go func() { exited <- group.Run(t.Context()) }()
+	t.Cleanup(func() {
+		require.NoError(t, <-exited)
+		require.NoError(t, group.Close())
+	})
+	return group
+}
+
 // The groups have equal member names and addresses. The second member of each starts empty, so it needs a snapshot.
 func TestRouterSeparatesGroups(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
@@ -31,29 +44,21 @@ func TestRouterSeparatesGroups(t *testing.T) {
 			routers = append(routers, consensus.NewRouter(routedMethods))
 			network.ServeListener(network.Network.Listen(member.Address), cluster.SiteA, cluster.DirectoryRole, routers[len(routers)-1].RegisterHandlers)
 		}
-		openMember := func(index int, key consensus.GroupKey, dataDirectory string) (*consensus.Group, error) {
-			return consensus.Open(consensus.Options{
+		newOptions := func(index int, key consensus.GroupKey, dataDirectory string) consensus.Options {
+			return consensus.Options{
 				Config: consensustest.NewConfig(), FS: fs, DataDirectory: dataDirectory, Self: members[index], Seeds: []string{members[0].Address},
 				StateMachine: &mapMachine{}, Client: network.NewClient(cluster.SiteA, cluster.DirectoryRole), Logger: slog.New(slog.DiscardHandler),
 				Router: routers[index], Key: key,
-			})
+			}
 		}
 		var groups [3][2]*consensus.Group
 		for key := range groups {
 			require.NoError(t, consensus.Bootstrap(fs, fmt.Sprint("founder", key), members[0].Name, members[:1]))
 			for index, member := range members {
-				group, err := openMember(index, consensus.GroupKey(key), fmt.Sprint(member.Name, key))
-				require.NoError(t, err)
-				exited := make(chan error)
-				go func() { exited <- group.Run(t.Context()) }()
-				t.Cleanup(func() {
-					require.NoError(t, <-exited)
-					require.NoError(t, group.Close())
-				})
-				groups[key][index] = group
+				groups[key][index] = runMember(t, newOptions(index, consensus.GroupKey(key), fmt.Sprint(member.Name, key)))
 			}
 		}
-		_, err := openMember(1, 2, "duplicate")
+		_, err := consensus.Open(newOptions(1, 2, "duplicate"))
 		require.ErrorContains(t, err, "key 2 is already open")
 		for key, group := range groups {
 			_, err := group[0].AwaitLeadership(ctx)
