@@ -116,7 +116,7 @@ func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRea
 	}
 	defer active.Release(1)
 	return m.viewState(func(view state.View) error {
-		meta, err := view.GetMeta()
+		meta, err := m.machine.ReadMeta(view)
 		if err == nil {
 			err = cmp.Or(m.checkHistory(meta), checkRowVersion(meta, request.RequiredVersion))
 		}

@@ -21,7 +21,8 @@ import (
 
 // API is the frontend.API for buckets and names.
 type API struct {
-	server *frontend.Server
+	signingKeys signingKeys
+	server      *frontend.Server
 	// domains are those of virtual-hosted requests.
 	domains []string
 	named   *namedobjects.Service

@@ -42,7 +42,7 @@ func encodeChunks(t require.TestingT, chunks ...string) (encoded []byte) {
 	}
 	trailer := "x-amz-checksum-crc32:" + computeChecksum(checksumAlgorithms[0], []byte(strings.Join(chunks, ""))).value
 	text := fmt.Sprintf("AWS4-HMAC-SHA256-TRAILER\n%s\n%s\n%x\n%x", testTimestamp, testScope, signature, sha256.Sum256([]byte(trailer+"\n")))
-	trailerSignature := computeHMAC(sha256.New, newSigner(testSecretKey, testTimestamp, testScope).key, text)
+	trailerSignature := computeHMAC(sha256.New, new(signingKeys).getKey(testSecretKey, testScope), text)
 	return fmt.Appendf(encoded[:len(encoded)-2], "%s\r\nx-amz-trailer-signature:%x\r\n", trailer, trailerSignature)
 }
 
@@ -53,7 +53,7 @@ func computeChecksum(algorithm *checksumAlgorithm, content []byte) checksum {
 }
 
 func openSignedChunks(source io.Reader, size int64) *payload {
-	chunkSigner := newSigner(testSecretKey, testTimestamp, testScope)
+	chunkSigner := &signer{key: new(signingKeys).getKey(testSecretKey, testScope), timestamp: testTimestamp, scope: testScope}
 	chunkSigner.previousSignature = "00"
 	chunks := newChunkedReader(source, chunkSigner)
 	p := newPayload(chunks, size, checksum{algorithm: checksumAlgorithms[0]})
@@ -107,4 +107,15 @@ func TestCombinedCRCEqualsThatOfTheConcatenation(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, computeChecksum(algorithm, whole).value, combined.value)
 	})
+}
+
+func TestCachedSigningKeyDependsOnItsSecretAndScope(t *testing.T) {
+	var cache signingKeys
+	for index := range maxSigningKeys + 10 {
+		secretKey, scope := fmt.Sprint(index%2), fmt.Sprint(testScope, index/2)
+		for range 2 {
+			require.Equal(t, new(signingKeys).getKey(secretKey, scope), cache.getKey(secretKey, scope))
+		}
+	}
+	require.Len(t, cache.keys, 10)
 }

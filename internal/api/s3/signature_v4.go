@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/api/auth"
@@ -17,6 +18,9 @@ const (
 	signatureAlgorithm = "AWS4-HMAC-SHA256"
 	timestampLayout    = "20060102T150405Z"
 	unsignedPayload    = "UNSIGNED-PAYLOAD"
+	// A client chooses the region in a scope.
+	maxSigningKeys      = 4096
+	maxCachedScopeBytes = 128
 )
 
 var emptySHA256 = hashToHex(nil)
@@ -34,12 +38,36 @@ type signer struct {
 	timestamp, scope, previousSignature string
 }
 
-func newSigner(secretKey, timestamp, scope string) *signer {
-	key := []byte("AWS4" + secretKey)
+// signingKeyID has all that a signing key derives from.
+type signingKeyID struct{ secretKey, scope string }
+
+// signingKeys saves four of a request's five HMACs. The zero value is empty.
+type signingKeys struct {
+	mutex sync.RWMutex
+	keys  map[signingKeyID][]byte
+}
+
+func (s *signingKeys) getKey(secretKey, scope string) []byte {
+	s.mutex.RLock()
+	key := s.keys[signingKeyID{secretKey, scope}]
+	s.mutex.RUnlock()
+	if key != nil {
+		return key
+	}
+	key = []byte("AWS4" + secretKey)
 	for component := range strings.SplitSeq(scope, "/") {
 		key = computeHMAC(sha256.New, key, component)
 	}
-	return &signer{key: key, timestamp: timestamp, scope: scope}
+	if len(scope) > maxCachedScopeBytes {
+		return key
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.keys == nil || len(s.keys) == maxSigningKeys {
+		s.keys = map[signingKeyID][]byte{}
+	}
+	s.keys[signingKeyID{secretKey, strings.Clone(scope)}] = key // scope is part of the request's header
+	return key
 }
 
 func computeHMAC(newHash func() hash.Hash, key []byte, text string) []byte {
@@ -83,7 +111,7 @@ func (r *request) findSigner(claimed string, signedAt time.Time) (auth.Credentia
 		return auth.Credential{}, nil, newBadRequest("AuthorizationHeaderMalformed", "the credential's scope is %q, expected %s/REGION/s3/aws4_request", scope, date)
 	}
 	credential, err := r.findCredential(accessKey)
-	return credential, newSigner(credential.Secret, timestamp, scope), err
+	return credential, &signer{key: r.signingKeys.getKey(credential.Secret, scope), timestamp: timestamp, scope: scope}, err
 }
 
 func (r *request) verifySignature(claim signatureClaim) (credential auth.Credential, err error) {

@@ -38,6 +38,29 @@ type Machine struct {
 	// pending includes the commands of the open batch.
 	pending   Meta
 	committed atomic.Pointer[Meta]
+	// lastViewed saves ReadMeta the decoding while no command is applied.
+	lastViewed atomic.Pointer[decodedMeta]
+}
+
+type decodedMeta struct {
+	encoded []byte
+	meta    Meta
+}
+
+// ReadMeta is view.GetMeta, which may be ahead of GetMeta.
+func (m *Machine) ReadMeta(view View) (Meta, error) {
+	encoded, closer, err := view.Reader.Get([]byte{prefixMeta})
+	if err != nil {
+		return view.GetMeta()
+	}
+	viewed := m.lastViewed.Load()
+	if viewed == nil || !bytes.Equal(viewed.encoded, encoded) {
+		viewed = &decodedMeta{encoded: bytes.Clone(encoded)}
+		if err = codec.DecodeRecord(encoded, &viewed.meta); err == nil {
+			m.lastViewed.Store(viewed)
+		}
+	}
+	return viewed.meta, errors.Join(err, closer.Close())
 }
 
 // GetMeta returns the applied Meta from memory.
