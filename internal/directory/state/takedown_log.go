@@ -21,8 +21,8 @@ func (t *transaction) logTakedownMarks(set metadata.TombstoneSet) {
 		return
 	}
 	const firstMark = uint64(cluster.TakedownMark)
-	tombstones := roaring.New()
-	if _, err := tombstones.FromBuffer(set.Bitmap); err != nil || !tombstones.IntersectsWithInterval(firstMark, firstMark+cluster.MaxNeedleCount) {
+	tombstones := &t.scratchBitmap
+	if _, err := tombstones.FromBuffer(set.Bitmap); err != nil || tombstones.IsEmpty() || uint64(tombstones.Maximum()) < firstMark || !tombstones.IntersectsWithInterval(firstMark, firstMark+cluster.MaxNeedleCount) {
 		return // ValidateTombstones precedes the commit
 	}
 	marked := roaring.AddOffset64(tombstones, -int64(firstMark))

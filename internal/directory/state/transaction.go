@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 
@@ -44,9 +45,11 @@ type transaction struct {
 	disks map[cluster.DiskID]*Disk
 	// machines caches the machine of each node for getMachine.
 	machines map[string]string
-	changes  Changes
-	result   Result
-	err      error
+	// scratchBitmap saves logTakedownMarks the allocations for each volume of a delete.
+	scratchBitmap roaring.Bitmap
+	changes       Changes
+	result        Result
+	err           error
 }
 
 func (t *transaction) recordError(err error) {
