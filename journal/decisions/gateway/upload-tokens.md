@@ -42,8 +42,22 @@ The balancer is the price of closing the replay: if any gateway may skip the reg
 | image uploads of the Go client above 70 ms while one of a site's eight nodes is paused, of about 500 | 213; 269; 195 | 23; 6; 0 |
 | their p99, ms | 455; 504; 220 | 522; 78; 35 |
 
-The target of 500 µs is met only under load. A new client with 512 concurrent uploads gained little in its first 4 s on that one core (3.2 times the CPU time of uploads without a key, against 5.0; one run each):
+The target of 500 µs is met only with that core saturated. A new client with 512 concurrent uploads gained little in its first 4 s on that one core (3.2 times the CPU time of uploads without a key, against 5.0; one run each):
 it has no tokens until its first responses, and those took seconds.
+
+The same commits on a separate 32-core machine, with four measurements side by side on 6 to 11 cores each. The host was contended in the third pair of runs.
+
+| measure | before | with tokens | target |
+|---|---|---|---|
+| nodes' CPU time for 1,000 bytes, 64 clients, on three cores, µs | 1,971; 1,648; 1,878 | 876; 889; 989 | 500 |
+| the same at 400/s | 3,336; 3,249; 3,691 | 1,698; 1,691; 2,300 | |
+| Go client's upload p99 with one node paused, ms | 211; 198; 266 | 30; 28; 47 | 70 |
+| the same with each of 2 x 12 nodes paused for 2% of the time | 103; 103; invalid | 92; 91; 107 | 70 |
+| Go client, 5 to 30 KB, 512 clients: nodes' µs for each upload | 2,654; 2,571; 2,254 | 1,273; 1,362; 1,711 | |
+| its calls between nodes | 7.2; 7.0; 6.8 | 0.4; 0.4; 0.6 | |
+| its CPU time over that of uploads without a key | 2.4; 4.2; 3.1 | 2.1; 2.3; 2.1 | 1.5 |
+
+So tokens halve the CPU time there, and miss both of its targets. The last ratio compares about 3,000 uploads/s with 9,000, so smaller group commits probably explain it; that was not profiled.
 
 ## The model
 
