@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
@@ -41,6 +42,51 @@ func TestReadOfAPausedHolderSucceedsWithoutAnyBudget(t *testing.T) {
 		site.first.latency, site.options.Peers.DisableHistory = time.Hour, true
 		site.hedges.Burst, site.failovers.Burst = 0, 0
 		require.Less(t, site.runReads(t, 30, 0), readTimeout*3/4)
+	})
+}
+
+func TestFaultsDelayNoReadByTheWaitWithoutTokens(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakeSite){
+		"two paused replicas":       func(site *fakeSite) { site.second.latency = time.Hour },
+		"paused holder and decoder": func(site *fakeSite) { site.isStriped, site.decoder.latency = true, time.Hour },
+		"slow degraded paths": func(site *fakeSite) {
+			site.isStriped, site.decoder.latency, site.remote.latency = true, 600*time.Millisecond, 600*time.Millisecond
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, run := range []func(*testing.T, bool, func(*testing.T, *fakeSite)){runOnSite, runOnNewSite} {
+				for _, interval := range []time.Duration{0, time.Millisecond} {
+					run(t, false, func(t *testing.T, site *fakeSite) {
+						site.first.latency = time.Hour
+						injectFault(site)
+						require.Less(t, site.runReads(t, 600, interval), 5*stallTimeout)
+					})
+				}
+			}
+		})
+	}
+}
+
+func TestTombstoneReturnsTheTokensOfAFailover(t *testing.T) {
+	runOnNewSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.first.latency, site.decoder.err, site.hedges.Burst = time.Hour, errcode.ErrDeleted, 0
+		require.ErrorIs(t, site.ReadNeedle(t.Context(), Query{}, &Result{}), errcode.ErrDeleted)
+		require.True(t, site.failovers.TakeTokens(initialBurst+1))
+	})
+}
+
+func TestNodeIsBypassedUntilItAnswersOrTheEntryExpires(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		holder := site.first.record.Node.Endpoint
+		site.options.Peers.DisableHistory, site.hedges.Burst = true, 0
+		for _, endBypass := range []func(){func() { site.runReads(t, 1, 0) }, func() { time.Sleep(bypassTTL) }} {
+			site.first.latency = time.Hour
+			site.runReads(t, 1, 0)
+			require.True(t, site.isBypassed(holder))
+			site.first.latency = seekTime
+			endBypass()
+			require.False(t, site.isBypassed(holder))
+		}
 	})
 }
 

@@ -200,8 +200,9 @@ func (h *hedgedRead) handleOutcome(a *attempt, result *Result) bool {
 	switch code := errcode.GetCode(a.err); {
 	case code == errcode.Deleted:
 		a.err = errcode.ErrDeleted
-		return true
+		fallthrough
 	case code == errcode.Hot:
+		h.settleFailovers(a)
 		return true
 	case code == errcode.Busy:
 		h.reconsiderSource(a.source, max(errcode.GetExpectedLatency(a.err), a.maxLatency+1))
@@ -241,9 +242,7 @@ func (h *hedgedRead) replanSources(location routes.Location) {
 
 func (h *hedgedRead) recordWinner(winner *attempt) {
 	h.metrics.reads[winner.kind].Inc()
-	if h.failovers.RecordSuccess(); h.failoverTokens > 0 && time.Since(winner.startedAt) < stallTimeout+h.transferTime {
-		h.failovers.ReturnTokens(h.failoverTokens)
-	}
+	h.settleFailovers(winner)
 	if winner.kind.isDirect() {
 		h.hedges.RecordLatency(time.Since(winner.startedAt) - h.transferTime)
 		h.handshakeHedges.RecordSuccess()

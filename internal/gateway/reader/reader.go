@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -87,6 +88,8 @@ type Reader struct {
 	cache   *cache
 	// handshakeHedges and failovers are used only as budgets.
 	hedges, handshakeHedges, failovers hedge.Policy
+	// stalledNodes maps a cluster.Endpoint to a stalledNode.
+	stalledNodes sync.Map
 	// Except in tests, callSource is sendCall, and beginRead, isConnected and pingPeer use the client.
 	beginRead     func(Query, *attempt, time.Time) inlineRead
 	pingPeer      func(context.Context, cluster.Endpoint) error

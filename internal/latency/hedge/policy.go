@@ -64,10 +64,13 @@ func (p *Policy) GetDelay() time.Duration {
 }
 
 // TakeTokens reports whether the budget has tokenCount tokens, and removes them if so. A plain hedge costs one.
-func (p *Policy) TakeTokens(tokenCount int) bool {
+func (p *Policy) TakeTokens(tokenCount int) bool { return p.TakeTokensAbove(tokenCount, 0) }
+
+// TakeTokensAbove is TakeTokens, but leaves at least reserveCount tokens.
+func (p *Policy) TakeTokensAbove(tokenCount, reserveCount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.debt+100*tokenCount > 100*(p.Burst-p.WarmupCount+p.successCount) {
+	if p.debt+100*(tokenCount+reserveCount) > 100*(p.Burst-p.WarmupCount+p.successCount) {
 		return false
 	}
 	p.debt += 100 * tokenCount

@@ -50,3 +50,18 @@ and it is repeated after twice their prediction. The p99s became 17.6 and 17.7 m
 which emptied the budget within 32 reads of a paused hard disk.
 
 [one-connection-per-pair](../transport/one-connection-per-pair.md) gave the calls after a stall a budget too.
+
+## Reads that waited 4 s for a failover token
+
+A review measured the slowest of 200 simultaneous reads, and of 3,000 at 1 ms intervals, in virtual time. All went to one volume. Each cell gives a warm and a fresh gateway, in seconds.
+
+| fault | no budget | first budget | now |
+|---|---|---|---|
+| both replicas paused | 1.2 | 2.3, 4.8 | 0.7, 1.4 |
+| holder and decoder paused | 1.2 | 5.1, 5.2 | 1.4, 1.4 |
+| holder paused, degraded paths take 600 ms | 1.2 | 4.6, 4.6 | 1.8, 1.8 |
+| a replica paused, the needle deleted | 0.05 | 0.05, 4.0 | 0.05, 0.6 |
+
+Reads that each needed a second token held all of them, and a tombstone or a slow answer returned none. Three tokens are now reserved for later failovers, and a node that is silent during a whole failover needs no more.
+With random latencies of 3 s on average from all sources, a read makes 1.15 calls, as before. Bypassing only after a prompt answer left the third row at 4.6 s.
+Bypassing after any answer, without the condition of silence, made 1.5 to 1.6 calls.
