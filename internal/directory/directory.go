@@ -135,7 +135,7 @@ func Open(options Options) (*Directory, error) {
 	d.time = d.openTimekeeping()
 	d.guard = rollback.NewGuard(rollback.Options{
 		State: local, Directory: options.Directory, PeerDirectory: options.PeerDirectory, SetPeerCursor: d.leases.SetPeerCursor,
-		IsUnattended: options.Config.UnattendedRestart, Clock: options.Clock, Logger: options.Logger,
+		IsUnattended: options.Config.UnattendedRestart, FileSystem: options.FileSystem, DataDirectory: options.DataDirectory, Clock: options.Clock, Logger: options.Logger,
 	})
 	d.metrics = newMetrics(d)
 	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)

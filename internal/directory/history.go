@@ -16,7 +16,7 @@ import (
 func (d *Directory) describeDirectory(_ context.Context, caller cluster.Incarnation) (protocol.DescribeDirectoryResponse, error) {
 	// The cursor is read first, so that the marks cover it.
 	response := protocol.DescribeDirectoryResponse{Confirmed: d.leases.GetConfirmedCursor(caller), IsLeaderless: d.state.Group.GetStatus().Leader == ""}
-	response.IsUnverified = !d.state.CanAttestHistory()
+	d.guard.FillDescription(&response)
 	if response.Identity = d.state.GetMeta().GetIdentity(); response.Identity.Incarnation == 0 {
 		return response, errcode.Errorf(errcode.Unavailable, "this member has no state yet")
 	}

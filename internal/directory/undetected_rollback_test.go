@@ -291,16 +291,39 @@ func TestStaleMemberOfTheOtherSiteVerifiesNoRollback(t *testing.T) {
 	})
 }
 
-// A node reveals the rollback of site a, whose import from site b restores nothing. The absent node may have the tombstone.
-func TestDetectedRollbackOfBothDirectoriesNeedsAllNodesOfOneSite(t *testing.T) {
+// A node reveals the rollback of site a, whose import from site b restores nothing. Any absent node may have the tombstone.
+func TestDetectedRollbackOfBothDirectoriesNeedsAllNodes(t *testing.T) {
 	t.Parallel()
 	for name, endRefusal := range map[string]func(site *testSite){
-		"last node": func(site *testSite) { site.nodes[2].startProcess() },
-		"operator":  func(site *testSite) { mustCall(site, protocol.ConfirmDisks, protocol.Empty{}) },
+		"last node of site a": func(site *testSite) {
+			for _, n := range site.sites[cluster.SiteB].nodes {
+				n.startProcess()
+			}
+			time.Sleep(time.Minute)
+			site.requireNoLease()
+			site.nodes[2].startProcess()
+		},
+		"last node of site b": func(site *testSite) {
+			peerNodes := site.sites[cluster.SiteB].nodes
+			for _, n := range slices.Concat(site.nodes[2:], peerNodes[1:]) {
+				n.startProcess()
+			}
+			time.Sleep(time.Minute)
+			site.requireNoLease()
+			peerNodes[0].startProcess()
+		},
+		"operator after a restart": func(site *testSite) {
+			site.stopDirectory()
+			site.startMembers(site.members)
+			site.requireNoLease()
+			mustCall(site, protocol.ConfirmDisks, protocol.Empty{})
+		},
+		"operator": func(site *testSite) { mustCall(site, protocol.ConfirmDisks, protocol.Empty{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			waittest.RunInVirtualTime(t, func(t *testing.T) {
 				siteA, siteB := startCluster(t, newTestConfig(), 3, 3)
+				siteA.awaitNewestVersion()
 				volume := siteA.nodes[0].openVolume().ID
 				rollBackA, rollBackB := siteA.copyDisks(siteA.members), siteB.copyDisks(siteB.members)
 				siteB.deleteRange(volume, 1, 2)
@@ -319,6 +342,16 @@ func TestDetectedRollbackOfBothDirectoriesNeedsAllNodesOfOneSite(t *testing.T) {
 				endRefusal(siteA)
 				siteA.requireFirstLease(volume)
 				siteB.requireFirstLease(volume)
+
+				time.Sleep(time.Minute) // the next power loss is an ordinary one
+				for _, n := range slices.Concat(siteA.nodes[2:], siteB.nodes) {
+					n.stop()
+				}
+				siteA.stopDirectory()
+				siteB.stopDirectory()
+				siteB.startMembers(siteB.members)
+				siteA.startMembers(siteA.members)
+				siteA.requireFirstLease(volume)
 			})
 		})
 	}

@@ -29,6 +29,10 @@ type DescribeDirectoryResponse struct {
 	IsLeaderless bool `cbor:"IsLeaderless,omitempty"`
 	// IsUnverified is set while the member has yet to check its own history.
 	IsUnverified bool `cbor:"IsUnverified,omitempty"`
+	// HasFoundRollback is set if a rollback has begun the incarnation that the member has yet to verify, and
+	// HasCheckedAllNodes if it has checked the mark of each node of its site.
+	HasFoundRollback   bool `cbor:"HasFoundRollback,omitempty"`
+	HasCheckedAllNodes bool `cbor:"HasCheckedAllNodes,omitempty"`
 }
 
 // PushSyncRecordsResponse tells the sender which directory committed the request.

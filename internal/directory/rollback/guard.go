@@ -10,9 +10,9 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/pair"
@@ -20,6 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -38,9 +39,11 @@ type Options struct {
 	// SetPeerCursor gets the position up to which this directory has the other site's tombstones.
 	SetPeerCursor func(metadata.Cursor)
 	// IsUnattended lets the member grant without a witness.
-	IsUnattended bool
-	Clock        clock.Clock
-	Logger       *slog.Logger
+	IsUnattended  bool
+	FileSystem    vfs.FS
+	DataDirectory string
+	Clock         clock.Clock
+	Logger        *slog.Logger
 }
 
 // Guard is the part of one member that acts on marks.
@@ -49,6 +52,8 @@ type Guard struct {
 	witness *pair.Witness
 	// checkedNodes has a key for the name of each node whose mark this member has checked.
 	checkedNodes sync.Map
+	// verifiedIncarnation mirrors verifiedFileName.
+	verifiedIncarnation atomic.Uint64
 
 	// The remaining fields belong to Run.
 
@@ -60,17 +65,18 @@ type Guard struct {
 	awaitedAt     time.Time
 	// hasStartedWithState is set if the member's disk had a complete import at the start.
 	hasStartedWithState bool
-	startIncarnation    cluster.Incarnation
 }
 
 // NewGuard returns a guard, which verifies nothing before Run.
 func NewGuard(options Options) *Guard {
-	return &Guard{Options: options, witness: pair.NewWitness(options.Clock)}
+	g := &Guard{Options: options, witness: pair.NewWitness(options.Clock)}
+	g.loadVerifiedIncarnation()
+	return g
 }
 
 // Run returns nil when ctx ends, and state.ErrReplaced once the member has to stop permanently.
 func (g *Guard) Run(ctx context.Context) error {
-	g.hasStartedWithState, g.startIncarnation = g.State.GetMeta().IsImported(), g.State.GetMeta().Incarnation
+	g.hasStartedWithState = g.State.GetMeta().IsImported()
 	if (pair.Guard{Group: g.State.Group, History: g, Witness: g.witness, BarrierTimeout: markTimeout, Signal: g.State.HistorySignal, Logger: g.Logger}).Run(ctx) {
 		return state.ErrReplaced
 	}
@@ -103,6 +109,7 @@ func (g *Guard) CanAttest() bool { return g.State.CanAttestHistory() }
 
 // CheckMarks implements pair.History.
 func (g *Guard) CheckMarks(ctx context.Context) (err error) {
+	defer g.saveVerifiedIncarnation()
 	if found := g.State.GetRollback(); found != nil {
 		_, err = callDirectory(ctx, protocol.ReportRollback, g.Directory, *found)
 		return err
@@ -172,7 +179,7 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 		g.awaitedBranch, g.awaitedAt = branch, time.Now()
 	}
 	// If both sites have restarted, both may have old disks, which only the marks of nodes can reveal.
-	isConfirmedByPeer := isPeerRead && (!g.peer.IsUnverified || g.hasCheckedEnoughNodes())
+	isConfirmedByPeer := isPeerRead && (!g.peer.IsUnverified || g.hasCheckedEnoughNodes(ctx))
 	switch {
 	case needsImport && g.hasFoundRollback() && (g.peer.IsUnverified || !g.peer.Identity.IsImported): // the import may restore nothing
 		g.State.SetProvisionallyVerified(branch.Term)
@@ -184,11 +191,6 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 		g.State.RequireConfirmation()
 	}
 	return nil
-}
-
-// hasFoundRollback reports whether a rollback has ended the incarnation with which the member started.
-func (g *Guard) hasFoundRollback() bool {
-	return g.hasStartedWithState && g.State.GetMeta().Incarnation != g.startIncarnation
 }
 
 // awaitMarks checks the other site's marks, and gives the nodes timeout to send theirs if those may be needed. It

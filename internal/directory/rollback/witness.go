@@ -18,22 +18,32 @@ func (g *Guard) isAttested(ctx context.Context, branch protocol.HistoryBranch) b
 	if g.IsUnattended || g.witness.IsWitness() {
 		return true
 	}
+	var members []cluster.Endpoint
+	for _, member := range g.State.Group.GetStatus().Members {
+		members = append(members, cluster.Endpoint{Site: g.Directory.Site, Address: member.Address})
+	}
+	return askAnyMember(ctx, members, func(ctx context.Context, member cluster.Endpoint) bool {
+		verified, err := rpc.Call(ctx, g.Directory.Client, member, protocol.GetVerifiedBranch, protocol.Empty{})
+		return err == nil && verified == branch
+	})
+}
+
+// askAnyMember reports whether ask returns true for one of members within stepInterval.
+func askAnyMember(ctx context.Context, members []cluster.Endpoint, ask func(context.Context, cluster.Endpoint) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, stepInterval)
 	defer cancel()
-	var isVerified atomic.Bool
+	var isAffirmed atomic.Bool
 	var calls sync.WaitGroup
-	for _, member := range g.State.Group.GetStatus().Members {
+	for _, member := range members {
 		calls.Go(func() {
-			endpoint := cluster.Endpoint{Site: g.Directory.Site, Address: member.Address}
-			verified, err := rpc.Call(ctx, g.Directory.Client, endpoint, protocol.GetVerifiedBranch, protocol.Empty{})
-			if err == nil && verified == branch {
-				isVerified.Store(true)
+			if ask(ctx, member) {
+				isAffirmed.Store(true)
 				cancel()
 			}
 		})
 	}
 	calls.Wait()
-	return isVerified.Load()
+	return isAffirmed.Load()
 }
 
 func (g *Guard) getBranch() protocol.HistoryBranch {
@@ -79,24 +89,6 @@ func (g *Guard) CheckHeartbeat(ctx context.Context, request protocol.HeartbeatRe
 	}
 	g.witness.RecordEvidence(pauseCount)
 	return nil
-}
-
-// hasCheckedEnoughNodes reports whether the marks of a majority of the site's nodes have been checked, if it has any. After a
-// rollback it takes all nodes, since each may be the last with a lost tombstone.
-func (g *Guard) hasCheckedEnoughNodes() bool {
-	var nodeCount, checkedCount int
-	g.State.ReadTopology(func(topology *replicated.Topology) {
-		for name, node := range topology.Nodes {
-			if node.Removed {
-				continue
-			}
-			nodeCount++
-			if _, isChecked := g.checkedNodes.Load(name); isChecked {
-				checkedCount++
-			}
-		}
-	})
-	return checkedCount == nodeCount || 2*checkedCount > nodeCount && !g.hasFoundRollback()
 }
 
 // IsOutOfContact reports whether the node called name is recorded as down or removed, and therefore no witness.
