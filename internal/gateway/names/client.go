@@ -176,7 +176,9 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, bat
 			return none, &PendingWriteError{cause: err, Write: PendingWrite{ID: request.ID, Hash: request.Hash}}
 		}
 		pair.bases[home].Store(&response.Base)
-		pair.witness.recordWrite(ctx, response)
+		if err := pair.witness.recordWrite(ctx, response); err != nil && !response.IsBaseStale && response.Outcome.HasEffect() {
+			return none, &PendingWriteError{cause: err, Write: PendingWrite{ID: request.ID, Hash: request.Hash}}
+		}
 		switch {
 		case response.Outcome.IsTableFull:
 			return none, ErrTableFull

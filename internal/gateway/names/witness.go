@@ -11,6 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -21,8 +24,8 @@ const (
 	witnessFileName = "name-version"
 	witnessMagic    = "HSNV0002"
 	// saveTimeout bounds how long a write waits for the file, and saveRetryDelay follows a failed save.
-	saveTimeout    = time.Second
-	saveRetryDelay = 10 * time.Second
+	saveTimeout    = 5 * time.Second
+	saveRetryDelay = time.Second
 )
 
 // witnessRecord has the highest protocol.TableWitness.SharedVersion and LatestWrite.
@@ -44,6 +47,7 @@ type Witness struct {
 	record, saved witnessRecord
 	// saveDone is closed and replaced after each save. It is nil without a file, and after a failed save.
 	saveDone chan struct{}
+	saveErr  error
 }
 
 // OpenWitness ignores a file that is unreadable or from another cluster, because every node has one.
@@ -88,29 +92,35 @@ func (w *Witness) getRecord() witnessRecord {
 	return w.record
 }
 
-// addRecord returns nil unless a save of seen is to be expected. Otherwise the next save closes the channel.
-func (w *Witness) addRecord(seen witnessRecord) (saveDone <-chan struct{}) {
+// addRecord returns a channel that the next save closes, or nil and the last save's error if none is to be expected.
+func (w *Witness) addRecord(seen witnessRecord) (saveDone <-chan struct{}, _ error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.record = w.record.mergeRecord(seen); w.saved.mergeRecord(seen) == w.saved {
-		return nil
+		return nil, nil
 	}
 	w.changed.Notify()
-	return w.saveDone
+	return w.saveDone, w.saveErr
 }
 
-// recordWrite returns once the file has the write, so that its acknowledgement outlasts a crash of all processes.
-// A failed or hung disk does not fail the write, which both sites have.
-func (w *Witness) recordWrite(ctx context.Context, response protocol.TableWriteResponse) {
+// recordWrite returns nil once the file has the write, so that its acknowledgement outlasts a crash of all processes.
+func (w *Witness) recordWrite(ctx context.Context, response protocol.TableWriteResponse) error {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
-	seen := witnessRecord{Version: response.SharedVersion, LatestWrite: response.LatestWrite}
-	for saveDone := w.addRecord(seen); saveDone != nil; saveDone = w.addRecord(seen) {
-		select {
-		case <-saveDone:
-		case <-ctx.Done():
-			return
+	for seen := (witnessRecord{Version: response.SharedVersion, LatestWrite: response.LatestWrite}); ; {
+		saveDone, err := w.addRecord(seen)
+		if saveDone != nil {
+			select {
+			case <-saveDone:
+				continue
+			case <-ctx.Done():
+				err = context.Cause(ctx)
+			}
 		}
+		if err != nil {
+			return errcode.Errorf(errcode.Unavailable, "this gateway cannot save the version of the name table, so use another: %v", err)
+		}
+		return nil
 	}
 }
 
@@ -122,16 +132,19 @@ func (w *Witness) FillHeartbeat(request *protocol.HeartbeatRequest) {
 
 // HandleHeartbeat does not block.
 func (w *Witness) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
-	w.addRecord(witnessRecord{Version: response.Table.SharedVersion, LatestWrite: response.Table.LatestWrite})
+	_, _ = w.addRecord(witnessRecord{Version: response.Table.SharedVersion, LatestWrite: response.Table.LatestWrite}) // Run logs the error
 }
 
 // Run saves the record after it has changed, and when ctx ends. A cluster without names gets no file.
 func (w *Witness) Run(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for isRunning := true; isRunning; {
 		w.changed.WaitIndefinitely(ctx)
 		isRunning = ctx.Err() == nil
 		if err := w.saveRecord(); err != nil {
-			w.logger.Warn("cannot save the version of the name table", "path", w.path, "error", err)
+			warnings.Do(func() {
+				w.logger.Warn("cannot save the version of the name table; S3 writes get 503", "path", w.path, "error", err)
+			})
 			w.changed.Notify()
 			wakeup.Sleep(ctx, saveRetryDelay)
 		}
@@ -149,7 +162,7 @@ func (w *Witness) saveRecord() error {
 	if w.saveDone != nil {
 		close(w.saveDone)
 	}
-	if w.saveDone = nil; err == nil {
+	if w.saveDone, w.saveErr = nil, err; err == nil {
 		w.saved, w.saveDone = record, make(chan struct{})
 	}
 	return err

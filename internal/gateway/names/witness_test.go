@@ -71,3 +71,29 @@ func TestWriteReturnsOnlyOnceTheWitnessFileHasIt(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteIsNotAcknowledgedWithoutTheWitnessFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dataDirectory := filepath.Join(t.TempDir(), "absent")
+		directories := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1).NewDirectoryClients(cluster.SiteA)
+		witness := names.OpenWitness(vfs.OS{}, dataDirectory, "cluster", slog.New(slog.DiscardHandler))
+		client := names.NewClient(names.Options{Directory: directories[0], PeerDirectory: directories[1], Witness: witness})
+		requirePendingWrite := func(name string) {
+			_, err := client.CreateBucket(t.Context(), names.Bucket{Name: name})
+			require.ErrorContains(t, err, "cannot save the version")
+			var pending *names.PendingWriteError
+			require.ErrorAs(t, err, &pending)
+			hasEffect, err := client.CancelWrite(t.Context(), pending.Write)
+			require.NoError(t, err)
+			require.True(t, hasEffect, "so its object is not discarded")
+		}
+		requirePendingWrite("hung")
+		go witness.Run(t.Context())
+		requirePendingWrite("failed")
+
+		require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+		time.Sleep(2 * time.Second)
+		_, err := client.CreateBucket(t.Context(), names.Bucket{Name: "repaired"})
+		require.NoError(t, err)
+	})
+}

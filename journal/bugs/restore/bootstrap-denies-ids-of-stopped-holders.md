@@ -11,6 +11,8 @@ Status: narrowed
 - **Rejected:** 503 for every unknown key, which would make mistyped IDs retryable in every cluster for good. Waiting for the registered stores, since the stopped ones are not registered. Dating an ID by its volume counter, whose random gap is worth hours.
 - **Remainder:** 404 until a holder returns, if a rollback of both directories or the restore of an old backup loses the key of a later rebuild, and no running gateway or store knows that key.
   Every running process then has the state of a cluster in which the rebuild never happened. Refusing in both executions is the first rejected option.
+- **Why it does not answer 503:** a rollback of both directories equals an ordinary restart of both. Refusing unknown keys after each such restart needs an event that ends the refusal, and there is none: the holders are not registered in the old state.
+  After a restore alone it could refuse until an operator's confirmation, which was not built.
 - **Test:** `TestNewDirectoriesDenyNoKeyOfStoppedStores`, `TestKeyOfStoresThatStayStoppedIsNeverDenied`, `TestEarlierKeysStayPossibleUntilAnOperatorConfirmsANewCluster`, `TestRebuiltDirectoryLacksNoEarlierKey`, `TestUnknownKeyIsNoEvidenceWhileBothDirectoriesMayLackEarlierOnes`.
   `TestKeyThatBothDirectoriesLoseByARollbackIsNeverDenied` is expected to fail.
 - **Cost:** a flag, a file, a command and two fields. A cluster that is installed without the flag answers 503 for foreign IDs until the operator runs that command, which the error names.
