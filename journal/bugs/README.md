@@ -4,6 +4,8 @@ Models found, fixed and checked all of these.
 
 ## Open
 
+- [A duplicate outlives its winner's delete after a rollback or rebuild of one directory](uploads/rollback-keeps-duplicate.md)
+- [The chunks of a tus upload stay if it completes as the link fails, and its site is then lost](uploads/cut-completion-keeps-tus-chunks.md)
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
 - [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/signedurl"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -79,4 +80,18 @@ func TestOtherSiteDiscardsTheChunksOfACompletionWithoutADirectory(t *testing.T) 
 		return hasDiscard
 	})
 	f.directories[1].withLock(func() { require.Subset(t, chunks, f.directories[1].deleteBatches[0]) })
+}
+
+// Only this site then knows of the discards, so its loss keeps the chunk.
+func TestCompletionIsRefusedWhileNoOtherSiteHasTheDiscardsOfItsChunks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, heldLocally) // site B has no gateway
+	f.resetRegisters()
+	f.confirmClock()
+	location := f.createTusUpload(signedurl.UploadsPath)
+	f.startPatch(location, 0, "1").readResponse().requireOffset(t, 1)
+	f.setDirectoryFailing(true)
+	status := f.startPatch(location, 1, "2").readResponse().status
+	f.directories[1].withLock(func() { require.Empty(t, f.directories[1].deleteBatches) })
+	knownbug.ExpectFailure(t, "cut-completion-keeps-tus-chunks", func(t require.TestingT) { require.Equal(t, http.StatusServiceUnavailable, status) })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
@@ -44,4 +45,28 @@ func TestNeedleFarBelowTheEndOfAVersion3VolumeIsRecorded(t *testing.T) {
 	require.NoError(t, f.recorder.recordUntrackedVolumes(t.Context()))
 	recorded := f.listRecordedSequences()
 	knownbug.ExpectFailure(t, "erased-despite-crash-before-upgrade", func(t require.TestingT) { require.Zero(t, recorded[0]) })
+}
+
+// A rolled-back directory imports the same records as this new one.
+func TestDuplicateFollowsItsWinnerAfterItsDirectoryHasLostState(t *testing.T) {
+	isDiscarded := func(isRebuilt bool) bool {
+		f := newFixture(t)
+		f.sendReport(2, keyedOrigin, 0)
+		f.local.SendOutbox(f.peer)
+		if isRebuilt {
+			f.local = statetest.NewMachine(t, cluster.SiteA, 3)
+			f.peer.SendScan(f.local, 1<<20)
+		}
+		clientDelete := state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)})
+		clientDelete.Requests = []metadata.DeleteRequest{{IDs: objectid.AppendUnsigned(nil, objectid.FromHeader(f.getHeader(1)))}}
+		f.local.MustApply(clientDelete)
+		require.NoError(t, f.recorder.findWinners(t.Context()))
+		require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+		tombstones, err := f.local.GetTombstones(f.volume, 0)
+		require.NoError(t, err)
+		return tombstones.Contains(0)
+	}
+	require.True(t, isDiscarded(false))
+	isDiscardedAfterRebuild := isDiscarded(true)
+	knownbug.ExpectFailure(t, "rollback-keeps-duplicate", func(t require.TestingT) { require.True(t, isDiscardedAfterRebuild) })
 }
