@@ -126,3 +126,19 @@ func TestRebuiltDirectoryLacksNoEarlierKey(t *testing.T) {
 		require.False(t, site.fetchKeys().MayLackEarlierKeys, "after the commit")
 	})
 }
+
+func TestRestoredDirectoryReportsSkippedStoresWithItsKeysUntilTheyReturn(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		siteA, siteB := startUpgradedCluster(t, 1)
+		restoreBackup, nodes := siteB.saveBackup(), slices.Concat(siteA.nodes, siteB.nodes)
+		for _, node := range nodes {
+			node.stop()
+		}
+		restoreBackup()
+		require.True(t, siteA.fetchKeys().HasSkippedStores)
+		for _, node := range nodes {
+			node.startProcess()
+		}
+		waittest.WaitUntil(t, "no store is skipped", func() bool { return !siteA.fetchKeys().HasSkippedStores && !siteB.fetchKeys().HasSkippedStores })
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -43,7 +44,16 @@ func (d *Directory) lookupNeedle(_ context.Context, key cluster.NeedleKey) (resp
 
 func (d *Directory) getKeys(ctx context.Context, _ protocol.Empty) (protocol.GetKeysResponse, error) {
 	meta, err := d.state.AwaitImportedBarrier(ctx)
-	return protocol.GetKeysResponse{Keys: meta.Keys, LostKeys: meta.LostKeys, MayLackEarlierKeys: MayLackEarlierKeys(meta, d.hasBootstrapFile)}, err
+	response := protocol.GetKeysResponse{Keys: meta.Keys, LostKeys: meta.LostKeys, MayLackEarlierKeys: MayLackEarlierKeys(meta, d.hasBootstrapFile)}
+	if err != nil {
+		return response, err
+	}
+	err = d.state.View(func(view state.View) error {
+		stores, err := view.ListSkippedStores()
+		response.HasSkippedStores = slices.ContainsFunc(stores, func(store metadata.SkippedStore) bool { return !store.IsSettled })
+		return err
+	})
+	return response, err
 }
 
 func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {

@@ -307,6 +307,8 @@ type GetKeysResponse struct {
 	LostKeys []cluster.Incarnation `cbor:"LostKeys,omitempty"`
 	// MayLackEarlierKeys is set by a directory that began empty, and may have replaced one whose stores are still stopped.
 	MayLackEarlierKeys bool `cbor:"MayLackEarlierKeys,omitempty"`
+	// HasSkippedStores is set while a store that a restore skipped may have volumes with a later key.
+	HasSkippedStores bool `cbor:"HasSkippedStores,omitempty"`
 }
 
 // SampleNodesRequest asks for up to Count random healthy nodes, gateways first, on distinct machines if possible.

@@ -50,8 +50,8 @@ type keyring struct {
 	keys atomic.Pointer[[]*Key]
 	// lostKeys has each cluster.Incarnation of protocol.GetKeysResponse.LostKeys.
 	lostKeys sync.Map
-	// mayLackEarlierKeys is that of the last protocol.GetKeysResponse of this site's directory, and of the other's.
-	mayLackEarlierKeys [2]atomic.Bool
+	// These are from the last protocol.GetKeysResponse of this site's directory, and of the other's.
+	mayLackEarlierKeys, hasSkippedStores [2]atomic.Bool
 
 	mutex sync.Mutex
 	// nextFetch has not been sent yet. A call in flight may miss a key that a later request needs.
@@ -115,6 +115,9 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	if flags := &m.keyring.mayLackEarlierKeys; flags[0].Load() && flags[1].Load() {
 		return nil, fmt.Errorf("both directories are new, and may have lost the key of volume %s: restore a backup if they have replaced others, or else run \"haystore admin confirm-new-cluster\"", volume)
 	}
+	if flags := &m.keyring.hasSkippedStores; flags[0].Load() || flags[1].Load() {
+		return nil, fmt.Errorf("a store that the restore skipped may hold volume %s, whose key is unknown: start or remove that store", volume)
+	}
 	return nil, ErrUnknownKey
 }
 
@@ -166,7 +169,7 @@ func (m *Map) runKeyFetches() {
 		}
 		results := make(chan error)
 		for index, directory := range []*rpc.DirectoryClient{m.options.Directory, m.options.PeerDirectory} {
-			go func() { results <- m.fetchKeys(directory, &ring.mayLackEarlierKeys[index]) }()
+			go func() { results <- m.fetchKeys(directory, index) }()
 		}
 		for _, done := range fetch.done {
 			fetch.err = errors.Join(fetch.err, <-results)
@@ -175,13 +178,14 @@ func (m *Map) runKeyFetches() {
 	}
 }
 
-func (m *Map) fetchKeys(directory *rpc.DirectoryClient, mayLackEarlierKeys *atomic.Bool) error {
+func (m *Map) fetchKeys(directory *rpc.DirectoryClient, index int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), keyTimeout)
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, directory, protocol.GetKeys, protocol.Empty{})
 	m.keyring.addKeys(response.Keys)
 	if err == nil {
-		mayLackEarlierKeys.Store(response.MayLackEarlierKeys)
+		m.keyring.mayLackEarlierKeys[index].Store(response.MayLackEarlierKeys)
+		m.keyring.hasSkippedStores[index].Store(response.HasSkippedStores)
 	}
 	for _, incarnation := range response.LostKeys {
 		m.keyring.lostKeys.Store(incarnation, struct{}{})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,6 +69,28 @@ func TestUnknownKeyIsNoEvidenceWhileBothDirectoriesMayLackEarlierOnes(t *testing
 			return errors.Is(err, ErrUnknownKey)
 		})
 	}
+}
+
+func TestUnknownKeyIsNoEvidenceWhileAStoreIsSkipped(t *testing.T) {
+	var hasSkippedStores atomic.Bool
+	hasSkippedStores.Store(true)
+	options := newOptions(t, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (protocol.GetKeysResponse, error) {
+			return protocol.GetKeysResponse{HasSkippedStores: hasSkippedStores.Load()}, nil
+		})
+	})
+	options.PeerDirectory = options.Directory
+	m, volume := Open(options), cluster.NewVolumeID(testKey.GetIncarnation(), 1)
+	waittest.WaitUntil(t, "the error names the skipped store", func() bool {
+		_, err := m.FindKey(volume)
+		require.NotErrorIs(t, err, ErrUnknownKey)
+		return strings.Contains(err.Error(), "the restore skipped")
+	})
+	hasSkippedStores.Store(false)
+	waittest.WaitUntil(t, "the key is denied", func() bool {
+		_, err := m.FindKey(volume)
+		return errors.Is(err, ErrUnknownKey)
+	})
 }
 
 func TestKeyOfAnAllocationIsSavedWithoutTheFeed(t *testing.T) {

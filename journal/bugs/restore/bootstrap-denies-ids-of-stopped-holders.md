@@ -9,10 +9,10 @@ Status: narrowed
   The leader commits the other site's answer, so the state survives the replacement of members and the rebuild of one directory.
 - **What failed:** the first fix ended after 7 days, and kept the fact only in a file of the founding members. A store can stay stopped for longer.
 - **Rejected:** 503 for every unknown key, which would make mistyped IDs retryable in every cluster for good. Waiting for the registered stores, since the stopped ones are not registered. Dating an ID by its volume counter, whose random gap is worth hours.
-- **Remainder:** 404 until a holder returns, if a rollback of both directories or the restore of an old backup loses the key of a later rebuild, and no running gateway or store knows that key.
+- **Second fix:** after a restore, an unknown key gives 503 until each skipped store has returned or is removed. An old backup lacks the key of a later rebuild, but names its holders, unless they are newer too.
+- **Remainder:** 404 until a holder returns, if a rollback of both directories loses the key of a later rebuild, and no running gateway or store knows that key. The same follows a restore if all its holders are newer than the backup and unknown to it.
   Every running process then has the state of a cluster in which the rebuild never happened. Refusing in both executions is the first rejected option.
-- **Why it does not answer 503:** a rollback of both directories equals an ordinary restart of both. Refusing unknown keys after each such restart needs an event that ends the refusal, and there is none: the holders are not registered in the old state.
-  After a restore alone it could refuse until an operator's confirmation, which was not built.
-- **Test:** `TestNewDirectoriesDenyNoKeyOfStoppedStores`, `TestKeyOfStoresThatStayStoppedIsNeverDenied`, `TestEarlierKeysStayPossibleUntilAnOperatorConfirmsANewCluster`, `TestRebuiltDirectoryLacksNoEarlierKey`, `TestUnknownKeyIsNoEvidenceWhileBothDirectoriesMayLackEarlierOnes`.
+- **Why it does not answer 503:** a rollback of both directories equals an ordinary restart of both. Refusing unknown keys after each such restart needs an event that ends the refusal, and there is none: the holders may not be registered in the old state, and some registered machines never return.
+- **Test:** `TestNewDirectoriesDenyNoKeyOfStoppedStores`, `TestKeyOfStoresThatStayStoppedIsNeverDenied`, `TestEarlierKeysStayPossibleUntilAnOperatorConfirmsANewCluster`, `TestRebuiltDirectoryLacksNoEarlierKey`, `TestUnknownKeyIsNoEvidenceWhileAStoreIsSkipped`, `TestRestoredDirectoryReportsSkippedStoresWithItsKeysUntilTheyReturn`, `TestUnknownKeyIsNoEvidenceWhileBothDirectoriesMayLackEarlierOnes`.
   `TestKeyThatBothDirectoriesLoseByARollbackIsNeverDenied` is expected to fail.
 - **Cost:** a flag, a file, a command and two fields. A cluster that is installed without the flag answers 503 for foreign IDs until the operator runs that command, which the error names.
