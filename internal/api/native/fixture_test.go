@@ -32,7 +32,9 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/gateway/restorelog"
 	"github.com/mipic/haystore/internal/latency/admission"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/peerstats"
@@ -231,6 +233,8 @@ func (f *fixture) startGateway(options gateway.Options) {
 		started.Link.RecordRoundTrip(time.Now().Add(24 * time.Hour))
 	}
 	started.ReplaceWriter(f.fakeWriter)
+	// No other gateway logs this one's deletes.
+	(&restorelog.Replayer{Log: started.Trash.Log}).HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{IsRegistrationLogged: true})
 	listener := listenOnLoopback(f.t)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
