@@ -272,6 +272,8 @@ Models found, fixed and checked all of these.
 - [An S3 read returned an older value during an election in one site](names/s3-read-regresses-during-election.md)
 - [Concurrent copies of an S3 key to itself got 412 although `If-Match` was true](names/s3-self-copy-fails-true-if-match.md)
 - [A copy of an S3 key to itself brought the deleted key back](names/s3-self-copy-undoes-delete.md)
+- [A self-copy with a new checksum undid concurrent changes of tags and the ACL](names/s3-self-copy-undoes-update.md)
+- [A key without the scope `sign` could publish a `private` object by a self-copy](names/s3-self-copy-publishes-private-object.md)
 - [A taken-down S3 key answered 304, so caches kept it](names/s3-takedown-answers-304.md)
 - [Rollbacks of one site after the other were reported as a loss of names](names/sequential-rollbacks-stop-names.md)
 - [`status` showed names as `UNAVAILABLE` although only the leader's table had stopped](names/status-takes-one-table-for-the-group.md)

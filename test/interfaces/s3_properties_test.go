@@ -73,6 +73,8 @@ func checkS3ObjectACLs(t *testing.T, f *s3Fixture) {
 	f.sendSigned("PUT", "?acl", "", "X-Amz-Acl", "public-read").requireResult(200, "")
 	limited.sendSigned("PUT", "/new", "text", "X-Amz-Acl", "public-read").requireResult(200, "")
 	require.Equal(t, 200, limited.copyKey("parts", "parts", "X-Amz-Metadata-Directive", "REPLACE").status)
+	limited.copyKey("parts", "parts", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Acl", "public-read").requireResult(403, "AccessDenied")
+	limited.copyKey("parts", "parts", "X-Amz-Checksum-Algorithm", "SHA1", "X-Amz-Acl", "public-read").requireResult(403, "AccessDenied")
 	f.requirePublic("new", true)
 	f.requirePublic("parts", false)
 	f.sendSigned("PUT", "?acl", "", "X-Amz-Acl", "private").requireResult(200, "")
@@ -145,6 +147,29 @@ func checkS3SelfCopy(t *testing.T, f *s3Fixture) {
 	require.Empty(t, f.sendSigned("HEAD", "/key", "").header.Get("X-Amz-Tagging-Count"))
 
 	require.Contains(t, f.copyKey("key", "key", "X-Amz-Checksum-Algorithm", "SHA1").body, ">Ny6gjKsz5xwCxlHbyDpHTTLGduo=</ChecksumSHA1>")
+}
+
+// checkS3ChecksumCopyKeepsUpdates races updates of a row with a self-copy that copies the bytes. Either order keeps them.
+func checkS3ChecksumCopyKeepsUpdates(t *testing.T, f *s3Fixture) {
+	f.sendSigned("PUT", "?acl", "", "X-Amz-Acl", "public-read").requireResult(200, "")
+	for _, directive := range []types.MetadataDirective{types.MetadataDirectiveCopy, types.MetadataDirectiveReplace} {
+		key := string(directive)
+		f.sendSigned("PUT", "/"+key, string(generateS3Content(4<<20))).requireResult(200, "")
+		var copying errgroup.Group
+		copying.Go(func() error {
+			_, err := f.sites[1].CopyObject(t.Context(), &s3.CopyObjectInput{
+				Bucket: f.bucket, Key: &key, CopySource: new(*f.bucket + "/" + key), MetadataDirective: directive, ChecksumAlgorithm: types.ChecksumAlgorithmSha1,
+			})
+			return err
+		})
+		f.sendSigned("PUT", "/"+key+"?acl", "", "X-Amz-Acl", "private").requireResult(200, "")
+		f.sendSigned("PUT", "/"+key+"?tagging", formatTagging("new", "1")).requireResult(200, "")
+		require.NoError(t, copying.Wait())
+		f.requirePublic(key, false)
+		header := f.sendSigned("HEAD", "/"+key, "", "X-Amz-Checksum-Mode", "ENABLED").header
+		require.Equal(t, "1", header.Get("X-Amz-Tagging-Count"), key)
+		require.NotEmpty(t, header.Get("X-Amz-Checksum-Sha1"), key)
+	}
 }
 
 func checkS3VirtualHosts(t *testing.T, f *s3Fixture) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 )
@@ -65,6 +67,8 @@ type objectCopy struct {
 	// algorithm is nil if the source's is kept.
 	algorithm                                  *checksumAlgorithm
 	isSelfCopy, replacesMetadata, replacesTags bool
+	// mayPublish means that the request's key has ownerScopes.
+	mayPublish bool
 }
 
 func (r *request) parseDirective(name string) (isReplace bool, _ error) {
@@ -88,7 +92,7 @@ func (r *request) parseObjectCopy() (objectCopy, error) {
 	if isSelfCopy && !replacesMetadata && !replacesTags && algorithm == nil && r.header[headerStorageClass] == "" {
 		return objectCopy{}, newInvalidRequest("a copy of an object to itself needs %s: REPLACE, or new tags, storage class or checksum", headerMetadataDirective)
 	}
-	return objectCopy{requested, algorithm, isSelfCopy, replacesMetadata, replacesTags}, nil
+	return objectCopy{requested, algorithm, isSelfCopy, replacesMetadata, replacesTags, r.credential.Permits(ownerScopes)}, nil
 }
 
 // planWrite applies the directives. As in S3, the ACL and the storage class are those of the request.
@@ -101,9 +105,12 @@ func (c objectCopy) planWrite(source names.Object) (write objectWrite, err error
 	}
 	if c.isSelfCopy {
 		if source.ACL == names.PrivateACL { // a change of metadata must not let the bucket's ACL publish the object
+			if write.properties.ACL == names.PublicACL && !c.mayPublish {
+				return write, errPublicACLDenied
+			}
 			write.properties.ACL = cmp.Or(write.properties.ACL, source.ACL)
 		}
-		write.condition, err = guardSelfCopy(write.condition, source, c.replacesMetadata)
+		write.condition, err = guardSelfCopy(write.condition, source)
 	}
 	return write, err
 }
@@ -160,22 +167,51 @@ func (r *request) copyContent(parsed objectCopy) error {
 	if err := r.prepareObject(content, write); err != nil {
 		return err
 	}
-	if err = r.commitCopy("CopyObjectResult"); write.condition != parsed.requested.condition && errors.Is(err, names.ErrPreconditionFailed) {
+	if parsed.isSelfCopy {
+		r.upload.bind = func(id objectid.ID) error { return r.bindSelfCopy(id, parsed, source) }
+	}
+	err = r.commitCopy("CopyObjectResult")
+	if errors.Is(err, errCopyConflict) {
 		return newError(fasthttp.StatusConflict, "ConditionalRequestConflict", "the object was replaced during its copy")
 	}
 	return err
 }
 
-// guardSelfCopy returns the condition of a copy onto its source, which must not undo an overwrite or a delete that is
+// errCopyConflict wraps the table's refusal, so that the copied bytes are discarded.
+var errCopyConflict = fmt.Errorf("another write has preceded the self-copy: %w", names.ErrPreconditionFailed)
+
+// bindSelfCopy applies the copy to the key's current row, as long as that has the content of source. So it neither undoes
+// nor fails on a change of tags, the ACL or metadata while the bytes were copied.
+func (r *request) bindSelfCopy(id objectid.ID, parsed objectCopy, source names.Object) error {
+	for start, current := time.Now(), source; time.Since(start) < updateConflictTimeout; {
+		write, err := parsed.planWrite(current)
+		if errors.Is(err, names.ErrPreconditionFailed) {
+			return err
+		} else if err != nil {
+			break
+		}
+		if write.properties, err = r.authorizeProperties(write.properties); err != nil || current.ETag != source.ETag {
+			break
+		}
+		if err := r.bindObject(id, write); !errors.Is(err, names.ErrPreconditionFailed) {
+			return err
+		}
+		if current, err = r.loadCopySource(); err != nil {
+			break
+		}
+	}
+	return errCopyConflict
+}
+
+// guardSelfCopy returns the condition of a copy onto its source, which must not undo any write of the key that is
 // acknowledged meanwhile. It fails if the source contradicts requested.
-func guardSelfCopy(requested names.Condition, source names.Object, replacesMetadata bool) (names.Condition, error) {
+func guardSelfCopy(requested names.Condition, source names.Object) (names.Condition, error) {
 	if requested.IfAbsent || requested.IfETag != "" && requested.IfETag != source.ETag {
 		return requested, names.ErrPreconditionFailed
 	}
-	if replacesMetadata { // the result is then the same after an overwrite with equal content
-		return names.Condition{IfETag: source.ETag}, nil
-	}
-	return names.NewUnchangedCondition(source), nil
+	condition := names.NewUnchangedCondition(source)
+	condition.IfVersion = source.Version
+	return condition, nil
 }
 
 func (r *request) copyPart() error {

@@ -10,17 +10,14 @@ import (
 )
 
 func TestSelfCopyAlwaysRequiresItsSource(t *testing.T) {
-	source := names.Object{ETag: "etag", IDs: []objectid.ID{{Size: 1}}}
+	source := names.Object{ETag: "etag", IDs: []objectid.ID{{Size: 1}}, Version: 7}
 	for _, requested := range []names.Condition{{}, {IfPresent: true}, {IfETag: "etag"}} {
-		condition, err := guardSelfCopy(requested, source, false)
+		condition, err := guardSelfCopy(requested, source)
 		assert.NoError(t, err)
-		assert.Equal(t, names.Condition{IfETag: "etag", IfID: source.IDs[0]}, condition)
-		condition, err = guardSelfCopy(requested, source, true)
-		assert.NoError(t, err)
-		assert.Equal(t, names.Condition{IfETag: "etag"}, condition, "concurrent replacements of the metadata must not conflict")
+		assert.Equal(t, names.Condition{IfETag: "etag", IfID: source.IDs[0], IfVersion: 7}, condition)
 	}
 	for _, requested := range []names.Condition{{IfAbsent: true}, {IfETag: "other"}} {
-		_, err := guardSelfCopy(requested, source, true)
+		_, err := guardSelfCopy(requested, source)
 		assert.ErrorIs(t, err, names.ErrPreconditionFailed)
 	}
 }

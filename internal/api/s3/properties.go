@@ -21,6 +21,8 @@ const (
 
 var errNeedsVersion6 = newNotImplemented("until cluster version %d is committed, an object's own ACL, tags or storage class, or a block of public access", cluster.Version6)
 
+var errPublicACLDenied = newAccessDenied("the ACL public-read needs a key with the scopes read, upload, delete and sign")
+
 // requireVersion6 returns errNeedsVersion6 while gateways of version 5 may run, which would ignore the new fields.
 func (r *request) requireVersion6() error {
 	switch version := r.server.Objects.GetClusterVersion(); {
@@ -73,7 +75,7 @@ func (r *request) authorizeProperties(properties names.Properties) (names.Proper
 	case isPublic && r.settings.isObjectPublic(r.key, names.InheritedACL), !isPublic && !r.settings.HasPublicACL:
 		properties.ACL = names.InheritedACL
 	case versionErr == nil:
-		return properties, newAccessDenied("the ACL public-read needs a key with the scopes read, upload, delete and sign")
+		return properties, errPublicACLDenied
 	}
 	if properties.IsZero() {
 		return properties, nil

@@ -78,22 +78,25 @@ func (r *request) loadBucketForNewObject(requested names.Properties) (names.Prop
 	return r.authorizeProperties(requested)
 }
 
-func (r *request) prepareObject(content *payload, write objectWrite) error {
-	properties, err := r.loadBucketForNewObject(write.properties)
-	if err != nil {
+func (r *request) prepareObject(content *payload, write objectWrite) (err error) {
+	if write.properties, err = r.loadBucketForNewObject(write.properties); err != nil {
 		return err
 	}
-	r.upload = preparedUpload{content: content, size: content.size, bind: func(id objectid.ID) error {
-		object := names.Object{
-			Name: r.key, Size: id.Size, ETag: content.getETag(), Attributes: write.metadata.appendChecksum(content.checksum), Properties: properties, ModifiedAt: r.upload.storedAt,
-		}
-		if id.Size > 0 {
-			object.IDs = []objectid.ID{id}
-		}
-		r.upload.object = &object
-		return r.named.PutObject(r.ctx, r.bucket, object, write.condition)
-	}}
+	r.upload = preparedUpload{content: content, size: content.size, bind: func(id objectid.ID) error { return r.bindObject(id, write) }}
 	return nil
+}
+
+// bindObject writes the row of the prepared content. write has a result of authorizeProperties.
+func (r *request) bindObject(id objectid.ID, write objectWrite) error {
+	content := r.upload.content
+	object := names.Object{
+		Name: r.key, Size: id.Size, ETag: content.getETag(), Attributes: write.metadata.appendChecksum(content.checksum), Properties: write.properties, ModifiedAt: r.upload.storedAt,
+	}
+	if id.Size > 0 {
+		object.IDs = []objectid.ID{id}
+	}
+	r.upload.object = &object
+	return r.named.PutObject(r.ctx, r.bucket, object, write.condition)
 }
 
 // storeBody serves PutObject and UploadPart.
