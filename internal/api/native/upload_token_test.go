@@ -1,6 +1,8 @@
 package native
 
 import (
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 // newTokenFixture returns a token of the gateway, and counts the calls of registers. The directory commits no retry record.
@@ -64,6 +67,24 @@ func TestMisroutedFirstAttemptUsesTheRegisterAndGetsNoToken(t *testing.T) {
 	require.Empty(t, misrouted.header.Get(uploadtoken.TokenHeader))
 	require.Equal(t, f.parseCreated(misrouted, []byte("12")).id, f.uploadWithKey().id)
 	require.False(t, f.listUnreportedRetries()[0].Retry.Supersedes)
+}
+
+func TestFirstAttemptThatIsEvictedDuringItsBodyUsesTheRegister(t *testing.T) {
+	f, token, _ := newTokenFixture(t)
+	attempt := uploadtoken.FormatFirstAttempt(token, 0)
+	client := f.dialGateway().sendUpload(fmt.Sprintf("Content-Length: 2\r\n%s: %s\r\n%s: %s", headerIdempotencyKey, localKey, uploadtoken.AttemptHeader, attempt), "1")
+	waittest.WaitUntil(t, "the attempt is in the table", func() bool { return f.getMetric("haystore_gateway_token_uploads_total", "first") == 1 })
+	other, err := uploadtoken.ParseAttempt(attempt)
+	require.NoError(t, err)
+	for index := range uint16(math.MaxUint16) {
+		f.Objects.FirstAttempts.BeginAttempt(protocol.RegisterKey{byte(index), byte(index >> 8)}, other)
+	}
+	require.NotNil(t, f.Objects.FirstAttempts.BeginAttempt(protocol.RegisterKey{0, 0, 1}, other))
+
+	created := f.parseCreated(client.sendText("2").readResponse(), []byte("12"))
+	require.EqualValues(t, 1, f.fakeWriter.appendCount.Load())
+	require.False(t, f.listUnreportedRetries()[0].Retry.Supersedes)
+	require.Equal(t, created.id, f.uploadWithKey().id)
 }
 
 func TestFullTenantGetsNoTokenAndAddsNoRecord(t *testing.T) {

@@ -109,7 +109,12 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 		content.VerifyBody = func(checksum uint32) error { return cmp.Or(verifyBody(checksum), p.awaitPrepare()) }
 	}
 	digest, secureDigest := xxhash.New(), sha256.New()
-	content.Body = io.TeeReader(content.Body, io.MultiWriter(digest, secureDigest))
+	digests := io.MultiWriter(digest, secureDigest)
+	if content.Body = io.TeeReader(content.Body, digests); u.receivedBody != nil {
+		for _, chunk := range u.receivedBody.builder.ListContent() {
+			_, _ = digests.Write(chunk) // a hash returns no error
+		}
+	}
 	stored, err := u.StoreObject(content)
 	if err != nil {
 		return stored, err

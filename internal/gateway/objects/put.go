@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/format/storedheaders"
+	"github.com/mipic/haystore/internal/gateway/firstattempts"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/sys/panics"
@@ -121,6 +122,7 @@ func (u *Upload) GetFailure() error { return cmp.Or(u.service.Link.CheckLink(), 
 func (u *Upload) Close() error {
 	u.fail(nil)
 	u.recordOutcomes()
+	u.receivedBody.release()
 	u.admission.release()
 	return nil
 }
@@ -162,6 +164,10 @@ func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 }
 
 func (u *Upload) storeNeedles() (objectid.ID, error) {
+	if received := u.receivedBody; received != nil {
+		defer received.release()
+		return u.commitObject(received.builder)
+	}
 	first, hasMore, err := u.receiveNeedle(u.input, u.getFirstCapacity(), u.storedMediaType)
 	defer func() { first.release() }()
 	if hasMore && u.size < 0 {
@@ -177,6 +183,9 @@ func (u *Upload) storeNeedles() (objectid.ID, error) {
 		return objectid.ID{}, err
 	case hasMore:
 		return u.storeParts(first)
+	case u.firstAttempt != nil && u.firstAttempt.CheckFindable() != nil:
+		u.receivedBody, first = first, nil
+		return objectid.ID{}, firstattempts.ErrNotFindable
 	}
 	return u.commitObject(first.builder)
 }

@@ -1,7 +1,6 @@
 package objects
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -33,10 +32,12 @@ func newTokenCounters(registerer prometheus.Registerer) tokenCounters {
 	return tokenCounters{counters.WithLabelValues("first"), counters.WithLabelValues("retry"), counters.WithLabelValues("other")}
 }
 
-// tokenUpload has at most one field set.
+// tokenUpload has at most one of firstAttempt and retry.
 type tokenUpload struct {
 	firstAttempt *firstattempts.Entry
 	retry        metadata.Retry
+	// receivedBody, if set, is the whole content of a first attempt that took too long to skip the register.
+	receivedBody *receivedNeedle
 }
 
 // IssueUploadToken returns "" while the uploads of tenant should use their registers.
@@ -47,7 +48,7 @@ func (s *Service) IssueUploadToken(tenant cluster.TenantID) string {
 	return uploadtoken.Token{Site: s.Endpoint.Site, Process: s.Process, IssuedUnixMilli: s.ExpiryClock.GetUploadTime().UnixMilli()}.String()
 }
 
-// TryFirstAttempt is StoreObject if attempt may skip the register of idempotency, and otherwise reads nothing of content.
+// TryFirstAttempt is StoreObject if attempt may skip the register of idempotency. Otherwise FillIdempotencyRecord can take content.
 func (u *Upload) TryFirstAttempt(idempotency IdempotencyRecord, attempt uploadtoken.Attempt, content Content) (_ objectid.ID, hasTried bool, _ error) {
 	s := u.service
 	if !uploadtoken.IsEligible(u.size, content.TTL) || s.GetClusterVersion() < cluster.Version6 {
@@ -59,9 +60,12 @@ func (u *Upload) TryFirstAttempt(idempotency IdempotencyRecord, attempt uploadto
 	}
 	defer entry.EndAttempt()
 	s.tokenCounters.skipped.Inc()
-	verifyBody := content.VerifyBody
-	u.firstAttempt, content.VerifyBody = entry, func(checksum uint32) error { return cmp.Or(verifyBody(checksum), entry.CheckFindable()) }
+	u.firstAttempt = entry
 	id, err := u.StoreObject(content)
+	if u.receivedBody != nil {
+		u.firstAttempt = nil
+		return objectid.ID{}, false, nil
+	}
 	return id, true, err
 }
 
