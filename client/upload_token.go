@@ -117,7 +117,8 @@ func (u *upload) formatAttempt(gateway gateway) string {
 		return uploadtoken.FormatRetry(t.token.text, t.firstAge, time.Since(t.token.receivedAt))
 	}
 	isOwnKey := settings.idempotencyKey != "" && !settings.hasCallerKey && !settings.hasUploadURL
-	if !isOwnKey || t.token.text != "" || u.keys.mayBeRecorded || !uploadtoken.IsEligible(u.source.getSize(), settings.ttl) {
+	// The refusal of an earlier attempt may have answered a proxy's replay, after the register took its object.
+	if !isOwnKey || len(u.call.usedURLs) > 1 || !uploadtoken.IsEligible(u.source.getSize(), settings.ttl) {
 		return ""
 	}
 	token, isUsable := u.call.client.tokens.findToken(gateway.url)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/client"
@@ -58,9 +59,7 @@ func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 				case token:
 					w.Header().Set(uploadtoken.TokenHeader, "T")
 				}
-				w.WriteHeader(http.StatusCreated)
-				id := objectid.ID{Needle: cluster.NeedleKey{Volume: 1}, Size: int64(len(content)), Checksum: crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)), MediaCode: 1}
-				_ = json.NewEncoder(w).Encode(map[string]string{"id": id.String()}) // the client reports a failure
+				writeCreated(w, content)
 			}))
 			defer server.Close()
 			c, err := client.New(client.Options{URLs: []string{server.URL}})
@@ -75,4 +74,37 @@ func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 			require.Equal(t, test.expectedAttempts, attempts)
 		})
 	}
+}
+
+// The refusal may answer a proxy's replay of a stored attempt, which no retry record would name.
+func TestKeyThatWasSentWithoutATokenGetsNone(t *testing.T) {
+	var store *client.Client
+	attempts := make(chan string, 3)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost { // a probe
+			return
+		}
+		content, _ := io.ReadAll(r.Body)
+		if attempts <- r.Header.Get(uploadtoken.AttemptHeader); len(attempts) == 1 {
+			_, err := store.Put(t.Context(), strings.NewReader("gets a token"), "")
+			assert.NoError(t, err)
+			writeInjectedError(w, http.StatusServiceUnavailable, "overloaded")
+			return
+		}
+		w.Header().Set(uploadtoken.TokenHeader, "T")
+		writeCreated(w, content)
+	}))
+	defer server.Close()
+	store, err := client.New(client.Options{URLs: []string{"http://" + server.Listener.Addr().String()}})
+	require.NoError(t, err)
+	server.Start()
+	_, err = store.Put(t.Context(), strings.NewReader("content"), "")
+	require.NoError(t, err)
+	require.Equal(t, []string{"", "", ""}, []string{<-attempts, <-attempts, <-attempts})
+}
+
+func writeCreated(w http.ResponseWriter, content []byte) {
+	w.WriteHeader(http.StatusCreated)
+	id := objectid.ID{Needle: cluster.NeedleKey{Volume: 1}, Size: int64(len(content)), Checksum: crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)), MediaCode: 1}
+	_ = json.NewEncoder(w).Encode(map[string]string{"id": id.String()}) // the client reports a failure
 }
