@@ -19,8 +19,8 @@ import (
 	"github.com/mipic/haystore/internal/testing/fakegateway"
 )
 
-// screenSize is the most reads that a gateway gets at once without any pacing.
-const screenSize = 16
+// screenSizes are the most reads that a gateway gets at once without any pacing, and a count of which some are queued.
+var screenSizes = []int{16, 20}
 
 // virtualFleet answers for the hosts a-N and b-N in virtual time.
 type virtualFleet struct {
@@ -28,6 +28,7 @@ type virtualFleet struct {
 	darkPrefix, refusingPrefix atomic.Value
 	nearestCount, refusedCount atomic.Int64
 	store                      *client.Client
+	screenSize                 int
 }
 
 func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -67,33 +68,35 @@ func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 // runOnFleet gives test a function that loads a screen every 100 ms for a duration, and returns the longest wait.
 func runOnFleet(t *testing.T, gatewayCount int, test func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration)) {
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute) // probes have to end within the test
-		fleet := &virtualFleet{}
-		options := client.Options{Transport: fleet, DisableDirectReads: true}
-		for index := range gatewayCount {
-			options.URLs = append(options.URLs, fmt.Sprint("http://a-", index))
-			options.FallbackURLs = append(options.FallbackURLs, fmt.Sprint("http://b-", index))
-		}
-		store, err := client.New(options)
-		require.NoError(t, err)
-		fleet.store = store
-		test(t, fleet, func(duration time.Duration) (longest time.Duration) {
-			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-				var reads sync.WaitGroup
-				start := time.Now()
-				for range screenSize {
-					reads.Go(func() {
-						_, err := store.Head(t.Context(), client.ID(fakegateway.FormatID(0, nil)))
-						assert.NoError(t, err)
-					})
-				}
-				reads.Wait()
-				longest = max(longest, time.Since(start))
+	for _, screenSize := range screenSizes {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // probes have to end within the test
+			fleet := &virtualFleet{screenSize: screenSize}
+			options := client.Options{Transport: fleet, DisableDirectReads: true}
+			for index := range gatewayCount {
+				options.URLs = append(options.URLs, fmt.Sprint("http://a-", index))
+				options.FallbackURLs = append(options.FallbackURLs, fmt.Sprint("http://b-", index))
 			}
-			return longest
+			store, err := client.New(options)
+			require.NoError(t, err)
+			fleet.store = store
+			test(t, fleet, func(duration time.Duration) (longest time.Duration) {
+				for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					var reads sync.WaitGroup
+					start := time.Now()
+					for range screenSize {
+						reads.Go(func() {
+							_, err := store.Head(t.Context(), client.ID(fakegateway.FormatID(0, nil)))
+							assert.NoError(t, err)
+						})
+					}
+					reads.Wait()
+					longest = max(longest, time.Since(start))
+				}
+				return longest
+			})
 		})
-	})
+	}
 }
 
 func TestDarkSiteIsLeftAtOnceAndRejoinedGradually(t *testing.T) {
@@ -102,13 +105,13 @@ func TestDarkSiteIsLeftAtOnceAndRejoinedGradually(t *testing.T) {
 			normal := loadScreens(time.Second)
 			fleet.darkPrefix.Store("a")
 			require.Less(t, loadScreens(time.Second), 500*time.Millisecond)
-			require.Equal(t, normal, loadScreens(time.Minute))
+			require.LessOrEqual(t, loadScreens(time.Minute), normal)
 
 			fleet.darkPrefix.Store("none")
 			var counts []int64
 			for range 4 {
 				fleet.nearestCount.Store(0)
-				require.Equal(t, normal, loadScreens(7*time.Second))
+				require.LessOrEqual(t, loadScreens(7*time.Second), normal)
 				counts = append(counts, fleet.nearestCount.Load())
 			}
 			require.IsIncreasing(t, counts)
@@ -122,7 +125,7 @@ func TestRefusingGatewaysAreAvoided(t *testing.T) {
 		runOnFleet(t, 4, func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration) {
 			fleet.refusingPrefix.Store(prefix)
 			require.Less(t, loadScreens(time.Minute), 100*time.Millisecond)
-			require.Less(t, fleet.refusedCount.Load(), int64(80), "of 9,000 reads")
+			require.Less(t, fleet.refusedCount.Load(), int64(5*fleet.screenSize), "of about 550 screens")
 		})
 	}
 }

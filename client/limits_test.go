@@ -18,7 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/testing/fakegateway"
 )
 
-// countingGateway answers every read of the content "x" after latency, in virtual time.
+// countingGateway answers every read and upload of the content "x" after latency, in virtual time.
 type countingGateway struct {
 	latency time.Duration
 
@@ -47,13 +47,17 @@ func (g *countingGateway) RoundTrip(r *http.Request) (*http.Response, error) {
 		g.canceledCount++
 		return nil, r.Context().Err()
 	}
+	if r.Method == http.MethodPost {
+		_, _ = io.Copy(io.Discard, r.Body)
+		return &http.Response{StatusCode: http.StatusCreated, Body: io.NopCloser(strings.NewReader(`{"id":"` + string(oneByteID) + `"}`))}, nil
+	}
 	return &http.Response{StatusCode: http.StatusOK, ContentLength: 1, Body: io.NopCloser(strings.NewReader("x"))}, nil
 }
 
 func runOnCountingGateway(t *testing.T, latency time.Duration, options client.Options, test func(*testing.T, *client.Client, *countingGateway)) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := &countingGateway{latency: latency}
-		options.URLs, options.Transport = []string{"http://gateway"}, gateway
+		options.URLs, options.Transport = append(options.URLs, "http://gateway"), gateway
 		store, err := client.New(options)
 		require.NoError(t, err)
 		test(t, store, gateway)
@@ -85,6 +89,22 @@ func TestGatewayLimitGrowsWhileReadsWaitAndThenShrinks(t *testing.T) {
 			require.InDelta(t, 2.72*16, gateway.peakCount, 3)
 			time.Sleep(time.Minute)
 		}
+	})
+}
+
+func TestGatewayLimitDelaysNoOtherGatewayAndNoWrite(t *testing.T) {
+	const latency = 20 * time.Millisecond
+	runOnCountingGateway(t, latency, client.Options{URLs: []string{"http://other"}}, func(t *testing.T, store *client.Client, gateway *countingGateway) {
+		var calls sync.WaitGroup
+		calls.Go(func() { readConcurrently(t, store, 900) })
+		synctest.Wait()
+		require.Equal(t, 2*16, gateway.inFlightCount)
+
+		start := time.Now()
+		_, err := store.Put(t.Context(), strings.NewReader("x"), "")
+		require.NoError(t, err)
+		require.Equal(t, latency, time.Since(start))
+		calls.Wait()
 	})
 }
 
