@@ -72,11 +72,11 @@ type upload struct {
 // buildHeader returns the header of the next attempt.
 func (u *upload) buildHeader(gateway gateway) http.Header {
 	header := u.settings.header.Clone()
-	if u.settings.idempotencyKey != "" {
-		header.Set("Idempotency-Key", u.settings.idempotencyKey)
-	}
 	if attempt := u.formatAttempt(gateway); attempt != "" {
 		header.Set(uploadtoken.AttemptHeader, attempt)
+	}
+	if u.settings.idempotencyKey != "" {
+		header.Set("Idempotency-Key", u.settings.idempotencyKey)
 	}
 	if u.source.stream == nil {
 		header.Set("Content-Digest", formatContentDigest(u.source.checksum))
@@ -93,6 +93,7 @@ func (u *upload) runAttempt(ctx, attemptCtx context.Context, gateway gateway) er
 	sentBytes, _, _ := content.getProgress()
 	isBodySent := sentBytes >= u.source.getSize()
 	if err != nil {
+		call.client.gateways.keys.recordRefusal(u.settings.idempotencyKey, err)
 		u.recordTokenFailure(gateway, err, !isBodySent && attemptCtx.Err() == nil) // a canceled HTTP/2 stream may still be sending
 	}
 	if call.hasFreeRetry = u.keys.replaceRefusedKey(&u.settings, err, isBodySent); !call.hasFreeRetry {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/registerkey"
@@ -16,11 +17,40 @@ const (
 	codeOverloaded = "overloaded"
 	// maxRefusedKeyCount is how many of its own keys Put tries before it sends none.
 	maxRefusedKeyCount = 2
+	// maxRefusalDuration is how long a site that has lost its registers refuses unknown keys.
+	maxRefusalDuration = 75 * time.Minute
 )
 
 // keyGenerator draws idempotency keys whose home is the site of the client's gateways, so that recording them does not
 // cross the link. It learns that site from the last upload.
-type keyGenerator struct{ site atomic.Pointer[cluster.Site] }
+type keyGenerator struct {
+	site          atomic.Pointer[cluster.Site]
+	latestRefusal atomic.Pointer[keyRefusal]
+}
+
+type keyRefusal struct {
+	homeSite  cluster.Site
+	refusedAt time.Time
+}
+
+func getHomeSite(key string) cluster.Site {
+	return registerkey.GetHomeSite(registerkey.HashIdempotencyKey([]byte(key)))
+}
+
+// recordRefusal takes the outcome of an attempt with key.
+func (g *keyGenerator) recordRefusal(key string, err error) {
+	if status, isStatus := errors.AsType[*StatusError](err); isStatus && status.Code == codeKeyUnavailable {
+		g.latestRefusal.Store(&keyRefusal{getHomeSite(key), time.Now()})
+	}
+}
+
+// avoidRefusedSite replaces an unused key whose home may still refuse it.
+func (g *keyGenerator) avoidRefusedSite(key string) string {
+	if refusal := g.latestRefusal.Load(); refusal != nil && time.Since(refusal.refusedAt) < maxRefusalDuration && refusal.homeSite == getHomeSite(key) {
+		return registerkey.GenerateIdempotencyKey(refusal.homeSite.GetPeer())
+	}
+	return key
+}
 
 func (g *keyGenerator) generateKey() string {
 	if site := g.site.Load(); site != nil {
@@ -56,8 +86,7 @@ func (t *keyTracker) replaceRefusedKey(settings *putSettings, err error, isBodyS
 		return false
 	}
 	// A site that has lost its registers refuses all of its keys.
-	refusedSite := registerkey.GetHomeSite(registerkey.HashIdempotencyKey([]byte(settings.idempotencyKey)))
-	settings.idempotencyKey = registerkey.GenerateIdempotencyKey(refusedSite.GetPeer())
+	settings.idempotencyKey = registerkey.GenerateIdempotencyKey(getHomeSite(settings.idempotencyKey).GetPeer())
 	if t.refusedCount++; t.refusedCount >= maxRefusedKeyCount {
 		settings.idempotencyKey = ""
 	}

@@ -107,7 +107,7 @@ func (d *pauseDetector) stop() {
 	}
 }
 
-// formatAttempt returns the value of uploadtoken.AttemptHeader for the next attempt, or "".
+// formatAttempt returns the value of uploadtoken.AttemptHeader for the next attempt, or "". It may replace an unused key.
 func (u *upload) formatAttempt(gateway gateway) string {
 	t, settings := &u.tokens, &u.settings
 	if t.isFirst = false; t.key != "" && t.key == settings.idempotencyKey {
@@ -125,6 +125,8 @@ func (u *upload) formatAttempt(gateway gateway) string {
 	if !isUsable {
 		return ""
 	}
+	// Only a retry would meet the refusal, and has to keep the key. A remote home costs a first attempt nothing.
+	settings.idempotencyKey = u.call.client.gateways.keys.avoidRefusedSite(settings.idempotencyKey)
 	*t = tokenTracker{token: token, firstAge: time.Since(token.receivedAt), key: settings.idempotencyKey, isFirst: true, pauses: startPauseDetector()}
 	return uploadtoken.FormatFirstAttempt(token.text, t.firstAge)
 }

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,6 +18,7 @@ import (
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/format/registerkey"
 	"github.com/mipic/haystore/internal/format/uploadtoken"
 )
 
@@ -101,6 +103,38 @@ func TestKeyThatWasSentWithoutATokenGetsNone(t *testing.T) {
 	_, err = store.Put(t.Context(), strings.NewReader("content"), "")
 	require.NoError(t, err)
 	require.Equal(t, []string{"", "", ""}, []string{<-attempts, <-attempts, <-attempts})
+}
+
+// A first attempt does not reveal that its key would be refused, and its retry cannot change the key.
+func TestKeyOfAFirstAttemptAvoidsASiteThatHasRefusedOne(t *testing.T) {
+	var lostSite atomic.Pointer[cluster.Site]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		content, _ := io.ReadAll(r.Body)
+		attempt, _ := uploadtoken.ParseAttempt(r.Header.Get(uploadtoken.AttemptHeader))
+		homeSite := registerkey.GetHomeSite(registerkey.HashIdempotencyKey([]byte(r.Header.Get("Idempotency-Key"))))
+		switch lost := lostSite.Load(); {
+		case r.Method != http.MethodPost: // a probe
+		case attempt.Token.Process != 0 && !attempt.IsRetry:
+			writeInjectedError(w, http.StatusServiceUnavailable, "overloaded")
+		case lost != nil && *lost == homeSite:
+			writeInjectedError(w, http.StatusServiceUnavailable, "idempotency_key_unavailable")
+		case lost != nil:
+			w.Header().Set(uploadtoken.TokenHeader, uploadtoken.Token{Process: 1}.String())
+			fallthrough
+		default:
+			writeCreated(w, content)
+		}
+	}))
+	defer server.Close()
+	store, err := client.New(client.Options{URLs: []string{server.URL}, MaxAttempts: 2})
+	require.NoError(t, err)
+	for range 3 {
+		info, err := store.Put(t.Context(), strings.NewReader("content"), "")
+		require.NoError(t, err)
+		id, err := objectid.Parse(string(info.ID))
+		require.NoError(t, err)
+		lostSite.Store(new(id.Needle.Volume.GetIncarnation().GetSite()))
+	}
 }
 
 func writeCreated(w http.ResponseWriter, content []byte) {
