@@ -183,6 +183,12 @@ func TestOnlyBulkDataWithinASiteCanBePlaintext(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, stream.Close())
 			require.Equal(t, test.isPlaintext, strings.Contains(<-sent, "secret marker"))
+
+			proxyAddress, sent = recordFirstConnection(t, listener.Addr().String())
+			_, err = rpc.Call(t.Context(), client, cluster.Endpoint{Address: proxyAddress}, test.method, "secret marker")
+			require.NoError(t, err)
+			client.Close()
+			require.NotContains(t, <-sent, "secret marker", "the multiplexed connection also carries control calls")
 		})
 	}
 }
