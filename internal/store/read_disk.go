@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -20,6 +21,9 @@ var errDiskOverloaded = errcode.Errorf(errcode.Overloaded, "disk has reached max
 
 // errDiskStalled is a fault and not a refusal, so that failing over from it needs no budget.
 var errDiskStalled = errcode.Errorf(errcode.Overloaded, "disk has stalled")
+
+// errReadAbandoned replaces the error or cause of a read's context, which would count as a failure of the needle.
+var errReadAbandoned = errcode.Errorf(errcode.Overloaded, "the call ended while it waited for the disk")
 
 // getAdmissionProbability returns the disk time that a cached byte of a read saves, relative to a byte of an image.
 func getAdmissionProbability(length int) float64 {
@@ -84,7 +88,11 @@ func (s *Shard) readThroughQueue(ctx context.Context, offset int64, length int, 
 	}
 	defer d.health.endOperation(d.health.beginOperation(d.store.clock.Now()))
 	bypassesCache := length > iosched.MaxImageBytes && rand.Float64() > getAdmissionProbability(length)
-	return s.ReadRangePaced(ctx, offset, length, d.paceForegroundRead, bypassesCache)
+	data, err := s.ReadRangePaced(ctx, offset, length, d.paceForegroundRead, bypassesCache)
+	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) {
+		err = errReadAbandoned
+	}
+	return data, err
 }
 
 func (d *Disk) paceForegroundRead(ctx context.Context, _ iosched.Access, length int, read func(start, end int) error) error {

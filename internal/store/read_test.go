@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -155,6 +156,19 @@ func TestFailedReadUsesAnotherShardAndQueuesOneRepair(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, cluster.NeedleKey{Volume: 1}, key)
 	require.Empty(t, f.badNeedles.keys)
+}
+
+func TestCancelledDiskReadReportsNoBadNeedle(t *testing.T) {
+	f := newFixture(t, "/disk")
+	f.startStore()
+	f.createWriteReplica(1, 2)
+	require.NoError(t, f.readNeedle(1, 0))
+	f.evictAndFailReads("/other/")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := f.ReadNeedle(ctx, newReadRequest(1, 1))
+	require.Empty(t, f.badNeedles.keys)
+	require.ErrorContains(t, err, errReadAbandoned.Error())
 }
 
 func (f *fixture) evictAndFailReads(pathPrefix string) {
