@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -84,6 +85,7 @@ type Log struct {
 	requiresEntry atomic.Bool
 	// registrationLogged is closed once a restore would know of this gateway. The other logs share it.
 	registrationLogged chan struct{}
+	registrationOnce   sync.Once
 	creation           logCreation
 	hasCorruptLine     atomic.Bool
 }

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +45,7 @@ type Replayer struct {
 	// replayedUnix is the end of the last interval that was replayed.
 	replayedUnix atomic.Int64
 	// isIncomplete is set if the replay has skipped a corrupt line.
-	isIncomplete     atomic.Bool
-	registrationOnce sync.Once
+	isIncomplete atomic.Bool
 }
 
 // FillHeartbeat reports the progress of the replay.
@@ -68,7 +66,7 @@ func (r *Replayer) HandleHeartbeat(_ protocol.HeartbeatRequest, response protoco
 		r.Log.requiresEntry.Store(true)
 	}
 	if response.IsRegistrationLogged || response.ClusterVersion < cluster.Version6 { // an earlier leader does not report it
-		r.registrationOnce.Do(func() { close(r.Log.registrationLogged) })
+		r.Log.registrationOnce.Do(func() { close(r.Log.registrationLogged) })
 	}
 	if response.SkippedRestoreUnix != 0 {
 		r.interval.Store(&metadata.ReplayInterval{StartUnix: response.ReplayStartUnix, EndUnix: response.SkippedRestoreUnix})
