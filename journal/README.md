@@ -225,4 +225,5 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [search-results](reviews/search-results.md) | What did the searches for bugs find, and which leads remain? |
 | [relaxed-checks](reviews/relaxed-checks.md) | Which checks were weakened, and why? |
 | [unexplained-failures](reviews/unexplained-failures.md) | Which failures came only now and then? |
+| [version-6-fleet](reviews/version-6-fleet.md) | What did the tests of read budgets, shared connections and the removal of old versions find? |
 | [version-5-testers](reviews/version-5-testers.md) | What did the tests of version 5's fixes cover, and which leads remain? |

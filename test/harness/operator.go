@@ -182,12 +182,13 @@ func (c *Cluster) RestartProcess(process clusterfile.Process) {
 }
 
 // RunAudit is "admin audit --wait" for an operator who knows that no volume had only old disks.
-func (s Shell) RunAudit() {
+func (s Shell) RunAudit(flags ...string) {
 	s.T.Helper()
-	_, err := s.TryCommand("admin", "audit", "--wait")
+	audit := append([]string{"admin", "audit", "--wait"}, flags...)
+	_, err := s.TryCommand(audit...)
 	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.ExitCode() == 3 {
-		s.RunCommand("admin", "confirm-tails", "--all")
-		_, err = s.TryCommand("admin", "audit", "--wait")
+		s.RunCommand(append([]string{"admin", "confirm-tails", "--all"}, flags...)...)
+		_, err = s.TryCommand(audit...)
 	}
 	require.NoError(s.T, err)
 }

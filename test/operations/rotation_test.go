@@ -87,7 +87,7 @@ func TestRunbookRotateSecrets(t *testing.T) {
 	c.KillProcesses(c.ListProcesses()...)
 	c.StartProcesses(c.ListProcesses()...)
 	c.PopulateCluster(4)
-	shell.RunCommand("admin", "audit", "--wait", "--token", newToken)
+	shell.RunAudit("--token", newToken)
 	c.AuditObjects(harness.ConvergenceTimeout)
 	c.RequireNoViolations()
 }
