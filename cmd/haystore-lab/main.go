@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/lab/compare"
+	"github.com/mipic/haystore/internal/lab/fleet"
 	"github.com/mipic/haystore/internal/lab/linkbench"
 	"github.com/mipic/haystore/internal/lab/scale"
 )
@@ -14,6 +15,7 @@ func main() { cli.RunRootCommand(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "haystore-lab", Short: "Test and measure haystore", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newHistoryCommand(), newScreensCommand(), compare.NewCommand(), linkbench.NewCommand(), linkbench.NewDrillCommand(), scale.NewCommand())
+	root.AddCommand(newHistoryCommand(), newScreensCommand(), compare.NewCommand(), fleet.NewCommand(),
+		linkbench.NewCommand(), linkbench.NewDrillCommand(), scale.NewCommand())
 	return root
 }

@@ -55,6 +55,8 @@ type Config struct {
 	Route Route `json:"route"`
 	// ObjectSize is the size of every object. With 0, sizes are log-normal.
 	ObjectSize units.Bytes `json:"object_size"`
+	// SizeDivisor, if above 1, divides the sizes of objects and ranges. A clip remains a clip.
+	SizeDivisor int64 `json:"size_divisor,omitempty"`
 	// ClipFraction is the share of clips among log-normal objects, in uploads and in reads.
 	ClipFraction float64 `json:"clip_fraction"`
 	// ReadsPerUpload, DeletesPerUpload and RangeFraction (the share of clip reads that are ranges) shape ModeMix.
@@ -100,6 +102,8 @@ func DefaultConfig() Config {
 	}
 }
 
+func (c Config) scaleSize(size int64) int64 { return max(1, size/max(1, c.SizeDivisor)) }
+
 // Validate reports every setting that is out of range.
 func (c Config) Validate() error {
 	return errors.Join(
@@ -107,6 +111,7 @@ func (c Config) Validate() error {
 		validation.CheckChoice("keys", c.Keys, KeysSkewed, KeysUniform, KeysViral),
 		validation.CheckChoice("route", c.Route, RouteDirect, RouteAny, RouteNonHolder),
 		validation.CheckRange("size", c.ObjectSize, 0, 4*units.GiB),
+		validation.CheckRange("size-divisor", c.SizeDivisor, 0, 1024),
 		validation.CheckRange("clip-fraction", c.ClipFraction, 0, 1),
 		validation.CheckRange("range-fraction", c.RangeFraction, 0, 1),
 		validation.CheckRange("reads-per-upload", c.ReadsPerUpload, 0, OnlyReads),

@@ -19,8 +19,8 @@ func isDisconnect(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
-// getErrorKind maps an error to one of a bounded set of names.
-func getErrorKind(err error) string {
+// GetErrorKind maps an error to one of a bounded set of names.
+func GetErrorKind(err error) string {
 	if status, ok := errors.AsType[StatusError](err); ok {
 		return status.Error()
 	}

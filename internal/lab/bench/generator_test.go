@@ -169,7 +169,7 @@ func TestOpenLoopKeepsItsScheduleDuringAStall(t *testing.T) {
 	require.Greater(t, reads.Count, int64(30))
 	require.Equal(t, reads.MissCount, result.ErrorCounts[errInFlightLimit.Error()])
 	require.Equal(t, "miss", reads.P50.String())
-	require.GreaterOrEqual(t, result.Classes[ImageRead].Latency.getQuantile(0.01, 0), 1000.0)
+	require.GreaterOrEqual(t, result.Classes[ImageRead].Latency.GetQuantile(0.01, 0), 1000.0)
 }
 
 func TestRoutesChooseTheirServers(t *testing.T) {

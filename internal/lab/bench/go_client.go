@@ -9,11 +9,16 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"sync"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/client"
 )
+
+const copyBufferSize = 64 << 10
+
+var copyBufferPool = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
 // GoClientTarget sends each request through its site's Go client, which has default settings and chooses the gateway
 // itself. Use it with RouteAny.
@@ -63,7 +68,9 @@ func (s *Server) sendThroughClient(request Request, handleHeader headerHandler) 
 	defer body.Close()
 	destination, err := handleHeader(&header)
 	if err == nil {
-		_, err = io.Copy(destination, body)
+		buffer := copyBufferPool.Get().(*[copyBufferSize]byte)
+		defer copyBufferPool.Put(buffer)
+		_, err = io.CopyBuffer(destination, body, buffer[:])
 	}
 	if errors.Is(err, client.ErrChecksum) {
 		return fmt.Errorf("%w: %w", ErrWrongAnswer, err)

@@ -10,21 +10,31 @@ import (
 // maxLatency is the largest value that a Histogram distinguishes.
 const maxLatency = time.Hour
 
-// Histogram counts latencies in microseconds, to three digits. Its text is HdrHistogram's compressed encoding.
+// Histogram counts latencies in microseconds. Its text is HdrHistogram's compressed encoding.
 type Histogram struct {
 	counts *hdrhistogram.Histogram
 }
 
-func newHistogram() Histogram {
-	return Histogram{hdrhistogram.New(1, maxLatency.Microseconds(), 3)}
+func newHistogram() Histogram { return NewHistogram(3) }
+
+// NewHistogram returns a histogram with digitCount significant digits.
+func NewHistogram(digitCount int) Histogram {
+	return Histogram{hdrhistogram.New(1, maxLatency.Microseconds(), digitCount)}
 }
 
-func (h Histogram) recordLatency(latency time.Duration) {
+// AddCounts adds the latencies of other.
+func (h Histogram) AddCounts(other Histogram) { h.counts.Merge(other.counts) }
+
+// GetCount returns the number of latencies.
+func (h Histogram) GetCount() int64 { return h.counts.TotalCount() }
+
+// RecordLatency counts one latency.
+func (h Histogram) RecordLatency(latency time.Duration) {
 	_ = h.counts.RecordValue(min(max(latency, 0), maxLatency).Microseconds()) // fails only out of range
 }
 
-// getQuantile returns a quantile in milliseconds, after adding missCount infinite latencies.
-func (h Histogram) getQuantile(quantile float64, missCount int64) float64 {
+// GetQuantile returns a quantile in milliseconds, after adding missCount infinite latencies.
+func (h Histogram) GetQuantile(quantile float64, missCount int64) float64 {
 	count := h.counts.TotalCount()
 	rank := math.Ceil(quantile * float64(count+missCount))
 	switch {

@@ -18,7 +18,10 @@ type Sample struct {
 func (g *Generator) SetObserver(observe func(Sample)) { g.observe = observe }
 
 // SetMode changes the kinds of request in later runs.
-func (g *Generator) SetMode(mode Mode) { g.config.Mode, g.workload.config.Mode = mode, mode }
+func (g *Generator) SetMode(mode Mode) {
+	g.config.Mode = mode
+	g.workload.mode.Store(&mode)
+}
 
 // gatewayTracker remembers the gateway that a Target picked for one request.
 type gatewayTracker struct {

@@ -54,7 +54,7 @@ func (g *Generator) executeOperation(op operation) outcome {
 		if err == nil {
 			g.workload.addObject(uploaded)
 		}
-		return outcome{err: err, byteCount: op.length, server: servers.gateway}
+		return outcome{err: err, byteCount: g.config.scaleSize(op.length), server: servers.gateway}
 	case Delete:
 		servers := gatewayTracker{router: g.router}
 		err := g.deleteObject(&servers, op.object)
@@ -73,6 +73,7 @@ func (g *Generator) executeOperation(op operation) outcome {
 
 func (g *Generator) uploadObject(servers Servers, size int64) (*object, error) {
 	payload := newPayload(size)
+	payload.isScaledClip, payload.Size = payload.IsClip(), g.config.scaleSize(size)
 	payload.isCompressible = g.config.IsCompressible
 	reference, err := g.target.Upload(servers, payload)
 	if err != nil {

@@ -41,6 +41,8 @@ type Payload struct {
 	ContentType    string
 	key            uint64
 	isCompressible bool
+	// isScaledClip marks a clip after Config.SizeDivisor.
+	isScaledClip bool
 }
 
 func newPayload(size int64) Payload {
@@ -51,8 +53,8 @@ func newPayload(size int64) Payload {
 	return payload
 }
 
-// IsClip reports whether the payload is larger than any image.
-func (p Payload) IsClip() bool { return p.Size > maxImageSize }
+// IsClip reports whether the payload is larger than any image, or was so before scaling.
+func (p Payload) IsClip() bool { return p.isScaledClip || p.Size > maxImageSize }
 
 // getBlock returns the two parts of a block, ignoring the object's size. It writes the tag to scratch.
 func (p Payload) getBlock(index int64, scratch *[tagSize]byte) [2][]byte {

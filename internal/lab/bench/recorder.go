@@ -53,13 +53,13 @@ func (r *recorder) recordOutcome(class Class, dueTime time.Time, lag time.Durati
 		return
 	}
 	second.OfferedCount++
-	result.DispatchLag.recordLatency(lag)
+	result.DispatchLag.RecordLatency(lag)
 	if outcome.isUnrouted {
 		result.UnroutedCount++
 	}
 	statistics := result.getClass(class)
 	if outcome.err == nil {
-		statistics.Latency.recordLatency(now.Sub(dueTime))
+		statistics.Latency.RecordLatency(now.Sub(dueTime))
 		statistics.ByteCount += outcome.byteCount
 		if outcome.isRetried {
 			result.RetriedCount++
@@ -68,7 +68,7 @@ func (r *recorder) recordOutcome(class Class, dueTime time.Time, lag time.Durati
 			result.ColdReadCount++
 			result.ColdReadBytes += outcome.byteCount
 			if class == ImageRead {
-				result.ColdImageLatency.recordLatency(now.Sub(dueTime))
+				result.ColdImageLatency.RecordLatency(now.Sub(dueTime))
 			}
 		}
 		return
@@ -76,7 +76,7 @@ func (r *recorder) recordOutcome(class Class, dueTime time.Time, lag time.Durati
 	second.MissCount++
 	statistics.MissCount++
 	if !isWrong {
-		kind := getErrorKind(outcome.err)
+		kind := GetErrorKind(outcome.err)
 		if result.ErrorCounts[kind]++; result.ErrorCounts[kind] == 1 {
 			result.Errors = appendExamples(result.Errors, outcome.err.Error())
 		}

@@ -61,7 +61,8 @@ type Second struct {
 	GoodBytes    int64 `json:"good_bytes"`
 }
 
-func (s *Second) addCounts(other Second) {
+// AddCounts adds the counts of other.
+func (s *Second) AddCounts(other Second) {
 	s.OfferedCount += other.OfferedCount
 	s.MissCount += other.MissCount
 	s.GoodCount += other.GoodCount
@@ -135,7 +136,7 @@ func (r *Result) addResult(other *Result) {
 		r.getClass(class).MissCount += statistics.MissCount
 	}
 	for index, second := range other.Seconds {
-		r.Seconds[index].addCounts(second)
+		r.Seconds[index].AddCounts(second)
 	}
 	r.DispatchLag.counts.Merge(other.DispatchLag.counts)
 	r.ColdImageLatency.counts.Merge(other.ColdImageLatency.counts)

@@ -16,7 +16,7 @@ func buildResult(latency time.Duration, goodCount, missCount int64) *Result {
 	result.Seconds[0] = Second{OfferedCount: goodCount + missCount, GoodCount: goodCount, MissCount: missCount}
 	result.getClass(ImageRead).MissCount = missCount
 	for range goodCount {
-		result.getClass(ImageRead).Latency.recordLatency(latency)
+		result.getClass(ImageRead).Latency.RecordLatency(latency)
 	}
 	return result
 }
@@ -84,7 +84,7 @@ func TestShareAboveALimitCountsMisses(t *testing.T) {
 	result := newResult(DefaultConfig(), time.Now())
 	reads := result.getClass(ImageRead)
 	for _, milliseconds := range []time.Duration{1, 24, 25, 26} {
-		reads.Latency.recordLatency(milliseconds * time.Millisecond)
+		reads.Latency.RecordLatency(milliseconds * time.Millisecond)
 	}
 	reads.MissCount = 1
 	require.InDelta(t, 0.4, result.GetShareAbove(ImageRead, 25*time.Millisecond), 1e-9)

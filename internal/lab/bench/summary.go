@@ -64,7 +64,7 @@ type ClassSummary struct {
 func (r *Result) ComputeSummary() Summary {
 	var total Second
 	for _, second := range r.Seconds {
-		total.addCounts(second)
+		total.AddCounts(second)
 	}
 	duration, serverSeconds := r.Config.Duration.Seconds(), r.CPU.getServerSeconds()
 	summary := Summary{
@@ -76,8 +76,8 @@ func (r *Result) ComputeSummary() Summary {
 		WorstSecondGoodput: total.GoodCount,
 		WorstSecondRatio:   1,
 		Classes:            map[Class]ClassSummary{},
-		DispatchLagP99:     Milliseconds(r.DispatchLag.getQuantile(0.99, 0)),
-		ColdImageP99:       Milliseconds(r.ColdImageLatency.getQuantile(0.99, 0)),
+		DispatchLagP99:     Milliseconds(r.DispatchLag.GetQuantile(0.99, 0)),
+		ColdImageP99:       Milliseconds(r.ColdImageLatency.GetQuantile(0.99, 0)),
 
 		ServerCores:                     serverSeconds / duration,
 		ServerMicrosecondsPerRequest:    divideOrZero(1e6*serverSeconds, float64(total.GoodCount)),
@@ -92,7 +92,7 @@ func (r *Result) ComputeSummary() Summary {
 	}
 	for class, statistics := range r.Classes {
 		getQuantile := func(quantile float64) Milliseconds {
-			return Milliseconds(statistics.Latency.getQuantile(quantile, statistics.MissCount))
+			return Milliseconds(statistics.Latency.GetQuantile(quantile, statistics.MissCount))
 		}
 		summary.Classes[class] = ClassSummary{
 			Count: statistics.Latency.counts.TotalCount() + statistics.MissCount, MissCount: statistics.MissCount,

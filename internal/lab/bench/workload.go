@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 )
 
 // The mean sizes in bytes.
@@ -59,6 +60,15 @@ type workload struct {
 	cold          coldSet
 	// aging, unless nil, replaces Keys, HotCount and ColdFraction.
 	aging *agingModel
+	// mode, unless nil, replaces config.Mode. It may change during a run.
+	mode atomic.Pointer[Mode]
+}
+
+func (w *workload) getMode() Mode {
+	if mode := w.mode.Load(); mode != nil {
+		return *mode
+	}
+	return w.config.Mode
 }
 
 func (w *workload) listObjects() []*object {
@@ -74,7 +84,7 @@ func (w *workload) addObject(added *object) {
 }
 
 func (w *workload) drawOperation(random *rand.Rand) operation {
-	switch w.config.Mode {
+	switch w.getMode() {
 	case ModeUpload:
 		return w.drawUpload(random)
 	case ModeMix:
@@ -107,12 +117,17 @@ func (w *workload) drawUpload(random *rand.Rand) operation {
 	case random.Float64() < w.config.ClipFraction:
 		size = min(max(drawLogNormal(random, MeanClipSize, clipSigma), maxImageSize+1), maxClipSize)
 	default:
-		size = min(max(drawLogNormal(random, MeanImageSize, imageSigma), 1), maxImageSize)
+		size = DrawImageSize(random)
 	}
 	if size > maxImageSize {
 		return operation{class: ClipUpload, length: size}
 	}
 	return operation{class: ImageUpload, length: size}
+}
+
+// DrawImageSize returns the size in bytes of a random image.
+func DrawImageSize(random *rand.Rand) int64 {
+	return min(max(drawLogNormal(random, MeanImageSize, imageSigma), 1), maxImageSize)
 }
 
 func drawLogNormal(random *rand.Rand, mean, sigma float64) int64 {
@@ -138,11 +153,11 @@ func (w *workload) drawRead(random *rand.Rand) operation {
 	switch isClip := picked.payload.IsClip(); {
 	case picked.isDeleteStarted.Load():
 		read.class = DeletedRead
-	case w.config.Mode == ModeHead:
+	case w.getMode() == ModeHead:
 		read.class = Head
-	case w.config.Mode == ModeRange, w.config.Mode == ModeMix && isClip && random.Float64() < w.config.RangeFraction:
+	case w.getMode() == ModeRange, w.getMode() == ModeMix && isClip && random.Float64() < w.config.RangeFraction:
 		read.class, read.offset = RangeRead, random.Int64N(size)
-		read.length = min(1+random.Int64N(maxRangeLength), size-read.offset)
+		read.length = min(1+random.Int64N(w.config.scaleSize(maxRangeLength)), size-read.offset)
 	case isClip:
 		read.class = ClipRead
 	}

@@ -3,16 +3,12 @@ package compare
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
-
-	"github.com/prometheus/procfs"
 )
 
 // processUsage holds seconds, summed over the threads of a process.
@@ -34,36 +30,17 @@ func (u machineUsage) subtract(earlier machineUsage) {
 	}
 }
 
-func (b *breakdown) readUsage() (machineUsage, error) {
-	usage := machineUsage{map[int]processUsage{}, map[string]float64{}}
-	system, err := procfs.NewDefaultFS()
-	if err != nil {
+func (b *breakdown) readUsage() (usage machineUsage, err error) {
+	usage.processes = map[int]processUsage{}
+	if usage.serverCores, err = ReadCoreSeconds(b.cores.server); err != nil {
 		return usage, err
-	}
-	status, err := system.Stat()
-	if err != nil {
-		return usage, err
-	}
-	for _, core := range b.cores.server {
-		times := status.CPU[int64(core)]
-		usage.serverCores["user"] += times.User + times.Nice
-		usage.serverCores["kernel"] += times.System + times.IRQ + times.SoftIRQ
-		usage.serverCores["idle"] += times.Idle
-		usage.serverCores["iowait"] += times.Iowait
-		usage.serverCores["steal"] += times.Steal
 	}
 	for pid := range b.roles {
-		threads, err := system.AllThreads(pid)
+		running, runnable, err := ReadThreadSeconds(pid)
 		if err != nil {
 			return usage, err
 		}
-		var total processUsage
-		for _, thread := range threads {
-			times, _ := thread.Schedstat() // a thread that has ended counts as 0
-			total.running += float64(times.RunningNanoseconds) / 1e9
-			total.runnable += float64(times.WaitingNanoseconds) / 1e9
-		}
-		usage.processes[pid] = total
+		usage.processes[pid] = processUsage{running, runnable}
 	}
 	return usage, nil
 }
@@ -72,24 +49,8 @@ func (b *breakdown) readUsage() (machineUsage, error) {
 func (b *breakdown) readMetrics(ctx context.Context) (map[string]float64, error) {
 	sums := map[string]float64{}
 	for _, node := range b.nodes {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/metrics", nil)
-		if err != nil {
+		if err := AddMetrics(ctx, node.URL, sums); err != nil {
 			return nil, err
-		}
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return nil, err
-		}
-		text, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		if err != nil {
-			return nil, err
-		}
-		for line := range strings.Lines(string(text)) {
-			if fields := strings.Fields(line); len(fields) == 2 {
-				value, _ := strconv.ParseFloat(fields[1], 64)
-				sums[fields[0]] += value
-			}
 		}
 	}
 	return sums, nil

@@ -25,8 +25,8 @@ var (
 	errorDetails = regexp.MustCompile(`\w+ of http\S+ |127\.0\.\S+ |,."request_id.*`)
 )
 
-// getQuantile takes values that are sorted and not empty.
-func getQuantile[Value any](values []Value, quantile float64) Value {
+// GetQuantile takes values that are sorted and not empty.
+func GetQuantile[Value any](values []Value, quantile float64) Value {
 	return values[max(0, int(math.Ceil(quantile*float64(len(values))))-1)]
 }
 
@@ -55,7 +55,7 @@ func (b *breakdown) writeRequests(samples []bench.Sample, elapsed time.Duration,
 		getSize := func(s bench.Sample) float64 { return float64(s.ByteCount) / 1e3 }
 		getLatency := func(s bench.Sample) float64 { return 1e3 * s.Latency.Seconds() }
 		fmt.Fprintf(b.output, row, class, len(all), computeMean(all, getSize), computeMean(all, getLatency),
-			getLatency(getQuantile(all, 0.5)), getLatency(getQuantile(all, 0.99)), computeMean(slow, getSize), computeMean(slow, getLatency),
+			getLatency(GetQuantile(all, 0.5)), getLatency(GetQuantile(all, 0.99)), computeMean(slow, getSize), computeMean(slow, getLatency),
 			computeMean(slow, func(s bench.Sample) float64 { return 1e3 * s.DispatchLag.Seconds() }),
 			computeTopShare(slow, 1, func(s bench.Sample) any { return s.Server }),
 			computeTopShare(slow, 3, func(s bench.Sample) any { return s.DueTime.UnixNano() / int64(slowInterval) }))
@@ -88,8 +88,8 @@ func computeTopShare(samples []bench.Sample, keyCount int, getKey func(bench.Sam
 // writeFinishTimes takes a time for each of b.nodes.
 func (b *breakdown) writeFinishTimes(times []time.Duration) {
 	sorted := slices.Sorted(slices.Values(times))
-	fmt.Fprintf(b.output, "nodes finished: 50%% at %.3f s, 90%% at %.3f s, the last (%s) at %.3f s\n", getQuantile(sorted, 0.5).Seconds(),
-		getQuantile(sorted, 0.9).Seconds(), b.nodes[slices.Index(times, slices.Max(times))].Name, slices.Max(times).Seconds())
+	fmt.Fprintf(b.output, "nodes finished: 50%% at %.3f s, 90%% at %.3f s, the last (%s) at %.3f s\n", GetQuantile(sorted, 0.5).Seconds(),
+		GetQuantile(sorted, 0.9).Seconds(), b.nodes[slices.Index(times, slices.Max(times))].Name, slices.Max(times).Seconds())
 }
 
 // writeNodes prints when each node sent its last answer, and how evenly the nodes were loaded.
@@ -118,7 +118,7 @@ func (b *breakdown) writeNodes(samples []bench.Sample, start time.Time, usage ma
 	for _, name := range slices.Sorted(maps.Keys(figures)) {
 		values := slices.Sorted(slices.Values(figures[name]))
 		fmt.Fprintf(b.output, "%s of a node: least %.5g, median %.5g, 90%% %.5g, most %.5g\n", name,
-			values[0], getQuantile(values, 0.5), getQuantile(values, 0.9), getQuantile(values, 1))
+			values[0], GetQuantile(values, 0.5), GetQuantile(values, 0.9), GetQuantile(values, 1))
 	}
 }
 

@@ -13,17 +13,26 @@ import (
 
 type coreAssignment struct{ server, generator []int }
 
-// pinGenerator divides the available cores, and moves this process to the generator's. A count of 0 takes the default.
-func pinGenerator(firstCore, serverCount, generatorCount int) (coreAssignment, error) {
+// ListAvailableCores returns the cores that this process may use.
+func ListAvailableCores() ([]int, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return coreAssignment{}, fmt.Errorf("get CPU affinity: %w", err)
+		return nil, fmt.Errorf("get CPU affinity: %w", err)
 	}
 	var available []int
 	for core := 0; len(available) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
 			available = append(available, core)
 		}
+	}
+	return available, nil
+}
+
+// pinGenerator divides the available cores, and moves this process to the generator's. A count of 0 takes the default.
+func pinGenerator(firstCore, serverCount, generatorCount int) (coreAssignment, error) {
+	available, err := ListAvailableCores()
+	if err != nil {
+		return coreAssignment{}, err
 	}
 	available = available[min(max(firstCore, 0), len(available)):]
 	serverCount = cmp.Or(serverCount, min(len(available)/2, 8))
@@ -35,6 +44,13 @@ func pinGenerator(firstCore, serverCount, generatorCount int) (coreAssignment, e
 	cores := coreAssignment{available[:serverCount], available[serverCount:][:generatorCount]}
 	runtime.GOMAXPROCS(generatorCount)
 	return cores, pinProcess(os.Getpid(), cores.generator)
+}
+
+// DivideCores moves this process off the first serverCount available cores, and returns those in the list format of
+// taskset. A serverCount of 0 takes half, and at most 8.
+func DivideCores(serverCount int) (string, error) {
+	cores, err := pinGenerator(0, serverCount, 0)
+	return formatCores(cores.server), err
 }
 
 // pinProcess moves every thread of a process. The second pass catches threads that started during the first.

@@ -85,31 +85,38 @@ func measureFloor(output io.Writer, directory string, workerCount int) error {
 	fmt.Fprint(output, "| operation | bytes | CPU µs | sender's CPU µs | p50 ms | p99 ms | MB/s |\n|---|---|---|---|---|---|---|\n")
 	for _, operation := range operations {
 		for _, size := range []int{floorRequestSize, bench.MeanImageSize, bench.MeanClipSize} {
-			workers, count, start := make([]floorWorker, workerCount), min(200_000_000/size, 2000), time.Now()
-			var group errgroup.Group
-			for index := range workers {
-				workers[index] = floorWorker{directory: directory, source: source, data: data, size: size, count: count, objectBase: index * 7919}
-				group.Go(func() error { return operation.run(&workers[index]) })
-			}
-			if err := group.Wait(); err != nil {
+			start, template := time.Now(), floorWorker{directory: directory, source: source, data: data, size: size, count: min(200_000_000/size, 2000)}
+			total, err := runFloorWorkers(template, workerCount, operation.run)
+			if err != nil {
 				return fmt.Errorf("%s of %d bytes: %w", operation.name, size, err)
 			}
 			elapsed := time.Since(start)
-			var total floorWorker
-			for _, worker := range workers {
-				total.latencies = append(total.latencies, worker.latencies...)
-				total.cpuTime += worker.cpuTime
-				total.senderCPUTime += worker.senderCPUTime
-			}
 			slices.Sort(total.latencies)
 			totalCount := float64(len(total.latencies))
 			fmt.Fprintf(output, "| %s | %d | %.1f | %.1f | %.3f | %.3f | %.0f |\n", operation.name, size,
 				1e6*total.cpuTime.Seconds()/totalCount, 1e6*total.senderCPUTime.Seconds()/totalCount,
-				1e3*getQuantile(total.latencies, 0.5).Seconds(), 1e3*getQuantile(total.latencies, 0.99).Seconds(),
+				1e3*GetQuantile(total.latencies, 0.5).Seconds(), 1e3*GetQuantile(total.latencies, 0.99).Seconds(),
 				totalCount*float64(size)/1e6/elapsed.Seconds())
 		}
 	}
 	return nil
+}
+
+// runFloorWorkers runs workerCount copies of template at once, and adds up their results.
+func runFloorWorkers(template floorWorker, workerCount int, run func(*floorWorker) error) (total floorWorker, err error) {
+	workers := slices.Repeat([]floorWorker{template}, workerCount)
+	var group errgroup.Group
+	for index := range workers {
+		workers[index].objectBase = index * 7919
+		group.Go(func() error { return run(&workers[index]) })
+	}
+	err = group.Wait()
+	for _, worker := range workers {
+		total.latencies = append(total.latencies, worker.latencies...)
+		total.cpuTime += worker.cpuTime
+		total.senderCPUTime += worker.senderCPUTime
+	}
+	return total, err
 }
 
 func createUnlinkedFile(directory string) (*os.File, error) {
@@ -126,7 +133,7 @@ func measureThread(run func() error) (time.Duration, error) {
 }
 
 func (w *floorWorker) getOffset(index int) int {
-	return (w.objectBase + index) % (floorDataSize / w.size) * w.size
+	return (w.objectBase + index) % (len(w.data) / w.size) * w.size
 }
 
 // repeatOperation passes the same object each time, because a server would have it in its CPU's cache.

@@ -63,6 +63,16 @@ func startChild(command *exec.Cmd, logPath string, onFailure func(*child)) (*chi
 	return c, <-started
 }
 
+// StartProcess starts command as the cluster starts its own processes, with its output appended to logPath. onFailure
+// is called if it ends before stop, which waits for its end.
+func StartProcess(name string, command *exec.Cmd, logPath string, onFailure func(error)) (stop func(syscall.Signal), err error) {
+	started, err := startChild(command, logPath, func(failed *child) { onFailure(failed.describeExit(name)) })
+	if err != nil {
+		return nil, err
+	}
+	return started.stop, nil
+}
+
 // setTimerSlack applies to the calling thread. A failure costs only CPU time.
 func setTimerSlack(slack time.Duration) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)

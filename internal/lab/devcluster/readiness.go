@@ -131,15 +131,20 @@ func (c *Cluster) waitUntilWritable(ctx context.Context, names []string) error {
 // checkInventories fails while a directory lacks a node, or the inventory of a healthy disk. The first volumes would
 // then all be placed on the disks that reported first. It also waits for the commit of the cluster version.
 func (c *Cluster) checkInventories(ctx context.Context, nodeURL string) error {
+	return CheckInventories(ctx, nodeURL, c.adminToken, c.GetDescription().Sites)
+}
+
+// CheckInventories is checkInventories for any cluster with the given sites.
+func CheckInventories(ctx context.Context, nodeURL, adminToken string, sites []clusterfile.Site) error {
 	var status admin.Status
-	reply, err := sendRequest(ctx, http.MethodGet, nodeURL+"/v1/admin/status", c.adminToken, "")
+	reply, err := sendRequest(ctx, http.MethodGet, nodeURL+"/v1/admin/status", adminToken, "")
 	if err == nil {
 		err = json.Unmarshal(reply, &status)
 	}
 	if err != nil {
 		return err
 	}
-	for site, expected := range c.GetDescription().Sites {
+	for site, expected := range sites {
 		if versions := status.Sites[site].ClusterVersion; versions.Committed < versions.Supported {
 			return fmt.Errorf("site %s has committed cluster version %d of %d", expected.Name, versions.Committed, versions.Supported)
 		}

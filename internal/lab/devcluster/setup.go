@@ -157,12 +157,13 @@ func (c *Cluster) writeSettings(processes []processLayout) error {
 // readTokens returns the first token of each kind that site a's nodes accept.
 func readTokens(directory string) (token, adminToken string, err error) {
 	paths := provision.GetSecurityConfig(filepath.Join(directory, secretsDirectoryName), cluster.SiteA, cluster.NodeRole)
-	token, tokenErr := readFirstToken(paths.TokenFile)
-	adminToken, adminTokenErr := readFirstToken(paths.AdminTokenFile)
+	token, tokenErr := ReadFirstToken(paths.TokenFile)
+	adminToken, adminTokenErr := ReadFirstToken(paths.AdminTokenFile)
 	return token, adminToken, errors.Join(tokenErr, adminTokenErr)
 }
 
-func readFirstToken(path string) (string, error) {
+// ReadFirstToken returns the first token of a token file.
+func ReadFirstToken(path string) (string, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return "", err

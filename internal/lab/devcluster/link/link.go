@@ -30,6 +30,9 @@ const (
 
 // Link is an emulated link. The zero value forwards at once, and allows no target.
 type Link struct {
+	// AllowsAnyLoopback permits targets on every loopback address, instead of only on 127.0.0.1.
+	AllowsAnyLoopback bool
+
 	// directions is indexed by the sending site.
 	directions  [2]direction
 	tunnelCount atomic.Int64
@@ -136,7 +139,8 @@ func (l *Link) readTarget(client net.Conn, site cluster.Site) (netip.AddrPort, e
 	l.mutex.Lock()
 	owner, isKnown := l.targetPorts[target.Port()]
 	l.mutex.Unlock()
-	if err != nil || target.Addr() != netip.AddrFrom4([4]byte{127, 0, 0, 1}) || !isKnown || owner != site {
+	isAllowed := target.Addr() == netip.AddrFrom4([4]byte{127, 0, 0, 1}) || l.AllowsAnyLoopback && target.Addr().IsLoopback()
+	if err != nil || !isAllowed || !isKnown || owner != site {
 		return netip.AddrPort{}, fmt.Errorf("target %q is not an internal address of site %s", request.Host, site)
 	}
 	return target, nil
