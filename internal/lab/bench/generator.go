@@ -205,7 +205,7 @@ func (g *Generator) Run(ctx context.Context, rate float64) (*Result, error) {
 	if rate > 0 {
 		err = g.runOpenLoop(ctx, rate, recorder, &tasks)
 	} else {
-		g.runClosedLoop(ctx, recorder, &tasks)
+		g.runClosedLoop(ctx, g.config.Concurrency, recorder, &tasks)
 	}
 	tasks.Wait()
 	result := recorder.result
@@ -216,8 +216,8 @@ func (g *Generator) Run(ctx context.Context, rate float64) (*Result, error) {
 	return result, nil
 }
 
-func (g *Generator) runClosedLoop(ctx context.Context, recorder *recorder, tasks *sync.WaitGroup) {
-	for range g.config.Concurrency {
+func (g *Generator) runClosedLoop(ctx context.Context, clientCount int, recorder *recorder, tasks *sync.WaitGroup) {
+	for range clientCount {
 		random := rand.New(rand.NewPCG(g.random.Uint64(), 0))
 		tasks.Go(func() {
 			for start := time.Now(); start.Before(recorder.end) && ctx.Err() == nil; start = time.Now() {

@@ -42,8 +42,7 @@ func (g *Generator) RunSteps(ctx context.Context, start time.Time, steps []Step,
 		if step.Rate > 0 {
 			_ = g.runOpenLoop(ctx, step.Rate, recorder, &tasks) // fails only if ctx has ended
 		} else {
-			g.config.Concurrency = step.ClientCount
-			g.runClosedLoop(stepContext, recorder, &tasks)
+			g.runClosedLoop(stepContext, step.ClientCount, recorder, &tasks)
 		}
 		start = recorder.end
 	}

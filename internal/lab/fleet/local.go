@@ -39,12 +39,11 @@ func newLocalCommand(o *options) *cobra.Command {
 		Long:    "Run every role on this machine, and print the report. The data is removed afterwards, and --fleet must not exist.\n\n" + stepHelp,
 		Example: "  haystore-lab fleet local --data /dev/shm uploads:3s:64:1000 mix:10s:2000/s mix:20s:128:50000",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := l.runRoles(command.Context(), arguments); err != nil && !errors.Is(err, errLoadFailed) {
+			err := l.runRoles(command.Context(), arguments)
+			if err != nil && !errors.Is(err, errLoadFailed) {
 				return err
-			} else if err != nil {
-				return errors.Join(err, o.writeReport(command.OutOrStdout()))
 			}
-			return o.writeReport(command.OutOrStdout())
+			return errors.Join(err, o.writeReport(command.OutOrStdout()))
 		},
 	}
 	flags := command.Flags()
