@@ -36,6 +36,8 @@ type stepReport struct {
 	// isCounted marks a step that ended at its request count, and then covering is active, rounded up to a sample.
 	isCounted bool
 	covering  window
+	// isCutShort marks a step whose duration ended before its request count.
+	isCutShort bool
 	// goodCount counts the right answers that arrived in active.
 	goodCount   int64
 	finishTimes []float64 // sorted, in seconds
@@ -98,6 +100,7 @@ func (r *report) mergeStep(index int, step bench.Step, offset time.Duration) ste
 	slices.Sort(s.finishTimes)
 	lastFinish := slices.Max(s.finishTimes)
 	s.isCounted = step.RequestCount > 0 && lastFinish < step.Duration.Seconds()
+	s.isCutShort = step.RequestCount > 0 && !s.isCounted
 	s.active = newWindow(r.start.Add(offset), step.Duration.Seconds())
 	if s.covering = s.active; s.isCounted {
 		s.active, s.covering = newWindow(s.active.start, lastFinish), newWindow(s.active.start, math.Ceil(lastFinish))

@@ -189,7 +189,11 @@ func (r *report) writePhases() {
 		if suppliedCores := divideOrZero(cores.getCoreSeconds()-cores.counters["steal"], s.covering.getSeconds()); r.getLimit(s) > 0 {
 			limit = fmt.Sprintf("%.2f", divideOrZero(r.getLimit(s)*float64(s.goodCount), suppliedCores))
 		}
-		r.writeRow(s.text, formatFinishTimes(s.finishTimes), limit,
+		finishTimes := formatFinishTimes(s.finishTimes)
+		if s.isCutShort {
+			finishTimes += fmt.Sprintf(" (only %d answers in the step's duration)", s.goodCount)
+		}
+		r.writeRow(s.text, finishTimes, limit,
 			r.compareWithMedian(last.Machine, s.active)+", "+last.Steps[s.index].LastRequest, r.compareWithMedian(busiest, s.active))
 	}
 }
