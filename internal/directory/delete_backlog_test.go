@@ -1,8 +1,11 @@
 package directory_test
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/deletebacklog"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/waittest"
@@ -71,5 +75,31 @@ func TestFullBacklogRefusesDeletesInBothSitesUntilItIsCounted(t *testing.T) {
 		siteA.awaitAccurateUsage(2)
 		mustCall(siteB, protocol.DeleteNeedles, newObjectDelete(ids[1], 1))
 		siteA.awaitAccurateUsage(1)
+	})
+}
+
+// The store omits two objects that are deleted during its read. The second delete falls into the pause after a count.
+func TestRecountSubtractsNoDeleteThatItsPageLacks(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		site, _ := startCluster(t, newTestConfig(), 1, 2)
+		var ids []objectid.ID
+		var deleting sync.Once
+		for _, node := range site.nodes {
+			node.stop()
+			node.readHeaders = func(context.Context, protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error) {
+				deleting.Do(func() {
+					mustCall(site, protocol.DeleteNeedles, newObjectDelete(ids[0], 1))
+					time.Sleep(100 * time.Millisecond)
+					mustCall(site, protocol.DeleteNeedles, newObjectDelete(ids[1], 1))
+				})
+				return protocol.ReadHeadersResponse{Headers: []needle.Header{{Key: ids[2].Needle, ObjectSize: 10, MediaCode: 1}}}, nil
+			}
+			node.startProcess()
+		}
+		ids = site.reportObjects(3)
+		site.awaitAccurateUsage(3)
+		mustCall(site, protocol.BeginRecount, protocol.Empty{})
+		time.Sleep(30 * time.Second)
+		site.awaitAccurateUsage(1)
 	})
 }

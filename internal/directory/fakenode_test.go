@@ -61,6 +61,8 @@ type fakeNode struct {
 	hasAdvancingJobs bool
 	// interceptJob, if set, runs after a job has built its shards and decides its outcome.
 	interceptJob func(context.Context) error
+	// readHeaders, if set, serves protocol.ReadHeaders from the next start on.
+	readHeaders func(context.Context, protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error)
 	// omittedNeedles are missing from the output of a job that has no complete source.
 	omittedNeedles metadata.NeedleSet
 	// failsRebuilds makes RebuildFragments fail as it does while a source is silent.
@@ -141,6 +143,9 @@ func (n *fakeNode) startProcess() {
 		rpc.Handle(server, protocol.ListOrphanVolumes, n.listOrphanVolumes)
 		rpc.Handle(server, protocol.FindWinners, findFirstNeedleAsWinner)
 		n.registerShardHandlers(server)
+		if n.readHeaders != nil {
+			rpc.Handle(server, protocol.ReadHeaders, n.readHeaders)
+		}
 		rpc.Handle(server, protocol.PurgeShard, n.purgeShard)
 		rpc.Handle(server, protocol.RunJob, n.runJob)
 		rpc.Handle(server, protocol.RunResyncJob, n.runJob)
