@@ -113,10 +113,20 @@ func (a *Archives) storeRecords(ctx context.Context, records []metadata.DeleteRe
 	return state.ArchiveHistory{Archive: archive}, err
 }
 
-// readRecords returns nil without an error if the object is gone for good. The caller must not change the records.
-func (a *Archives) readRecords(ctx context.Context, archive metadata.HistoryArchive) ([]metadata.DeleteRecord, error) {
+// isLossAccepted reports whether an administrator has given the archive's object up. Its reads would fail until its expiry.
+func isLossAccepted(view state.View, archive metadata.HistoryArchive) (bool, error) {
+	id, _ := objectid.Parse(archive.ObjectID) // a malformed one fails when the archive is read
+	volume, err := view.GetVolume(id.Needle.Volume)
+	return volume != nil && volume.AcceptedLoss.ToBitmap().Contains(uint32(id.Needle.Sequence)), err
+}
+
+// readRecords returns nil without an error if the object has expired or its loss is accepted. The caller must not change the records.
+func (a *Archives) readRecords(ctx context.Context, view state.View, archive metadata.HistoryArchive) ([]metadata.DeleteRecord, error) {
 	if records := a.useCached(archive.ObjectID, nil); records != nil {
 		return records, nil
+	}
+	if isLost, err := isLossAccepted(view, archive); isLost || err != nil {
+		return nil, err
 	}
 	content, err := a.Store.ReadObject(ctx, archive.ObjectID)
 	if errcode.GetCode(err) == errcode.Deleted {
@@ -149,7 +159,7 @@ func (a *Archives) ScanRecords(ctx context.Context, view state.View, sinceUnixMi
 		}
 	}
 	scanErr := view.ScanArchives(state.MakeArchiveKey(sinceUnixMilli), func(_ []byte, archive metadata.HistoryArchive) bool {
-		if records, err = a.readRecords(ctx, archive); err == nil {
+		if records, err = a.readRecords(ctx, view, archive); err == nil {
 			proceed, err = visit(records)
 		}
 		return proceed && err == nil

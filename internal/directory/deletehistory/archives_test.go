@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -20,13 +21,14 @@ import (
 
 type memoryStore struct {
 	contents               map[string][]byte
+	volume                 cluster.VolumeID
 	storedCount, readCount int
 	readErr                error
 }
 
 func (s *memoryStore) StoreObject(_ context.Context, content []byte, _ time.Duration) (string, error) {
 	s.storedCount++
-	id := objectid.ID{Needle: cluster.NeedleKey{Volume: 9, Sequence: cluster.Sequence(s.storedCount)}, MediaCode: objectid.NamedMediaCode}.FormatUnsigned()
+	id := objectid.ID{Needle: cluster.NeedleKey{Volume: s.volume, Sequence: cluster.Sequence(s.storedCount)}, MediaCode: objectid.NamedMediaCode}.FormatUnsigned()
 	s.contents[id] = content
 	return id, nil
 }
@@ -206,7 +208,7 @@ func TestUnreadableArchiveIsNeverTakenForAnEmptyOne(t *testing.T) {
 
 	f.objects.readErr = errcode.ErrDeleted
 	_, problem := f.searchHistory(0, searchOfAll, func() {})
-	require.Contains(t, problem, "has expired or was deleted")
+	require.Contains(t, problem, "has expired or is lost")
 	f.requireGap(0)
 }
 
@@ -226,4 +228,24 @@ func TestDroppedArchivesMoveTheStartOfTheHistory(t *testing.T) {
 	require.Contains(t, problem, "incomplete")
 	f.request = early
 	f.requireGap(0)
+}
+
+func TestAcceptedLossOfAnArchiveIsReportedAsAGap(t *testing.T) {
+	f := newFeedFixture(t)
+	f.objects.volume = f.sites[0].MustApply(state.CreateVolume{}).Volume
+	f.requireFeed(0)
+	f.deleteObjects(0, 1, 0)
+	f.archiveAll(0)
+	acceptLoss := func(sequence uint32) {
+		f.sites[0].MustApply(state.SealVolume{Volume: f.objects.volume, FinalLength: new(cluster.Sequence(2)), AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(sequence))})
+	}
+	f.objects.readErr = errcode.Errorf(errcode.Unavailable, "injected failure")
+	acceptLoss(0)
+	_, err := ReadFeedPage(t.Context(), f.sites[0].View, f.archives, f.request)
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(err), "the loss of another needle")
+
+	acceptLoss(1)
+	f.requireGap(0)
+	_, problem := f.searchHistory(0, searchOfAll, func() {})
+	require.Contains(t, problem, "is lost")
 }

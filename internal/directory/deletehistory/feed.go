@@ -186,7 +186,7 @@ func (r *feedReader) addArchive(cursor *siteCursor, archive metadata.HistoryArch
 		cursor.advanceTo(metadata.FeedPosition{Sequence: archive.EndSequence - 1, Epoch: archive.Epoch}, 0)
 		return nil
 	}
-	records, err := r.archives.readRecords(r.ctx, archive)
+	records, err := r.archives.readRecords(r.ctx, r.view, archive)
 	if records == nil {
 		return cmp.Or(err, errFeedGap)
 	}

@@ -33,7 +33,7 @@ type feedFixture struct {
 }
 
 func newFeedFixture(t *testing.T) *feedFixture {
-	f := &feedFixture{t: t, keySeed: 2, objects: &memoryStore{contents: map[string][]byte{}}}
+	f := &feedFixture{t: t, keySeed: 2, objects: &memoryStore{contents: map[string][]byte{}, volume: 9}}
 	f.archives = &Archives{Store: f.objects}
 	f.sites[0], f.sites[1] = statetest.NewPair(t)
 	for _, site := range f.sites {

@@ -122,11 +122,11 @@ func (s *pageSearch) readArchivePage(start []byte, index int) error {
 	if err != nil || key == nil {
 		return err
 	}
-	records, err := s.archives.readRecords(s.ctx, found)
+	records, err := s.archives.readRecords(s.ctx, s.view, found)
 	if err != nil {
 		return err
 	} else if records == nil {
-		s.page.Problem = fmt.Sprintf("the archive %s of the delete history has expired or was deleted", found.ObjectID)
+		s.page.Problem = fmt.Sprintf("the archive %s of the delete history has expired or is lost", found.ObjectID)
 	}
 	if !bytes.Equal(key, start) {
 		index = 0

@@ -25,7 +25,7 @@ An archive has consecutive positions of one site and epoch, so the feed finds an
 ## Limits
 
 The leader reads whole archives, and caches 16. Consumers in more archives than that cause a read of 4 MiB for each page.
-An archive that both sites have lost makes that directory's feed answer 503 at its positions, and `recover` fail, until it expires. The other site's archives are separate objects.
+An archive that both sites have lost makes that directory's feed answer 503 at its positions, and `recover` fail. After `accept-loss` the feed reports a gap instead, so that its consumers move on. The other site's archives are separate objects.
 
 ## Check
 
