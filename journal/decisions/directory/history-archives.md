@@ -26,6 +26,7 @@ An archive has consecutive positions of one site and epoch, so the feed finds an
 
 The leader reads whole archives, and caches 16. Consumers in more archives than that cause a read of 4 MiB for each page.
 An archive that both sites have lost makes that directory's feed answer 503 at its positions, and `recover` fail. After `accept-loss` the feed reports a gap instead, so that its consumers move on. The other site's archives are separate objects.
+An archive expires by the confirmed time, whereas the trash and the pointers count only running time. After an outage of 31 days the history therefore ends before the trash, and says so.
 
 ## Check
 
