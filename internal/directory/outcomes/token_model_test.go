@@ -18,8 +18,8 @@ import (
 // gateway 0 has issued the token. Any request may reach either gateway, late or never, and any response may be lost. Any
 // needle may be deleted at any time, as an orphan from a listing is. A directory's decision is the real listUnacknowledgedAttempts.
 //
-// It assumes that a snapshot and the fence delay each last longer than uploadtoken.MaxLag, and that no purge erases a
-// retry's needle while only that needle has its record.
+// It assumes that a snapshot and the fence delay each last longer than uploadtoken.MaxLag, and that a retry's needle
+// stays in the trash while only that needle has its record.
 
 const (
 	firstIndex = iota

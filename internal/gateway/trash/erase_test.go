@@ -29,6 +29,9 @@ type fakeErasureSite struct {
 	object objectid.ID
 	// hasRecord is false if the object's needle is purged.
 	hasRecord, isLinkedStoreSilent bool
+	// retry, unless zero, is an attribute of the object's needle. settledCount is that of each volume.
+	retry        metadata.Retry
+	settledCount cluster.Sequence
 
 	mutex       sync.Mutex
 	tombstones  map[cluster.VolumeID]*roaring.Bitmap
@@ -87,6 +90,9 @@ func (f *fakeErasureSite) registerStore(server *rpc.Server) {
 	})
 	handleLocked(f, server, protocol.ReadHeaders, func(protocol.ReadHeadersRequest) protocol.ReadHeadersResponse {
 		attributes := needle.EncodeAttempts([]byte{byte(needle.AttributeEarlierAttempts), needle.AttemptSize, 0}, needle.Attempt{Key: attemptKey})
+		if encoded := f.retry.EncodeAttribute(); f.retry != (metadata.Retry{}) {
+			attributes = append(append(attributes, byte(needle.AttributeRetry), byte(len(encoded)), 0), encoded...)
+		}
 		header := needle.Header{Key: f.object.Needle, Layout: needle.Layout{AttributeLength: len(attributes)}}
 		return protocol.ReadHeadersResponse{Headers: []needle.Header{header}, Attributes: []needle.Attributes{attributes}}
 	})
@@ -99,6 +105,7 @@ func (f *fakeErasureSite) registerDirectory(server *rpc.Server, store cluster.En
 		response := protocol.LocateDeletedResponse{
 			Deleted: metadata.NewNeedleSet(roaring.And(tombstones, request.Needles.ToBitmap())), Garbage: metadata.NewNeedleSet(tombstones),
 			Purgeable: metadata.NewNeedleSet(roaring.BitmapOf(uint32(purgeableKey.Sequence))), NamesAttempts: true, Shards: []protocol.JobSource{{Endpoint: store}},
+			SettledCount: f.settledCount,
 		}
 		for _, link := range f.copyLinks {
 			if link.Object.Volume == request.Volume && request.Needles.ToBitmap().Contains(uint32(link.Object.Sequence)) {
@@ -149,6 +156,15 @@ func TestErasePurgesOnlyTheAttemptsThatTheRecordNames(t *testing.T) {
 	require.Equal(t, protocol.ObjectErased, outcome.State)
 	require.Equal(t, []uint32{0, 2, 3}, unmarked)
 	require.Zero(t, f.searchCount)
+}
+
+func TestEraseCommitsTheRetryRecordOfAnUnsettledNeedle(t *testing.T) {
+	for settledCount, isExpected := range []bool{true, false} {
+		f := newFakeErasureSite()
+		f.hasRecord, f.retry, f.settledCount = true, metadata.Retry{Writer: 7, Supersedes: true}, cluster.Sequence(settledCount)
+		f.eraseObject(t)
+		require.Equal(t, isExpected, slices.Contains(f.copyLinks, f.retry.NewLink(f.object.FormatUnsigned(), f.object.Checksum)))
+	}
 }
 
 func TestEraseWithoutTheRecordKeepsEqualTrash(t *testing.T) {

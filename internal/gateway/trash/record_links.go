@@ -27,8 +27,8 @@ type recordLinks struct {
 	unread []cluster.NeedleKey
 }
 
-// linkRecords commits links from deleted needles to the earlier attempts and the parts that their records name. A purged
-// or corrupt record gets no link mark, so that a contentSearch covers it.
+// linkRecords commits links from deleted needles to the earlier attempts and the parts that their records name, and their
+// retry records. A purged or corrupt record gets no link mark, so that a contentSearch covers it.
 func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found storedCopies) (result recordLinks) {
 	var storedKeys []cluster.NeedleKey
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id objectid.ID) bool { return found.hasMark(id.Needle.WithFlag(cluster.LinkMark)) })
@@ -39,15 +39,20 @@ func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found stor
 			result.unread = append(result.unread, id.Needle)
 		}
 	}
-	attempts, err := s.readEarlierAttempts(ctx, storedKeys, found.shards)
+	attributesByKey, err := s.readAttributes(ctx, storedKeys, found.shards)
 	failure := recordLinks{unread: slices.Concat(result.unread, storedKeys)}
 	if err != nil {
 		return failure
 	}
+	var retryLinks []metadata.CopyLink
 	for _, id := range ids {
-		earlier, isRead := attempts[id.Needle]
+		attributes, isRead := attributesByKey[id.Needle]
 		if !isRead {
 			continue
+		}
+		// Only the needle may have this record, if its gateway has crashed.
+		if retry := metadata.DecodeRetry(attributes.FindValue(needle.AttributeRetry)); retry != (metadata.Retry{}) && id.Needle.Sequence >= found.settledCount {
+			retryLinks = append(retryLinks, retry.NewLink(id.FormatUnsigned(), id.Checksum))
 		}
 		copies, err := s.listParts(ctx, id)
 		if err != nil {
@@ -56,7 +61,7 @@ func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found stor
 			}
 			continue
 		}
-		for _, attempt := range earlier {
+		for _, attempt := range needle.ParseAttempts(attributes.FindValue(needle.AttributeEarlierAttempts)) {
 			duplicate := id
 			duplicate.Needle = attempt.Key
 			copies, result.marks = append(copies, duplicate), append(result.marks, attempt.Key.WithFlag(cluster.LinkMark))
@@ -68,7 +73,7 @@ func (s *Service) linkRecords(ctx context.Context, ids []objectid.ID, found stor
 			result.marks = append(result.marks, id.Needle.WithFlag(cluster.LinkMark))
 		}
 	}
-	if len(result.links) > 0 && s.Objects.Deletion.CommitLinks(ctx, result.links) != nil {
+	if links := slices.Concat(result.links, retryLinks); len(links) > 0 && s.Objects.Deletion.CommitLinks(ctx, links) != nil {
 		return failure
 	}
 	return result
@@ -90,8 +95,8 @@ func (s *Service) listParts(ctx context.Context, id objectid.ID) (parts []object
 	return parts, err
 }
 
-// readEarlierAttempts returns an entry for each of keys, which are of one volume, whose header and attributes are intact in one of shards.
-func (s *Service) readEarlierAttempts(ctx context.Context, keys []cluster.NeedleKey, shards []protocol.JobSource) (map[cluster.NeedleKey][]needle.Attempt, error) {
+// readAttributes returns an entry for each of keys, which are of one volume, whose header and attributes are intact in one of shards.
+func (s *Service) readAttributes(ctx context.Context, keys []cluster.NeedleKey, shards []protocol.JobSource) (map[cluster.NeedleKey]needle.Attributes, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
@@ -108,7 +113,7 @@ func (s *Service) readEarlierAttempts(ctx context.Context, keys []cluster.Needle
 	for _, shard := range shards {
 		request.Holders = append(request.Holders, shard.Endpoint)
 	}
-	attempts := map[cluster.NeedleKey][]needle.Attempt{}
+	attributesByKey := map[cluster.NeedleKey]needle.Attributes{}
 	for hasMore := true; hasMore; {
 		callCtx, cancel := context.WithTimeout(ctx, readTimeout)
 		response, err := rpc.Call(callCtx, s.Directory.Client, shards[0].Endpoint, protocol.ReadHeaders, request)
@@ -117,10 +122,10 @@ func (s *Service) readEarlierAttempts(ctx context.Context, keys []cluster.Needle
 		}
 		for index, attributes := range response.Attributes[:min(len(response.Attributes), len(response.Headers))] {
 			if header := response.Headers[index]; len(attributes) == header.Layout.AttributeLength {
-				attempts[header.Key] = needle.ParseAttempts(attributes.FindValue(needle.AttributeEarlierAttempts))
+				attributesByKey[header.Key] = attributes
 			}
 		}
 		request.Start, hasMore = response.Next, response.More
 	}
-	return attempts, nil
+	return attributesByKey, nil
 }

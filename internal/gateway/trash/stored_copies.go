@@ -32,6 +32,8 @@ type storedCopies struct {
 	garbage, purgeable *roaring.Bitmap
 	copyLinks          []metadata.CopyLink
 	namesAttempts      bool
+	// settledCount is the lesser of the two directories'.
+	settledCount cluster.Sequence
 	// matches, contents and hasDeletedParts are the result of a contentSearch.
 	matches         *roaring.Bitmap
 	contents        []protocol.ContentKey
@@ -52,7 +54,7 @@ func (s *Service) findStoredCopies(ctx context.Context, volume cluster.VolumeID,
 	located, err := s.locateDeleted(ctx, volume, roaring.Or(sequences, roaring.AddOffset(sequences, uint32(cluster.RecoveryKey))))
 	found := storedCopies{
 		volume: volume, deleted: located.Deleted.ToBitmap(), stored: roaring.New(), garbage: located.Garbage.ToBitmap(), purgeable: located.Purgeable.ToBitmap(),
-		copyLinks: located.CopyLinks, namesAttempts: located.NamesAttempts, matches: roaring.New(), blocker: located.Blocker,
+		copyLinks: located.CopyLinks, namesAttempts: located.NamesAttempts, settledCount: located.SettledCount, matches: roaring.New(), blocker: located.Blocker,
 	}
 	request := protocol.FindStoredNeedlesRequest{
 		Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: search.contents, PartGroups: search.partGroups, Garbage: located.Garbage,

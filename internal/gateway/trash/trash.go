@@ -133,7 +133,9 @@ func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, se
 		merged.Garbage, merged.CopyLinks = merged.Garbage.Union(response.Garbage), append(merged.CopyLinks, response.CopyLinks...)
 		if directory != s.Directory {
 			response.Purgeable = metadata.NewNeedleSet(roaring.And(merged.Purgeable.ToBitmap(), response.Purgeable.ToBitmap()))
+			response.SettledCount = min(merged.SettledCount, response.SettledCount)
 		}
+		merged.SettledCount = response.SettledCount
 		merged.Purgeable, merged.NamesAttempts = response.Purgeable, merged.NamesAttempts || response.NamesAttempts
 		merged.UnreplayedLog = cmp.Or(merged.UnreplayedLog, response.UnreplayedLog)
 		if response.HasOtherFiles && !merged.HasOtherFiles {
