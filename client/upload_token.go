@@ -71,30 +71,32 @@ type tokenTracker struct {
 	pauses  *pauseDetector
 }
 
-// pauseDetector notices that the process did not run for uploadtoken.MaxLag, as after a snapshot whose gap the monotonic clock counts.
+// pauseDetector bounds the times for which the process did not run, as after a snapshot whose gap the monotonic clock counts.
 type pauseDetector struct {
-	mutex                sync.Mutex
-	timer                *time.Timer
-	checkedAt            time.Time
-	hasPaused, isStopped bool
+	mutex     sync.Mutex
+	timer     *time.Timer
+	checkedAt time.Time
+	maxPause  time.Duration
+	isStopped bool
 }
 
 func startPauseDetector() *pauseDetector {
 	d := &pauseDetector{checkedAt: time.Now()}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.timer = time.AfterFunc(pauseCheckInterval, func() { d.detectPause() })
+	d.timer = time.AfterFunc(pauseCheckInterval, func() { d.measureMaxPause() })
 	return d
 }
 
-func (d *pauseDetector) detectPause() (hasPaused bool) {
+func (d *pauseDetector) measureMaxPause() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.hasPaused, d.checkedAt = d.hasPaused || time.Since(d.checkedAt) > uploadtoken.MaxLag, time.Now()
+	now := time.Now()
+	d.maxPause, d.checkedAt = max(d.maxPause, now.Sub(d.checkedAt)), now
 	if !d.isStopped {
 		d.timer.Reset(pauseCheckInterval)
 	}
-	return d.hasPaused
+	return d.maxPause
 }
 
 // stop accepts a nil detector.
@@ -111,10 +113,8 @@ func (d *pauseDetector) stop() {
 func (u *upload) formatAttempt(gateway gateway) string {
 	t, settings := &u.tokens, &u.settings
 	if t.isFirst = false; t.key != "" && t.key == settings.idempotencyKey {
-		if t.pauses.detectPause() { // an earlier run may have accepted the first attempt, and a replay does not supersede it
-			return uploadtoken.FormatFirstAttempt(t.token.text, t.firstAge)
-		}
-		return uploadtoken.FormatRetry(t.token.text, t.firstAge, time.Since(t.token.receivedAt))
+		retryAge := time.Since(t.token.receivedAt) // first, so that the measurement covers each pause within it
+		return uploadtoken.FormatRetry(t.token.text, t.firstAge, retryAge, t.pauses.measureMaxPause())
 	}
 	isOwnKey := settings.idempotencyKey != "" && !settings.hasCallerKey && !settings.hasUploadURL
 	// The refusal of an earlier attempt may have answered a proxy's replay, after the register took its object.
@@ -127,7 +127,7 @@ func (u *upload) formatAttempt(gateway gateway) string {
 	}
 	// Only a retry would meet the refusal, and has to keep the key. A remote home costs a first attempt nothing.
 	settings.idempotencyKey = u.call.client.gateways.keys.avoidRefusedSite(settings.idempotencyKey)
-	*t = tokenTracker{token: token, firstAge: time.Since(token.receivedAt), key: settings.idempotencyKey, isFirst: true, pauses: startPauseDetector()}
+	*t = tokenTracker{pauses: startPauseDetector(), token: token, firstAge: time.Since(token.receivedAt), key: settings.idempotencyKey, isFirst: true}
 	return uploadtoken.FormatFirstAttempt(token.text, t.firstAge)
 }
 

@@ -66,7 +66,7 @@ func (u *tokenUpload) formatFirstAttempt() string {
 // sendRetry takes the time that the client's clock has omitted.
 func (u *tokenUpload) sendRetry(gatewayURL string, omittedTime time.Duration) string {
 	id, _ := sendKeyedUpload(u.c, gatewayURL, u.key, func() string {
-		return uploadtoken.FormatRetry(u.token, u.firstAge, time.Since(u.tokenReceivedAt)-omittedTime)
+		return uploadtoken.FormatRetry(u.token, u.firstAge, time.Since(u.tokenReceivedAt)-omittedTime, 0)
 	})
 	require.NotEqual(u.c.T, u.firstID, id)
 	return id
@@ -81,27 +81,31 @@ func TestFirstAttemptWithATokenFollowsOnlyATimelyRetry(t *testing.T) {
 
 	replayed, resumed := startTokenUpload(c, otherURL, "replayed by a proxy"), startTokenUpload(c, otherURL, "retried after a snapshot")
 	replayID, _ := sendKeyedUpload(c, remoteURL, replayed.key, replayed.formatFirstAttempt)
+	paused := startTokenUpload(c, otherURL, "retried after a snapshot whose gap the clock counts")
 	lost, orphaned := startTokenUpload(c, otherURL, "its response is lost"), startTokenUpload(c, otherURL, "its orphan is deleted")
 	lostRetryID, orphanedRetryID := lost.sendRetry(remoteURL, 0), orphaned.sendRetry(otherURL, 0)
 	require.Equal(t, lostRetryID, lost.sendRetry(otherURL, 0))
 	settled := startTokenUpload(c, crashing.URL, "its writer crashes after the report")
 	time.Sleep(2 * uploadtoken.MaxLag) // also exceeds the delay of the writer's report
 	resumedRetryID := resumed.sendRetry(otherURL, time.Since(resumed.tokenReceivedAt))
+	pausedRetryID, _ := sendKeyedUpload(c, otherURL, paused.key, func() string {
+		return fmt.Sprint(paused.formatFirstAttempt(), ", retry=", time.Since(paused.tokenReceivedAt).Milliseconds())
+	})
 	endFault := c.BeginFault(history.Crash, crashing)
 	c.KillProcesses(crashing)
 	c.StartProcesses(crashing)
 	endFault()
 	settledRetryID := settled.sendRetry(remoteURL, 0)
 
-	shell.RunCommand("delete", replayID, resumedRetryID, lostRetryID, orphaned.firstID, settledRetryID)
+	shell.RunCommand("delete", replayID, resumedRetryID, pausedRetryID, lostRetryID, orphaned.firstID, settledRetryID)
 	for retryID, firstID := range map[string]string{lostRetryID: lost.firstID, settledRetryID: settled.firstID} {
 		waitUntilErased(shell, retryID)
 		shell.RunCommand("admin", "erasure-status", firstID)
 	}
-	for deletedID, keptID := range map[string]string{replayID: replayed.firstID, resumedRetryID: resumed.firstID} {
+	for deletedID, keptID := range map[string]string{replayID: replayed.firstID, resumedRetryID: resumed.firstID, pausedRetryID: paused.firstID} {
 		shell.RequireRefusal("confirm-in-use "+keptID, "admin", "erasure-status", deletedID)
 	}
-	for _, id := range []string{replayed.firstID, resumed.firstID, orphanedRetryID} {
+	for _, id := range []string{replayed.firstID, resumed.firstID, paused.firstID, orphanedRetryID} {
 		shell.RequireRefusal(id+",live", "admin", "erasure-status", id)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -50,7 +51,7 @@ func TestFirstAttemptCallsNoRegisterAndItsRetryHasARecord(t *testing.T) {
 	require.Zero(t, registerCallCount.Load())
 	require.Empty(t, f.listUnreportedRetries())
 
-	retry := f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(token, 0, time.Millisecond)), []byte("12"))
+	retry := f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(token, 0, time.Millisecond, 0)), []byte("12"))
 	require.NotZero(t, registerCallCount.Load())
 	records := f.listUnreportedRetries()
 	require.Len(t, records, 1)
@@ -58,6 +59,15 @@ func TestFirstAttemptCallsNoRegisterAndItsRetryHasARecord(t *testing.T) {
 	require.Equal(t, f.readAppend(1).Origin, records[0].Retry.Origin)
 	require.True(t, records[0].Retry.Supersedes)
 	require.False(t, f.isUnacknowledged(1))
+}
+
+func TestRetryOfAClientThatResumesAtOnceSupersedesNothing(t *testing.T) {
+	f, token, _ := newTokenFixture(t)
+	accepted := f.parseCreated(f.sendAttempt(uploadtoken.FormatFirstAttempt(token, 0)), []byte("12"))
+	resumed := f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(token, 0, time.Second, time.Second)), []byte("12"))
+	knownbug.ExpectFailure(t, "resumed-client-supersedes-accepted", func(t require.TestingT) {
+		require.True(t, resumed.id == accepted.id || !f.listUnreportedRetries()[0].Retry.Supersedes)
+	})
 }
 
 func TestMisroutedFirstAttemptUsesTheRegisterAndGetsNoToken(t *testing.T) {
@@ -90,7 +100,7 @@ func TestFirstAttemptThatIsEvictedDuringItsBodyUsesTheRegister(t *testing.T) {
 func TestFullTenantGetsNoTokenAndAddsNoRecord(t *testing.T) {
 	f, token, _ := newTokenFixture(t)
 	f.Objects.FirstAttempts.RecordHeartbeat([]cluster.TenantID{cluster.DefaultTenant})
-	require.Equal(t, http.StatusServiceUnavailable, f.sendAttempt(uploadtoken.FormatRetry(token, 0, 0)).status)
+	require.Equal(t, http.StatusServiceUnavailable, f.sendAttempt(uploadtoken.FormatRetry(token, 0, 0, 0)).status)
 	keyed := f.sendWithKey()
 	require.Equal(t, http.StatusCreated, keyed.status)
 	require.Empty(t, keyed.header.Get(uploadtoken.TokenHeader))

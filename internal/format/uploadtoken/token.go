@@ -37,7 +37,7 @@ const (
 )
 
 // ErrMalformed is the error of ParseAttempt.
-var ErrMalformed = errors.New(AttemptHeader + ` must be "token=TOKEN, first=MILLISECONDS", for a retry followed by ", retry=MILLISECONDS", with the TOKEN of a response`)
+var ErrMalformed = errors.New(AttemptHeader + ` must be "token=TOKEN, first=MILLISECONDS", for a retry followed by ", retry=MILLISECONDS" and optionally ", pause=MILLISECONDS", with the TOKEN of a response`)
 
 // Token names the gateway process that has issued it. It grants nothing, and so has no signature.
 type Token struct {
@@ -69,6 +69,14 @@ type Attempt struct {
 	IsRetry bool
 	// FirstUnixMilli is when the first attempt was sent, and SentUnixMilli when this one was.
 	FirstUnixMilli, SentUnixMilli int64
+	// MaxPauseMilli bounds each time for which the client's process has not run since the first attempt.
+	MaxPauseMilli int64
+}
+
+// SupersedesFirstAttempt is false if the client may have resumed from a snapshot, after it had accepted the first attempt's ID.
+// The gap is in the lag if its monotonic clock omits that, and otherwise in the pause.
+func (a Attempt) SupersedesFirstAttempt(now time.Time) bool {
+	return a.IsRetry && a.IsTimely(now) && a.MaxPauseMilli <= MaxLag.Milliseconds()
 }
 
 // IsTimely is false for a delayed request, and for one of a client that has resumed from a snapshot of its memory.
@@ -81,14 +89,15 @@ func FormatFirstAttempt(token string, firstAge time.Duration) string {
 	return "token=" + token + ", first=" + strconv.FormatInt(firstAge.Milliseconds(), 10)
 }
 
-// FormatRetry takes the arguments of the first attempt, and the present age of token.
-func FormatRetry(token string, firstAge, retryAge time.Duration) string {
-	return fmt.Sprintf("%s, retry=%d", FormatFirstAttempt(token, firstAge), retryAge.Milliseconds())
+// FormatRetry takes the arguments of the first attempt, the present age of token, and the process's longest pause between the two.
+func FormatRetry(token string, firstAge, retryAge, maxPause time.Duration) string {
+	return fmt.Sprintf("%s, retry=%d, pause=%d", FormatFirstAttempt(token, firstAge), retryAge.Milliseconds(), maxPause.Milliseconds())
 }
 
-// ParseAttempt takes the members of the dictionary in any order.
+// ParseAttempt takes the members of the dictionary in any order. Without "pause", all the time since the first attempt may be one.
 func ParseAttempt(value string) (attempt Attempt, _ error) {
-	var tokenText, firstText, retryText string
+	var tokenText, firstText, retryText, pauseText string
+	hasPause := false
 	for member := range strings.SplitSeq(value, ",") {
 		switch name, text, _ := strings.Cut(strings.TrimSpace(member), "="); {
 		case name == "token" && tokenText == "":
@@ -97,6 +106,8 @@ func ParseAttempt(value string) (attempt Attempt, _ error) {
 			firstText = text
 		case name == "retry" && !attempt.IsRetry:
 			retryText, attempt.IsRetry = text, true
+		case name == "pause" && !hasPause:
+			pauseText, hasPause = text, true
 		default:
 			return Attempt{}, ErrMalformed
 		}
@@ -107,9 +118,14 @@ func ParseAttempt(value string) (attempt Attempt, _ error) {
 	token, isValid := parseToken(tokenText)
 	firstAge, firstErr := strconv.ParseUint(firstText, 10, timeBits)
 	age, ageErr := strconv.ParseUint(retryText, 10, timeBits)
-	if !isValid || firstErr != nil || ageErr != nil || age < firstAge {
+	maxPause, pauseErr := age-firstAge, error(nil)
+	if hasPause {
+		maxPause, pauseErr = strconv.ParseUint(pauseText, 10, timeBits)
+	}
+	if !isValid || errors.Join(firstErr, ageErr, pauseErr) != nil || age < firstAge || hasPause && !attempt.IsRetry {
 		return Attempt{}, ErrMalformed
 	}
+	attempt.MaxPauseMilli = int64(maxPause)
 	attempt.Token, attempt.FirstUnixMilli, attempt.SentUnixMilli = token, token.IssuedUnixMilli+int64(firstAge), token.IssuedUnixMilli+int64(age)
 	return attempt, nil
 }

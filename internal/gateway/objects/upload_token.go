@@ -83,7 +83,7 @@ func (u *Upload) DeclareRetry(attempt uploadtoken.Attempt, arrivedAt time.Time, 
 		return errcode.Errorf(errcode.Busy, "the directory has too many retry records of tenant %d", u.Tenant)
 	}
 	u.retry = metadata.Retry{
-		Site: attempt.Token.Site, Writer: attempt.Token.Process, FirstUnixMilli: attempt.FirstUnixMilli, Supersedes: attempt.IsRetry && attempt.IsTimely(arrivedAt),
+		Site: attempt.Token.Site, Writer: attempt.Token.Process, FirstUnixMilli: attempt.FirstUnixMilli, Supersedes: attempt.SupersedesFirstAttempt(arrivedAt),
 	}
 	if u.retry.Supersedes {
 		s.tokenCounters.retried.Inc()

@@ -71,7 +71,7 @@ func (u *tokenUpload) sendRetries(omittedTime time.Duration) {
 	for range maxRetryCount {
 		retry := u.first
 		retry.URL = u.pickURL()
-		retry.Attempt += fmt.Sprint(", retry=", (time.Since(u.token.receivedAt) - omittedTime).Milliseconds())
+		retry.Attempt += fmt.Sprint(", retry=", (time.Since(u.token.receivedAt) - omittedTime).Milliseconds(), ", pause=0")
 		if u.sendAttempt(retry) {
 			return
 		}
