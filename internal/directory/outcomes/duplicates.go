@@ -31,24 +31,48 @@ func (r *Recorder) findWinners(ctx context.Context) error {
 	if err != nil || len(undecided) == 0 {
 		return err
 	}
-	gateways := r.listGateways()
-	if len(gateways) == 0 {
-		return nil
-	}
-	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	duplicates, err := rpc.Call(callCtx, r.Client, gateways[rand.N(len(gateways))], protocol.FindWinners, undecided)
-	if err != nil || len(duplicates) == 0 {
-		return err
-	}
+	duplicates, readErr := r.readWinners(ctx, undecided)
 	err = r.State.View(func(view state.View) (err error) {
 		duplicates, err = verifyWinners(view, undecided, duplicates)
 		return err
 	})
 	if err == nil && len(duplicates) > 0 {
-		_, err = r.State.Propose(ctx, state.RecordDuplicates{Duplicates: duplicates})
+		if _, err = r.State.Propose(ctx, state.RecordDuplicates{Duplicates: duplicates}); err == nil {
+			for _, duplicate := range duplicates {
+				delete(r.unsettledWinners, duplicate.Needle)
+			}
+		}
 	}
-	return err
+	return errors.Join(readErr, err)
+}
+
+// readWinners returns the decided ones of needles, also with an error. It adds their winners to r.unsettledWinners.
+func (r *Recorder) readWinners(ctx context.Context, needles []metadata.UnacknowledgedNeedle) (duplicates []metadata.Duplicate, _ error) {
+	var unread []metadata.UnacknowledgedNeedle
+	for _, needle := range needles {
+		id, _ := objectid.Parse(needle.ID) // the state has no malformed ID
+		if duplicate, isRead := r.unsettledWinners[id.Needle]; isRead {
+			duplicates = append(duplicates, duplicate)
+		} else {
+			unread = append(unread, needle)
+		}
+	}
+	gateways := r.listGateways()
+	if len(unread) == 0 || len(gateways) == 0 {
+		return duplicates, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	decided, err := rpc.Call(ctx, r.Client, gateways[rand.N(len(gateways))], protocol.FindWinners, unread)
+	if err != nil {
+		return duplicates, err
+	}
+	for _, duplicate := range decided {
+		if duplicate.Winner != (cluster.NeedleKey{}) {
+			r.unsettledWinners[duplicate.Needle] = duplicate
+		}
+	}
+	return append(duplicates, decided...), nil
 }
 
 // verifyWinners omits the duplicates whose Winner is not settled yet, and sets NeedsRequest if it may be unacknowledged. Its

@@ -37,6 +37,21 @@ func TestWinnerThatIsReportedAndDiscardedLaterDeletesNoDuplicate(t *testing.T) {
 	require.Equal(t, []uint32{1}, tombstones.ToArray())
 }
 
+func TestLossOfTheRegisterBeforeItsWinnerIsSettledKeepsNoDuplicate(t *testing.T) {
+	f := newFixture(t)
+	f.sendReport(1, keyedOrigin, 0)
+	require.NoError(t, f.recorder.findWinners(t.Context()))
+	f.isRegisterLost.Store(true)
+	f.sendReport(2, metadata.UploadOrigin{})
+	require.NoError(t, f.recorder.findWinners(t.Context()))
+	require.Empty(t, f.recorder.unsettledWinners)
+	f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
+	require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+	tombstones, err := f.local.GetTombstones(f.volume, 0)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0, 1}, tombstones.ToArray())
+}
+
 func TestWinnerInADroppedVolumeNeedsARequest(t *testing.T) {
 	f := newFixture(t)
 	peer := f.peer.MustGetMeta()

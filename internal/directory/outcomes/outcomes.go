@@ -68,6 +68,8 @@ type Recorder struct {
 	unsettled     unsettledUsage
 	untracked     untrackedVolumes
 	retries       retryProgress
+	// unsettledWinners has the results of findWinners that await their winner's settlement, and so outlast a loss of the register.
+	unsettledWinners map[cluster.NeedleKey]metadata.Duplicate
 	// These three are where the next pages of their loops start.
 	nextUndecided, nextDuplicate cluster.NeedleKey
 	nextRecord                   []byte
@@ -79,7 +81,8 @@ type Recorder struct {
 func NewRecorder(options Options) *Recorder {
 	r := &Recorder{
 		Options: options, reportLimiter: rate.NewLimiter(maxReportRate, maxReportRate),
-		retries: retryProgress{isBusy: map[retryWriter]bool{}, goneSince: map[metadata.CopyLink]time.Time{}},
+		unsettledWinners: map[cluster.NeedleKey]metadata.Duplicate{},
+		retries:          retryProgress{isBusy: map[retryWriter]bool{}, goneSince: map[metadata.CopyLink]time.Time{}},
 	}
 	r.retries.requests.SetLimit(maxConcurrentWriters)
 	return r

@@ -34,9 +34,11 @@ type fixture struct {
 	gateway     cluster.Node
 	volume      cluster.VolumeID
 	// isErased makes the store omit every header.
-	isErased    atomic.Bool
-	kind        needle.Kind
-	readHeaders atomic.Pointer[func(context.Context, protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error)]
+	isErased atomic.Bool
+	// isRegisterLost makes the gateway find no winner.
+	isRegisterLost atomic.Bool
+	kind           needle.Kind
+	readHeaders    atomic.Pointer[func(context.Context, protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error)]
 }
 
 func (f *fixture) GetMeta() state.Meta { return f.local.MustGetMeta() }
@@ -69,6 +71,9 @@ func newFixture(t *testing.T) *fixture {
 			return (*f.readHeaders.Load())(ctx, request)
 		})
 		rpc.Handle(server, protocol.FindWinners, func(context.Context, []metadata.UnacknowledgedNeedle) ([]metadata.Duplicate, error) {
+			if f.isRegisterLost.Load() {
+				return []metadata.Duplicate{{Needle: f.getKey(0)}}, nil
+			}
 			return []metadata.Duplicate{{Needle: f.getKey(0), Winner: f.getKey(1)}}, nil
 		})
 	})
