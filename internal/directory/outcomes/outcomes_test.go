@@ -3,6 +3,7 @@ package outcomes
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,12 +33,14 @@ type fixture struct {
 	recorder    *Recorder
 	local, peer *statetest.Machine
 	gateway     cluster.Node
+	// volumeMutex guards volume against the servers' reads.
+	volumeMutex sync.Mutex
 	volume      cluster.VolumeID
 	// isErased makes the store omit every header.
 	isErased atomic.Bool
 	// isRegisterLost makes the gateway find no winner.
 	isRegisterLost atomic.Bool
-	kind           needle.Kind
+	kind           atomic.Uint32
 	readHeaders    atomic.Pointer[func(context.Context, protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error)]
 }
 
@@ -89,12 +92,20 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+func (f *fixture) setVolume(id cluster.VolumeID) {
+	f.volumeMutex.Lock()
+	defer f.volumeMutex.Unlock()
+	f.volume = id
+}
+
 func (f *fixture) getKey(sequence cluster.Sequence) cluster.NeedleKey {
+	f.volumeMutex.Lock()
+	defer f.volumeMutex.Unlock()
 	return cluster.NeedleKey{Volume: f.volume, Sequence: sequence}
 }
 
 func (f *fixture) getHeader(sequence cluster.Sequence) needle.Header {
-	return needle.Header{Key: f.getKey(sequence), Kind: f.kind, MediaCode: 1, ObjectChecksum: checksum}
+	return needle.Header{Key: f.getKey(sequence), Kind: needle.Kind(f.kind.Load()), MediaCode: 1, ObjectChecksum: checksum}
 }
 
 func (f *fixture) readOneHeader(_ context.Context, request protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error) {

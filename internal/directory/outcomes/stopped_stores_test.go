@@ -35,7 +35,7 @@ func TestAppendOnlyOnStoppedStoresKeepsItsRepeatPending(t *testing.T) {
 		created.WriteReplicas[cluster.SiteA][index], disks[replica.Disk] = replica, state.Disk{Node: name}
 	}
 	f.recorder.State = stoppedStoresState{f, disks}
-	f.volume = f.local.MustApply(state.CreateVolume{Volume: created}).Volume
+	f.setVolume(f.local.MustApply(state.CreateVolume{Volume: created}).Volume)
 	f.sendReport(3, metadata.UploadOrigin{})
 	f.gateway.Process++
 	// Site B's stores give the length. Site A's have reported no shard, and may have needle 3.

@@ -22,7 +22,7 @@ func newVersion3Fixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) addSealedVolume(length cluster.Sequence) {
-	f.volume = f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{WriterNode: "a-1", WriterProcess: writerProcess, CreatedUnix: f.local.Now.Unix()}}).Volume
+	f.setVolume(f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{WriterNode: "a-1", WriterProcess: writerProcess, CreatedUnix: f.local.Now.Unix()}}).Volume)
 	f.sealVolume(length, 0)
 }
 
@@ -59,7 +59,8 @@ func TestOnlyTheFinalVolumesOfAVersion3WriterAreRecorded(t *testing.T) {
 
 func TestAbandonedPartsOfAVersion3WriterAreRecorded(t *testing.T) {
 	f, isSwept := newVersion3Fixture(t), false
-	f.kind, f.recorder.HasSweptWriter = needle.KindPart, func(cluster.ProcessID) bool { return isSwept }
+	f.kind.Store(uint32(needle.KindPart))
+	f.recorder.HasSweptWriter = func(cluster.ProcessID) bool { return isSwept }
 	f.addSealedVolume(2)
 	f.commitVersion5()
 	require.ErrorContains(t, f.recorder.recordUntrackedVolumes(t.Context()), "awaits the search")
@@ -79,7 +80,7 @@ func TestEveryVersion3VolumeOfAnUnknownWriterIsRecorded(t *testing.T) {
 	f := newVersion3Fixture(t)
 	for range maxFinalVolumes + 1 {
 		f.local.Now = f.local.Now.Add(time.Hour)
-		f.volume = f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{CreatedUnix: f.local.Now.Unix()}}).Volume
+		f.setVolume(f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{CreatedUnix: f.local.Now.Unix()}}).Volume)
 		f.sealVolume(1, 0)
 	}
 	f.commitVersion5()
