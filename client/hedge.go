@@ -76,7 +76,13 @@ func (h *hedgedRead) addAttempt(target gateway) *readAttempt {
 }
 
 func (h *hedgedRead) runAttempt(attempt *readAttempt, queuedAt time.Time) {
-	defer h.finishAttempt(attempt)
+	var heldSlots semaphore
+	defer func() {
+		// The next queued read has to see a failure of the gateway.
+		if h.finishAttempt(attempt); heldSlots != nil {
+			heldSlots.release()
+		}
+	}()
 	client := h.call.client
 	if h.isPaced {
 		key := attempt.gateway.getHealthKey()
@@ -85,7 +91,7 @@ func (h *hedgedRead) runAttempt(attempt *readAttempt, queuedAt time.Time) {
 		if attempt.err = err; err != nil {
 			return
 		}
-		defer limit.slots.release()
+		heldSlots = limit.slots
 		if hasWaited && previousState != stateUnresponsive {
 			if state, _ := client.gateways.health.getState(key); state == stateUnresponsive {
 				attempt.err = errFailedWhileQueued
