@@ -222,8 +222,10 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 func TestAttemptsAreBounded(t *testing.T) {
 	store, cluster := startClient(t, 2, 1, client.Options{MaxAttempts: 4})
 	var requestCount atomic.Int64
-	cluster.SetInterceptor(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		requestCount.Add(1)
+	cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if !isProbe(r) { // an attempt that takes 100 ms starts two
+			requestCount.Add(1)
+		}
 		fakegateway.WriteError(w, http.StatusBadGateway)
 	})
 	_, err := store.Put(t.Context(), strings.NewReader("content"), "")
