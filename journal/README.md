@@ -227,4 +227,5 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [unexplained-failures](reviews/unexplained-failures.md) | Which failures came only now and then? |
 | [version-6-fleet](reviews/version-6-fleet.md) | What did the tests of read budgets, shared connections and the removal of old versions find? |
 | [version-5-testers](reviews/version-5-testers.md) | What did the tests of version 5's fixes cover, and which leads remain? |
+| [version-6-upload-tokens](reviews/version-6-upload-tokens.md) | Do upload tokens and the Go client's hedged writes lose an object or leave a duplicate? |
 | [version-6-deletes](reviews/version-6-deletes.md) | What did the tests of the delete backlog and the history's archives cover? |

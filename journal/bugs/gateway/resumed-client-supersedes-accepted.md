@@ -10,7 +10,7 @@ The delete of that one, for example as an orphan, discards the first. With a reg
 **Fix.** Both objects stay, and keep each other's erasure `pending`, unless the retry rules out a gap of 5 s. A monotonic clock that omits the gap makes the retry late. For one that counts it, the retry states its longest pause.
 At first a client had to notice the pause and omit `retry`, so one that overlooked this rule could lose an object for an hour. Now an absent `pause` counts as all the time since the first attempt.
 
-**What remains.** A resumption within 5 s of the snapshot, as from a live fork of a VM. The first object then goes to the trash with the second.
+**What remains.** A resumption within 5 s of the snapshot, as from a live fork of a VM. The first object then goes to the trash with the second, and `admin recover` restores it under a new ID.
 
 | option | why not |
 |---|---|
