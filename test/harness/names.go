@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/gateway/names"
@@ -82,4 +83,12 @@ func (c *Cluster) AcceptNameLoss() {
 		_, err := c.GetShell().TryCommand("admin", "accept-name-loss")
 		return err
 	})
+}
+
+// NewMemberClient returns a client that calls only member, with the settings of a node of site.
+func (c *Cluster) NewMemberClient(site cluster.Site, member clusterfile.Process) *rpc.DirectoryClient {
+	address, err := c.GetRPCAddress(member.Name)
+	require.NoError(c.T, err)
+	directory, _ := c.newNodeDirectoryClients(site)
+	return rpc.NewDirectoryClient(directory.Client, site, []string{address})
 }

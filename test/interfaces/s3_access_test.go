@@ -35,6 +35,8 @@ func checkS3Refusals(t *testing.T, f *s3Fixture) {
 		f.sendSigned("PUT", path, "refused").requireResult(501, "NotImplemented")
 		f.sendSigned("DELETE", path, "").requireResult(501, "NotImplemented")
 	}
+	f.sendSigned("DELETE", "/key?acl", "").requireResult(501, "NotImplemented")
+	f.sendSigned("DELETE", "/key", "", "X-Amz-Tagging", "a=b").requireResult(501, "NotImplemented")
 	for _, body := range []string{"refused", ""} {
 		f.sendSigned("PUT", "/key", body, "Content-MD5", "AAAAAAAAAAAAAAAAAAAAAA==").requireResult(400, "BadDigest")
 		f.sendSigned("PUT", "/key", body, "X-Amz-Checksum-Crc32", "AAAAAQ==").requireResult(400, "BadDigest")
