@@ -1,6 +1,6 @@
 # Upload tokens and hedged writes
 
-A model that had not written them read the code, and recorded the Go client on real processes, on three cores of a busy machine. Each `Put` had a unique size and marker. The client's transport dropped 1% to 20% of the responses, and in three runs replayed 2% or 3% of the requests.
+A model that had not written them read the code, and recorded the Go client on real processes, on three cores of a busy machine. Each `Put` had a unique size and marker. The client's transport dropped 1% to 20% of the responses, except under the highest loads, and in four runs replayed 2% or 3% of the requests.
 The check listed all objects, deleted the orphans of a third of the duplicated uploads and the accepted IDs of the others, erased those, compared `erasure-status` with a scan of the disks, and read every other object.
 
 | run | `Put`s | erasures | result |
@@ -10,6 +10,8 @@ The check listed all objects, deleted the orphans of a third of the duplicated u
 | both clients through a rolling upgrade from `6e95e61a` | 1,760 | 249 | no failure; 4 replayed first attempts stayed, as `pending` |
 | a rollback of one directory, then the loss and rebuild of that site, twice | 2,600 | 511 | Each time, 3 first attempts from the last seconds before the loss stayed, as `pending`. Only the second run confirmed the lost disks, and so reached `erased`. |
 | HTTPS with a tenant's key at 150 uploads/s, a pause and a kill | 4,500 | 434 | no failure; the slowest upload took 957 ms |
+| the first run again, after the fixes below | 2,500 | 621 | 11 replayed first attempts stayed, as `pending` |
+| 4,000 uploads/s; then 1,000 a second into a link of 40 Mbit/s | 32,000 | 450 | The overload failed 4,749, which left no object. 1,295 retries left no duplicate. |
 | beside 36,810 tokens with invented processes in 55 s | 1,400 | 117 | no failure and no `503` |
 
 No acknowledged object was lost, and no `erased` was false. Malformed headers got `400`. A retry of another tenant, or with other content, discarded nothing.
@@ -35,7 +37,7 @@ No acknowledged object was lost, and no `erased` was false. Malformed headers go
 
 ## Not tried, and leads
 
-- Not tried: a restore with retry records, a substitution, retries in an overload, a cut rack, reads from a dark site, real VM snapshots, and a tenant that reaches 20,000 records.
+- Not tried: a restore with retry records, a substitution, a cut rack, reads from a dark site, real VM snapshots, and a tenant that reaches 20,000 records.
 - A `Put` that fails after a first attempt leaves that object live, as it did with a key: 9 and 1 in the two runs with a lost site.
 - Gateways' upload times may differ by several seconds, which shifts the window in which a retry is timely.
 - The simulator's `last-copy` can destroy a register before the leader's first read of it, and is not among those 14 kinds.
