@@ -195,6 +195,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.RecordBackup, recordBackup)
 	handleAsLeader(d, server, protocol.TakeDownNeedles, (*leader).takeDownNeedles)
 	handleAsLeader(d, server, protocol.FollowTakedowns, (*leader).followTakedowns)
+	handleAsLeader(d, server, protocol.AwaitTakedownSubscribers, (*leader).serveAwaitTakedownSubscribers)
 	rpc.Handle(server, protocol.FindDeletedNeedles, d.findDeletedNeedles)
 	d.registerTimeHandlers(server)
 	registerTenancyHandlers(d, server)

@@ -41,6 +41,8 @@ type leader struct {
 	*fleet.Fleet
 	*scheduler.Scheduler
 	term context.Context
+	// termStartedAt follows every request under which an earlier leader has granted a protocol.TakedownLease.
+	termStartedAt time.Time
 	// pushedAt is when the other site's leader last called.
 	pushedAt atomic.Pointer[time.Time]
 	// endTerm makes the member start over with a new leader value, if it still leads.
@@ -109,6 +111,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(func() { l.commitDeletes(l.deletes.ordinary) })
 	loops.Go(func() { l.commitDeletes(l.deletes.lowPriority) })
 	loops.Go(func() { l.deleteBacklog.Run(term) })
+	loops.Go(l.backfillTakedowns)
 	loops.Go(func() { l.deleteHistory.RunTrimming(term) })
 	loops.Go(func() { d.time.Lead(term) })
 	loops.Go(l.watchReach)
@@ -132,7 +135,7 @@ func (d *Directory) commitCommand(term context.Context, command state.Command) {
 func (d *Directory) newLeader(term context.Context) *leader {
 	options, config := d.options, d.options.Config
 	l := &leader{
-		Directory: d, term: term, placementSemaphore: make(chan struct{}, maxConcurrentPlacements), operationSemaphore: make(chan struct{}, 1),
+		Directory: d, term: term, termStartedAt: time.Now(), placementSemaphore: make(chan struct{}, maxConcurrentPlacements), operationSemaphore: make(chan struct{}, 1),
 		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
 		deletes: newDeleteQueues(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{

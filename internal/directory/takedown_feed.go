@@ -11,12 +11,15 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const (
 	maxTakedownPageBytes = 1 << 20
-	// subscriberTimeout bounds the wait of a takedown for the subscribers. The lease of one that has failed ends later.
-	subscriberTimeout      = 500 * time.Millisecond
+	// maxLeaseDuration includes a margin for a subscriber whose clock runs slowly.
+	maxLeaseDuration = protocol.TakedownLease + 100*time.Millisecond
+	// peerSubscriberTimeout allows for a lease and an election.
+	peerSubscriberTimeout  = maxLeaseDuration + 3*time.Second
 	subscriberPollInterval = 2 * time.Millisecond
 )
 
@@ -51,10 +54,10 @@ func (f *takedownFeed) HandleRestore() {
 }
 
 // recordPoll returns a channel that the next takedown closes.
-func (f *takedownFeed) recordPoll(request protocol.FollowTakedownsRequest) <-chan struct{} {
+func (f *takedownFeed) recordPoll(subscriber string, version uint64) <-chan struct{} {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.subscribers[request.Subscriber] = takedownSubscriber{version: request.Cursor.Version, polledAt: time.Now()}
+	f.subscribers[subscriber] = takedownSubscriber{version: version, polledAt: time.Now()}
 	return f.changed
 }
 
@@ -62,7 +65,7 @@ func (f *takedownFeed) hasSubscriberBelow(version uint64) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	maps.DeleteFunc(f.subscribers, func(_ string, subscriber takedownSubscriber) bool {
-		return time.Since(subscriber.polledAt) > protocol.TakedownLease
+		return time.Since(subscriber.polledAt) > maxLeaseDuration
 	})
 	for _, subscriber := range f.subscribers {
 		if subscriber.version < version {
@@ -72,18 +75,38 @@ func (f *takedownFeed) hasSubscriberBelow(version uint64) bool {
 	return false
 }
 
-// awaitSubscribers lets a listing that follows a takedown omit its names, unless a subscriber has failed.
-func (f *takedownFeed) awaitSubscribers(ctx context.Context, version uint64) {
-	ctx, cancel := context.WithTimeout(ctx, subscriberTimeout)
-	defer cancel()
-	for ctx.Err() == nil && f.hasSubscriberBelow(version) {
-		wakeup.Sleep(ctx, subscriberPollInterval)
+// awaitSubscribers returns once no lease omits a takedown of version or below, all of which preceded committedAt.
+func (l *leader) awaitSubscribers(ctx context.Context, version uint64, committedAt time.Time) error {
+	for time.Since(committedAt) < maxLeaseDuration && (time.Since(l.termStartedAt) < maxLeaseDuration || l.takedowns.hasSubscriberBelow(version)) {
+		if wakeup.Sleep(ctx, subscriberPollInterval); ctx.Err() != nil {
+			return errcode.ErrNotLeader // unless the caller has left
+		}
 	}
+	return nil
+}
+
+// serveAwaitTakedownSubscribers serves protocol.AwaitTakedownSubscribers.
+func (l *leader) serveAwaitTakedownSubscribers(ctx context.Context, none protocol.Empty) (protocol.Empty, error) {
+	if err := l.state.Group.AwaitReadBarrier(ctx); err != nil {
+		return none, err
+	}
+	return none, l.awaitSubscribers(ctx, l.state.GetMeta().TakedownVersion, time.Now())
+}
+
+func (l *leader) awaitPeerSubscribers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, peerSubscriberTimeout)
+	defer cancel()
+	_, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.AwaitTakedownSubscribers, protocol.Empty{})
+	return err
 }
 
 // followTakedowns serves protocol.FollowTakedowns.
 func (l *leader) followTakedowns(ctx context.Context, request protocol.FollowTakedownsRequest) (page protocol.TakedownPage, _ error) {
-	changed := l.takedowns.recordPoll(request)
+	var confirmedVersion uint64 // a cursor of another history confirms nothing
+	if applied := l.state.GetMeta(); request.Cursor.Incarnation == applied.Incarnation && request.Cursor.Version <= applied.TakedownVersion {
+		confirmedVersion = request.Cursor.Version
+	}
+	changed := l.takedowns.recordPoll(request.Subscriber, confirmedVersion)
 	meta, err := l.state.AwaitImportedBarrier(ctx)
 	if err != nil {
 		return page, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -25,8 +26,16 @@ func (l *leader) takeDownNeedles(ctx context.Context, request protocol.DeleteNee
 		return protocol.TakeDownResponse{}, err
 	}
 	outboxEnd, err := l.commitTombstones(deleteBatch{needles: request.Needles, requests: request.Requests, links: request.CopyLinks})
-	defer l.takedowns.awaitSubscribers(ctx, l.state.GetMeta().TakedownVersion)
-	return protocol.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil && l.CheckFence() == nil}, err
+	if err != nil {
+		return protocol.TakeDownResponse{}, err
+	}
+	meta, committedAt := l.state.GetMeta(), time.Now()
+	response := protocol.TakeDownResponse{IsInBothSites: l.sender.AwaitConfirmation(ctx, outboxEnd) == nil && l.CheckFence() == nil}
+	if meta.ClusterVersion < cluster.Version6 {
+		return response, nil
+	}
+	response.IsInBothSites = response.IsInBothSites && l.awaitPeerSubscribers(ctx) == nil
+	return response, l.awaitSubscribers(ctx, meta.TakedownVersion, committedAt)
 }
 
 func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedles) (response protocol.LocateDeletedResponse, err error) {

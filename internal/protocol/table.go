@@ -78,6 +78,8 @@ type TableRow struct {
 	IsCommonPrefix bool `cbor:"9,keyasint,omitempty"`
 	// CoveredMark is set alone, in an outbox entry or a full scan. Its receiver has all that either group had acknowledged there.
 	CoveredMark TableMark `cbor:"10,keyasint,omitzero" since:"5"`
+	// HasIDsFromBeforeLoss is set by the home group if ObjectIDs come from a row for which IsExposedToLoss held.
+	HasIDsFromBeforeLoss bool `cbor:"11,keyasint,omitempty" since:"6"`
 }
 
 // GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.

@@ -25,6 +25,12 @@ const (
 	IncompleteRestoreKey = "\xffrestored-incompletely"
 )
 
+// IsExposedToLoss reports whether a lost overwrite or delete may have deleted the row's objects, which no takedown
+// reveals. lossVersion is that of the tombstone of LossAcceptanceKey.
+func (r TableRow) IsExposedToLoss(lossVersion uint64) bool {
+	return r.Version < lossVersion || r.HasIDsFromBeforeLoss
+}
+
 // LossAcceptance tells a restore which of the logged rows were given up.
 type LossAcceptance struct {
 	Cause LossCause    `cbor:"Cause"`

@@ -15,11 +15,16 @@ var (
 	FindDeletedNeedles = NewDirectoryMethod[[]cluster.NeedleKey, []cluster.NeedleKey]("FindDeletedNeedles", AllowLocalDirectory)
 )
 
+// AwaitTakedownSubscribers needs cluster version 6. It returns once each subscriber in the receiver's site has the
+// takedowns that were committed there before the call, or has no lease.
+var AwaitTakedownSubscribers = NewDirectoryMethod[Empty, Empty]("AwaitTakedownSubscribers", AllowRemoteDirectory|LeaderOnly)
+
 const (
 	// TakedownPoll bounds the wait of FollowTakedowns.
-	TakedownPoll = 2 * time.Second
-	// TakedownLease is how long a subscriber may rely on a last page, from when it sent the request.
-	TakedownLease = 10 * time.Second
+	TakedownPoll = time.Second
+	// TakedownLease is how long a subscriber may rely on a last page, from when it sent the request. A takedown waits
+	// that long for one that has failed. It exceeds two polls, after which the next page arrives at the latest.
+	TakedownLease = 3 * time.Second
 )
 
 // FollowTakedownsRequest confirms that Subscriber has the takedowns up to Cursor, which is zero at first.

@@ -111,6 +111,9 @@ func (l *leader) lookupRows(ctx context.Context, request protocol.TableLookup) (
 		response.Receiver = meta.Mark
 		for byteCount := 0; len(response.Rows) < len(request.Keys) && byteCount < pair.MaxPageBytes; {
 			row, err := view.GetRowOrTombstone(request.Keys[len(response.Rows)])
+			if err == nil {
+				err = l.inheritLossExposure(view, &row, row) // a reversion gives it a new version
+			}
 			if err != nil {
 				return err
 			}

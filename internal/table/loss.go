@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -33,6 +35,16 @@ func checkRowVersion(meta state.Meta, requiredVersion uint64) error {
 		return protocol.ErrNamesLost
 	}
 	return nil
+}
+
+// inheritLossExposure sets row.HasIDsFromBeforeLoss for a new version of row, whose IDs come from sources.
+func (l *leader) inheritLossExposure(view state.View, row *protocol.TableRow, sources ...protocol.TableRow) error {
+	if len(row.ObjectIDs) == 0 || len(sources) == 0 || l.options.Directory.GetClusterVersion() < cluster.Version6 {
+		return nil
+	}
+	lossVersion, err := view.GetLossVersion()
+	row.HasIDsFromBeforeLoss = slices.ContainsFunc(sources, func(source protocol.TableRow) bool { return source.IsExposedToLoss(lossVersion) })
+	return err
 }
 
 // getUncommittedRequirement returns zero unless the state has neither reached nor recorded l.requiredVersion.

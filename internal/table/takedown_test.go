@@ -118,6 +118,14 @@ func TestListingOmitsATakedownFromBeforeClusterVersion6(t *testing.T) {
 			CopyLinks: []metadata.CopyLink{{Object: empty.EmptyID.Needle, CopyID: empty.EmptyID.FormatUnsigned()}},
 		})
 		require.NoError(t, err)
+		var earlier []cluster.NeedleKey // they exceed the page that the commit reads itself
+		for index := range 2000 {
+			earlier = append(earlier, cluster.NeedleKey{Volume: cluster.VolumeID(2 + index)}.WithFlag(cluster.TakedownMark))
+		}
+		for needles := range slices.Chunk(earlier, protocol.MaxDeleteVolumes) {
+			_, err = rpc.CallDirectory(t.Context(), directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{Needles: needles})
+			require.NoError(t, err)
+		}
 		requireListing := func() {
 			page, err := client.ListObjects(t.Context(), bucket, names.ListQuery{Limit: 10})
 			require.NoError(t, err)
@@ -132,9 +140,9 @@ func TestListingOmitsATakedownFromBeforeClusterVersion6(t *testing.T) {
 			pair.StartSite(site)
 			pair.AwaitService()
 		}
-		waittest.WaitUntil(t, "the takedown log has both", func() bool {
+		waittest.WaitUntil(t, "the takedown log is complete", func() bool {
 			page, _ := rpc.CallDirectory(t.Context(), pair.NewMemberClient(cluster.SiteA), protocol.FollowTakedowns, protocol.FollowTakedownsRequest{})
-			return len(page.Needles) == 2
+			return len(page.Needles) == 2+len(earlier) && !page.HasMore
 		})
 		time.Sleep(time.Second)
 		requireListing()

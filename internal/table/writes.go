@@ -132,14 +132,16 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			write.AddedRowCount += countAddedRows(previous, next)
 		}
 	}
+	var parts []protocol.TableRow
 	if len(request.DeletePrefix) > 0 {
-		rows, hasMore, err := view.ScanRows(protocol.TableScan{Prefix: request.DeletePrefix, Limit: maxDeletedRows}, math.MaxInt)
+		var hasMore bool
+		parts, hasMore, err = view.ScanRows(protocol.TableScan{Prefix: request.DeletePrefix, Limit: maxDeletedRows}, math.MaxInt)
 		if err != nil {
 			return write, err
 		} else if hasMore {
 			return write, errcode.Errorf(errcode.Invalid, "DeletePrefix covers more than %d rows", maxDeletedRows)
 		}
-		for _, previous := range rows {
+		for _, previous := range parts {
 			replaceRow(previous, protocol.TableRow{Key: previous.Key, IsDeleted: true})
 			partIDs = append(partIDs, previous.ObjectIDs...)
 		}
@@ -149,7 +151,14 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		if err != nil {
 			return write, err
 		}
-		if len(row.ObjectIDs) > 0 && slices.Equal(row.ObjectIDs, previous.ObjectIDs) { // an update, which queues and links nothing
+		sources, isUpdate := parts, len(row.ObjectIDs) > 0 && slices.Equal(row.ObjectIDs, previous.ObjectIDs)
+		if isUpdate {
+			sources = []protocol.TableRow{previous}
+		}
+		if err := l.inheritLossExposure(view, &row, sources...); err != nil {
+			return write, err
+		}
+		if isUpdate { // it queues and links nothing
 			previous.ObjectIDs, hasLargerRow = nil, hasLargerRow || len(row.Value) > len(previous.Value)
 			replaceRow(previous, row)
 			continue

@@ -88,6 +88,7 @@ Models found, fixed and checked all of these.
 - [A repeated takedown of an empty S3 object said `never_issued`](names/repeated-takedown-denies-empty-object.md)
 - [Repeated deletes lowered a tenant's usage in a large site](access/repeated-deletes-lower-usage.md)
 - [An empty S3 object was served after its takedown during a cut](names/takedown-in-cut-serves-empty-object.md)
+- [A site that was rebuilt from old disks listed a taken-down empty object](names/rebuilt-site-lists-empty-takedown.md)
 - [The backup of an empty, fenced or rolled-back directory counted as complete](restore/backup-of-outdated-directory-counts-as-complete.md)
 - [A backup from the disk of a new directory without the stores' keys counted as complete](restore/disk-backup-of-new-directories-exits-0.md)
 - [`erase` always failed for thousands of equal parts](deletes/erase-fails-on-equal-upload-parts.md)

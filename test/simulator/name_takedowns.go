@@ -12,11 +12,11 @@ import (
 )
 
 // runNameTakedowns takes empty objects down and keeps their rows, until isStopped. No listing may have one whose
-// takedown both sites had a lease earlier.
+// takedown both sites have confirmed.
 func (s *simulation) runNameTakedowns(load *nameLoad, isStopped *bool) {
 	const prefix = "taken-down/"
+	confirmedAt := map[string]time.Time{}
 	for number := 0; !*isStopped; number++ {
-		confirmedAt := load.takedownTimes // a loss during the takedown replaces it
 		if name := fmt.Sprint(prefix, number); load.takeDownEmptyObject(name) {
 			confirmedAt[name] = time.Now()
 		}
@@ -24,7 +24,7 @@ func (s *simulation) runNameTakedowns(load *nameLoad, isStopped *bool) {
 		site, startedAt := pickElement(bothSites), time.Now()
 		page, _ := load.Tables[site].ListObjects(context.Background(), load.Bucket, names.ListQuery{Prefix: prefix, Limit: names.MaxPageSize}) // empty after an error
 		for _, object := range page.Items {
-			if at, isConfirmed := load.takedownTimes[object.Name]; isConfirmed && startedAt.Sub(at) > protocol.TakedownLease {
+			if at, isConfirmed := confirmedAt[object.Name]; isConfirmed {
 				s.failf("site %s lists %s %s after its takedown", site, object.Name, startedAt.Sub(at))
 			}
 		}

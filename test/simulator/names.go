@@ -28,8 +28,6 @@ const namesKind = "names"
 type nameLoad struct {
 	namehistory.Load
 	directories [2]*rpc.DirectoryClient
-	// takedownTimes has when both sites confirmed the takedown of each name, unless both directories may have lost it.
-	takedownTimes map[string]time.Time
 }
 
 func (s *simulation) newNodeClient(site cluster.Site) *rpc.Client {
@@ -51,7 +49,7 @@ func (s *simulation) startNameLoad() (stop func()) {
 	if !slices.Contains(s.kinds, namesKind) && !slices.Contains(s.kinds, returningDisksKind) {
 		return func() {}
 	}
-	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt}, takedownTimes: map[string]time.Time{}}
+	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt}}
 	for _, site := range bothSites {
 		s.connectNameLoad(load, site)
 	}

@@ -36,10 +36,7 @@ func returnCurrentDisks(f *fault) {
 			time.Sleep(drawDuration(time.Second, 20*time.Second))
 			f.overwriteProbeNames(site)
 			if drawChance(0.5) {
-				swapDisks(func() {
-					f.rebuildDirectory(f.addTargets(f.listMembers(site.GetPeer())...))
-					f.names.takedownTimes = map[string]time.Time{}
-				})
+				swapDisks(func() { f.rebuildDirectory(f.addTargets(f.listMembers(site.GetPeer())...)) })
 			} else {
 				f.recordChange("stops the members of site %s", site.GetPeer())
 				startPeer := stopMachines(f.addTargets(f.listMembers(site.GetPeer())...))

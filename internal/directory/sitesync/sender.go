@@ -78,7 +78,10 @@ func (s *Sender) OpenSession(ctx context.Context) (session pair.Session, _ error
 	peer, position, announcer := response.Receiver, response.Imported, &gatewayAnnouncer{Sender: s}
 	session.FirstSequence = s.GetStatus().ConfirmedEnd
 	session.PreparePush = func(start uint64) (pair.Push, error) { return s.preparePush(peer, announcer, start) }
-	session.RunComparison = func(ctx context.Context) { s.compareTombstones(ctx, peer) }
+	session.RunComparison = func(ctx context.Context) {
+		s.resendEmptyTakedowns(ctx, peer)
+		s.compareTombstones(ctx, peer)
+	}
 	if position.Complete {
 		return session, nil
 	}

@@ -57,6 +57,7 @@ var kindVersions = map[string]cluster.Version{
 	"RecordRegisterLog": cluster.Version5,
 
 	"ArchiveHistory":      cluster.Version6,
+	"BackfillTakedowns":   cluster.Version6,
 	"DropHistoryArchives": cluster.Version6,
 	"CountDeletes":        cluster.Version6,
 	"FoldTombstones":      cluster.Version6,
@@ -91,7 +92,7 @@ func (c RaiseClusterVersion) applyTo(t *transaction) error {
 			t.meta.Version4Time = t.meta.Time
 		}
 		if t.meta.ClusterVersion == cluster.Version6 {
-			t.logEarlierTakedowns()
+			t.beginTakedownBackfill()
 		}
 	}
 	return nil

@@ -23,10 +23,22 @@ func (v View) DigestTombstones(volume cluster.VolumeID) (_ protocol.TombstoneDig
 	return protocol.TombstoneDigest{Volume: volume, Digest: digest.Sum64()}, tombstones.GetCardinality(), err
 }
 
-// SelectNewSyncRecords omits the volume sync records and tombstones that the state has, so that a repeated import does not grow it.
+// SelectNewSyncRecords omits the volume sync records, tombstones and takedowns of empty objects that the state has, so that a repeated import does not grow it.
 func (v View) SelectNewSyncRecords(syncRecords metadata.SyncRecords) (metadata.SyncRecords, error) {
 	selected := syncRecords
-	selected.Volumes, selected.Tombstones, selected.DeleteTimes = nil, nil, nil
+	selected.Volumes, selected.Tombstones, selected.DeleteTimes, selected.CopyLinks = nil, nil, nil, nil
+	for _, link := range syncRecords.CopyLinks {
+		var known *metadata.CopyLink
+		if metadata.IsTakedownGroup(link.Object) {
+			var err error
+			if known, err = getRecord[metadata.CopyLink](v, makeCopyLinkKey(prefixCopyLink, link.Object, link.Object)); err != nil {
+				return selected, err
+			}
+		}
+		if known == nil || *known != link {
+			selected.CopyLinks = append(selected.CopyLinks, link)
+		}
+	}
 	for _, syncRecord := range syncRecords.Volumes {
 		known, err := v.GetVolume(syncRecord.Volume.ID)
 		if err != nil {

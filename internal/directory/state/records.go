@@ -45,6 +45,8 @@ type Meta struct {
 	TenancyVersion uint64 `cbor:"TenancyVersion,omitempty" since:"4"`
 	// TakedownVersion is that of the last entry of the takedown log.
 	TakedownVersion uint64 `cbor:"TakedownVersion,omitempty" since:"6"`
+	// TakedownBackfill is the start of the next BackfillTakedowns, or nil once the log has the takedowns of earlier versions.
+	TakedownBackfill *metadata.ScanPosition `cbor:"TakedownBackfill,omitempty" since:"6"`
 	// VolumeCounter is the counter of the next volume ID.
 	VolumeCounter uint64 `cbor:"VolumeCounter"`
 	// CounterEpoch is the EpochStart under which VolumeCounter last skipped IDs.

@@ -14,6 +14,7 @@ var CommandTypes = map[string]reflect.Type{
 	"AcknowledgeRemovals":    reflect.TypeFor[AcknowledgeRemovals](),
 	"AddIncompleteManifests": reflect.TypeFor[AddIncompleteManifests](),
 	"ArchiveHistory":         reflect.TypeFor[ArchiveHistory](),
+	"BackfillTakedowns":      reflect.TypeFor[BackfillTakedowns](),
 	"BeginEpoch":             reflect.TypeFor[BeginEpoch](),
 	"BeginRecount":           reflect.TypeFor[BeginRecount](),
 	"CommitJob":              reflect.TypeFor[CommitJob](),

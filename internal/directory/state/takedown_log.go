@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -11,45 +13,55 @@ import (
 // The takedown log orders the takedown marks among all tombstones, and the takedowns of empty objects among all links.
 // Each directory derives its own from what it merges, so a needle may be in it several times.
 
-func (t *transaction) appendTakedowns(volume cluster.VolumeID, sequences *roaring.Bitmap) {
-	t.meta.TakedownVersion = t.advanceVersion()
-	t.setRecord(makeKey(prefixTakedown, t.meta.TakedownVersion), metadata.TombstoneSet{Volume: volume, Bitmap: metadata.EncodeBitmap(sequences)})
+func (t *transaction) appendTakedowns(sets ...metadata.TombstoneSet) {
+	for _, set := range sets {
+		t.meta.TakedownVersion = t.advanceVersion()
+		t.setRecord(makeKey(prefixTakedown, t.meta.TakedownVersion), set)
+	}
+}
+
+// selectMarkedNeedles returns nil unless set has takedown marks. It decodes set into scratch.
+func selectMarkedNeedles(set metadata.TombstoneSet, scratch *roaring.Bitmap) []metadata.TombstoneSet {
+	const firstMark = uint64(cluster.TakedownMark)
+	if _, err := scratch.FromBuffer(set.Bitmap); err != nil || scratch.IsEmpty() || uint64(scratch.Maximum()) < firstMark || !scratch.IntersectsWithInterval(firstMark, firstMark+cluster.MaxNeedleCount) {
+		return nil // ValidateTombstones precedes the commit
+	}
+	marked := roaring.AddOffset64(scratch, -int64(firstMark))
+	marked.RemoveRange(cluster.MaxNeedleCount, roaring.MaxRange)
+	return []metadata.TombstoneSet{{Volume: set.Volume, Bitmap: metadata.EncodeBitmap(marked)}}
 }
 
 func (t *transaction) logTakedownMarks(set metadata.TombstoneSet) {
-	if t.meta.ClusterVersion < cluster.Version6 {
-		return
+	if t.meta.ClusterVersion >= cluster.Version6 {
+		t.appendTakedowns(selectMarkedNeedles(set, &t.scratchBitmap)...)
 	}
-	const firstMark = uint64(cluster.TakedownMark)
-	tombstones := &t.scratchBitmap
-	if _, err := tombstones.FromBuffer(set.Bitmap); err != nil || tombstones.IsEmpty() || uint64(tombstones.Maximum()) < firstMark || !tombstones.IntersectsWithInterval(firstMark, firstMark+cluster.MaxNeedleCount) {
-		return // ValidateTombstones precedes the commit
-	}
-	marked := roaring.AddOffset64(tombstones, -int64(firstMark))
-	marked.RemoveRange(cluster.MaxNeedleCount, roaring.MaxRange)
-	t.appendTakedowns(set.Volume, marked)
 }
 
 func (t *transaction) logEmptyTakedown(object, linked cluster.NeedleKey) {
 	if object == linked && metadata.IsTakedownGroup(object) && t.meta.ClusterVersion >= cluster.Version6 {
-		t.appendTakedowns(object.Volume, roaring.BitmapOf(uint32(object.Sequence)))
+		t.appendTakedowns(NewDeleteNeedles([]cluster.NeedleKey{object}).Tombstones...)
 	}
 }
 
-// logEarlierTakedowns runs once, with the commit of cluster version 6.
-func (t *transaction) logEarlierTakedowns() {
-	prefix := makeKey(prefixTombstone)
-	t.recordError(t.view.scanKeys(prefix, prefix, func(key, bitmap []byte) (bool, error) {
-		t.logTakedownMarks(metadata.TombstoneSet{Volume: cluster.VolumeID(getKeyPart(key, 0)), Bitmap: bitmap})
-		return true, nil
-	}))
-	getNeedle := func(key []byte, index int) cluster.NeedleKey {
-		return cluster.NeedleKey{Volume: cluster.VolumeID(getKeyPart(key, index)), Sequence: cluster.Sequence(getKeyPart(key, index+1))}
-	}
-	t.recordError(t.view.scanKeys(makeKey(prefixCopyLink), makeKey(prefixCopyLink, uint64(metadata.NewTakedownGroupKey(0).Volume)), func(key, _ []byte) (bool, error) {
-		t.logEmptyTakedown(getNeedle(key, 0), getNeedle(key, 2))
-		return metadata.IsTakedownGroup(getNeedle(key, 0)), nil
-	}))
+// ReadEmptyTakedowns returns the takedowns of empty objects among about maxBytes of the links from the volume start on.
+// start is zero for the first page, and next after the last.
+func (v View) ReadEmptyTakedowns(start cluster.VolumeID, maxBytes int) (links []metadata.CopyLink, next cluster.VolumeID, err error) {
+	var previous cluster.VolumeID
+	err = v.scanKeys(makeKey(prefixCopyLink), makeKey(prefixCopyLink, uint64(max(start, metadata.NewTakedownGroupKey(0).Volume))), func(key, value []byte) (bool, error) {
+		object := cluster.NeedleKey{Volume: cluster.VolumeID(getKeyPart(key, 0)), Sequence: cluster.Sequence(getKeyPart(key, 1))}
+		if !metadata.IsTakedownGroup(object) {
+			return false, nil
+		} else if maxBytes <= 0 && object.Volume != previous {
+			next = object.Volume
+			return false, nil
+		}
+		previous, maxBytes = object.Volume, maxBytes-len(key)-len(value)
+		if !bytes.Equal(key, makeCopyLinkKey(prefixCopyLink, object, object)) {
+			return true, nil
+		}
+		return true, appendDecoded(&links, value)
+	})
+	return links, next, err
 }
 
 // ReadTakedowns returns about maxBytes of the log after cursor.
@@ -70,7 +82,7 @@ func (v View) ReadTakedowns(cursor metadata.Cursor, maxBytes int) (page protocol
 		page.Cursor.Version, maxBytes = getKeyPart(key, 0), maxBytes-len(value)
 		return maxBytes > 0, appendDecoded(&page.Needles, value)
 	})
-	page.HasMore = page.Cursor.Version < meta.TakedownVersion
+	page.HasMore = page.Cursor.Version < meta.TakedownVersion || meta.TakedownBackfill != nil
 	return page, err
 }
 

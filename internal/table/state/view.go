@@ -136,6 +136,11 @@ func (v View) GetTombstoneVersion(row protocol.TableRow) (uint64, error) {
 	return tombstone.Version, err
 }
 
+// GetLossVersion returns the version of the last accepted loss of names, or zero.
+func (v View) GetLossVersion() (uint64, error) {
+	return v.GetTombstoneVersion(protocol.TableRow{Key: []byte(protocol.LossAcceptanceKey)})
+}
+
 // GetRowOrTombstone returns the newer of the two, without its key. It returns a tombstone of version zero for neither.
 func (v View) GetRowOrTombstone(key []byte) (protocol.TableRow, error) {
 	row, rowErr := v.GetRow(key)

@@ -22,16 +22,14 @@ var errCallIsFull = errors.New("the call has maxCallNeedles")
 type Check struct {
 	subscription *Subscription
 	hasLease     bool
-	// lossVersion is that of the last accepted loss of names. An older row may have lost the overwrite or delete that
-	// has deleted its objects, which no takedown reveals.
-	lossVersion uint64
+	lossVersion  uint64
 	// isDeleted has the directory's answers.
 	isDeleted map[cluster.NeedleKey]bool
 }
 
 // NewCheck returns a check of the rows of view.
 func (s *Subscription) NewCheck(view state.View) (*Check, error) {
-	lossVersion, err := view.GetTombstoneVersion(protocol.TableRow{Key: []byte(protocol.LossAcceptanceKey)})
+	lossVersion, err := view.GetLossVersion()
 	return &Check{subscription: s, hasLease: s.HasLease(), lossVersion: lossVersion, isDeleted: map[cluster.NeedleKey]bool{}}, err
 }
 
@@ -58,7 +56,7 @@ func (c *Check) examineRow(row protocol.TableRow) (verdict rowVerdict) {
 		} else if isDecided {
 			continue
 		}
-		if isMatch := c.subscription.MatchesNeedle(id.Needle); isMatch || !c.hasLease || row.Version < c.lossVersion {
+		if isMatch := c.subscription.MatchesNeedle(id.Needle); isMatch || !c.hasLease || row.IsExposedToLoss(c.lossVersion) {
 			verdict.undecided, verdict.hasMatch = append(verdict.undecided, id.Needle), verdict.hasMatch || isMatch
 		}
 	}

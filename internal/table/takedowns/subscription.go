@@ -80,7 +80,7 @@ func (s *Subscription) fetchPage(ctx context.Context, cursor *metadata.Cursor) e
 	return nil
 }
 
-// HasLease reports whether MatchesNeedle covers every takedown that is older than protocol.TakedownLease.
+// HasLease reports whether MatchesNeedle covers every takedown that has been acknowledged.
 func (s *Subscription) HasLease() bool {
 	end := s.leaseEnd.Load()
 	return end != nil && s.Clock.Now() < *end

@@ -46,8 +46,29 @@ A lease that is checked only before the lookup is not enough: a slow lookup coul
 | **Follow hashes of the marks, and ask about matches** | Chosen. A takedown costs each member a few bytes, and a false match one call. |
 
 Any tombstone used to hide a name. Now one without a mark does so only in rows from before an accepted loss, which is how such rows arise. Listings of those rows keep calling the directory.
-The commit of version 6 scans all tombstones once, on the Raft goroutine. That was not timed on a large state.
 The search for marks first raised `BenchmarkDelete` from 3.2–3.6 to 3.7–4.0 µs a needle. With a reused bitmap it gave 3.5–4.0, against 3.3–3.7, on a busy machine.
+
+### A review
+
+**The commit of version 6 stalled the group.** It scanned all tombstones on the Raft goroutine. The leader now reads them on its own goroutine, for half of the time, and each command stores the position.
+These are three alternating runs of the commands alone, on three busy cores. `haystore-lab scale preload` wrote the state to a tmpfs: 2 million volumes, 1.8 GB, and no takedowns.
+
+| build | the commit | afterwards |
+|---|---|---|
+| one scan | 1.73, 1.78, 1.74 s | |
+| pages of 16 MiB | 0.35, 0.34, 0.34 ms | 86 commands of at most 0.2 ms, and 1.8 to 2.0 s of reading |
+
+**A listing could miss an acknowledged takedown** for 10 s, and the manual had been weakened to say so. The other site's members were not awaited at all.
+
+| option | verdict |
+|---|---|
+| Ask the directory for its version with each listing | Exact, but that is the load which the subscription removes. Not built. |
+| Wait out the lease of 10 s | A takedown by name has 20 s for several calls. Not built. |
+| **Wait out a lease of 3 s, in both sites** | Chosen. Members poll twice as often. A new leader does not know the earlier leases, so it waits for all of them. |
+
+**A row's version did not identify the rows from before a loss.** An update, a completion and the reversion of an abandoned write each give old IDs a new version.
+The reversion listed a key that was already hidden. The other two check the content first, so they needed a tombstone that arrives later, as from a store that a restore has skipped. Such rows now have a flag.
+Rows that got their new version before the commit of version 6 lack it. Content that a known issue deletes without any accepted loss is listed too, though a read of its first part answers `NoSuchKey`.
 
 ## CPU time
 
@@ -69,4 +90,4 @@ In a node, the call took 23%, authentication 12%, and growing stacks 11%, partly
 The simulator found each of three seeded bugs in all of three seeds. It cannot end a subscription's lease while the member still serves, because both groups share their processes. A unit test does that. Twelve mutations of the source each fail a unit test.
 
 Its new check of takedowns failed 2 of 10 seeds at first, both with `returning-disks`. One site had run on old disks, and the other was rebuilt from it, so both directories had lost the takedown of an empty object.
-The returned disks brought the row back to both sites, but the link only to their own. The other directory itself lacked it 14 s later, so the subscription is not the cause. That is not fixed, and the check now skips takedowns from before such a double loss.
+The returned disks brought the row back to both sites, but the link only to their own. The other directory itself lacked it 14 s later, so the subscription is not the cause. It is [fixed](../../bugs/names/rebuilt-site-lists-empty-takedown.md).
