@@ -44,4 +44,5 @@ func (c *Cluster) RestartAllUnderLoad(beforeLastNodes, afterLastNodes func(), ex
 	siteA, siteB := c.Sites[0], c.Sites[1]
 	runUnderLoad(0, beforeLastNodes, slices.Concat(siteA.Directory, siteA.Nodes[1:], siteB.Directory, siteB.Nodes[1:])...)
 	runUnderLoad(1, afterLastNodes, siteA.Nodes[0], siteB.Nodes[0])
+	c.GetShell().RunCommand("admin", "audit", "--wait") // unlike RunAudit, it fails for an unverified tail
 }
