@@ -18,6 +18,7 @@ At first a client had to notice the pause and omit `retry`, so one that overlook
 | the client confirms the ID that it accepts | The resumed client confirms the second, and its application may still drop that. |
 | a retry asks the named process, and proposes the first ID to the register | Not built. It would leave only the case in which that process is also unreachable, for one more call in each retry. |
 
-A caller's own key has no such case.
+Tokens stay the default in spite of this. After a crash of the named gateway, no rule can both discard the first attempt with its successor and tell this case from a lost response. Keeping those duplicates would
+leak an object at most crashes, whereas this loss needs a fork of the client and the delete of an ID that its application did not keep. A caller's own key has no such case.
 
 **Tests.** `TestRetrySupersedesOnlyIfItRulesOutAPause`, `TestFirstAttemptWithATokenFollowsOnlyATimelyRetry`. `TestRetryOfAClientThatResumesAtOnceSupersedesNothing` is expected to fail.

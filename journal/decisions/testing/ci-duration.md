@@ -54,4 +54,5 @@ On three cores, `upgrade`, `recovery` and `interfaces` took 620 s and 1,199 s of
 One test failed there, by a real bug: the rolling upgrade's token retries got 503 at a gateway that learned of the commit 0.2 s or more after another. They now wait for it.
 
 With about 450 s for cold builds, all clusters should take 25 minutes on two cores. The other tests and the compiler add about 1,700 s of CPU, or 18 minutes at that utilization.
-The README's 50 minutes are this estimate; the whole command has not run on two cores.
+At `108d2f93` the tests then ran once in twelve parts, each on its own two cores, and all passed. The parts took 49 minutes together, without the compilation of the tests.
+The whole command has not run on two cores in one piece. `.ci/run` passed in 657 s at `a9520828`, at a load of 70 to 130.
