@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,6 +101,9 @@ func requirePartsSurviveDiskReplacement(t *testing.T, version cluster.Version) {
 	c := harness.StartCluster(t, options)
 	nodes := c.ListNodes()
 	volumeID, _, _ := strings.Cut(c.UploadObject(nodes[0].URL, 17<<20).ID, "-")
+	for _, node := range nodes { // a writer that outlives one of its stores would seal the volume with its count
+		require.NoError(t, c.SignalProcess(node.Name, syscall.SIGSTOP))
+	}
 	c.KillProcesses(nodes...)
 	for _, node := range nodes[1:] {
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "disk", "volumes", volumeID+"*"))

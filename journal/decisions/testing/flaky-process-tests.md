@@ -57,3 +57,8 @@ Two passes paused each process at random: for up to 1.5 s every 30 s, and in thr
 - `TestTenants`, whose usage stayed inaccurate after a restore and a recount. That was a bug of the recount, which also showed without pauses, and is fixed.
 
 The first two check promises with time limits, and are unchanged.
+
+## Kills that are not simultaneous
+
+`TestPartsOfVersion2SurviveTheReplacementOfTheOnlyDiskWithTheirManifest` failed in one of five full runs. Its writer outlived a store by a millisecond, and sealed the volume with its count.
+The audit then rightly reported three missing needles, whereas the scenario needs a length that nobody knows. The test now stops all nodes before it kills them, so that none sees a closed connection. No assertion changed.
