@@ -126,14 +126,13 @@ func TestCompactionKeepsTheTrashOrIsRefused(t *testing.T) {
 }
 
 func TestClientPassesDeadAndSilentNodes(t *testing.T) {
-	dead := httptest.NewServer(nil)
-	dead.Close()
+	const deadURL = "http://127.0.0.1:0"
 	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 	defer silent.Close()
-	status, err := newTestClient(dead.URL, silent.URL, startNode(t, serveLargeSite)).GetStatus(t.Context())
+	status, err := newTestClient(deadURL, silent.URL, startNode(t, serveLargeSite)).GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "a-node-0", status.ReportedBy)
 
-	_, err = newTestClient(dead.URL, silent.URL).GetStatus(t.Context())
+	_, err = newTestClient(deadURL, silent.URL).GetStatus(t.Context())
 	require.ErrorContains(t, err, "no answer from 2 of 2 nodes")
 }

@@ -31,9 +31,8 @@ func TestDialFallsBackWhileIPv6IsPending(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
 
-	require.NoError(t, listener.Close())
 	dialer.Timeout = time.Second
-	_, err = resolver.Dial(ctx, dialer, "gateway:"+port)
+	_, err = resolver.Dial(ctx, dialer, "gateway:0") // another process could listen on any other port
 	require.Error(t, err)
 	require.NoError(t, ctx.Err(), "dialer.Timeout must bound all attempts together")
 }

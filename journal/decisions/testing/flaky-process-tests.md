@@ -62,3 +62,8 @@ The first two check promises with time limits, and are unchanged.
 
 `TestPartsOfVersion2SurviveTheReplacementOfTheOnlyDiskWithTheirManifest` failed in one of five full runs. Its writer outlived a store by a millisecond, and sealed the volume with its count.
 The audit then rightly reported three missing needles, whereas the scenario needs a length that nobody knows. The test now stops all nodes before it kills them, so that none sees a closed connection. No assertion changed.
+
+## Closed ports
+
+`TestDialFallsBackWhileIPv6IsPending` failed once in CI: its dial of a closed listener's port succeeded, 300 ms after the close. The likely cause is that another package's test had taken that ephemeral port.
+It and `TestClientPassesDeadAndSilentNodes` now dial port 0, on which nothing can listen. No assertion changed.
