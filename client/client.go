@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/format/storedheaders"
 	"github.com/mipic/haystore/internal/latency/hedge"
@@ -34,6 +35,10 @@ type Options struct {
 	URLs []string
 	// FallbackURLs are gateways of the other site.
 	FallbackURLs []string
+	// RouteReadsFromSite names the site of URLs, "a" or "b", and sends each read first to the site that its ID names. That
+	// takes about a quarter of the image reads off hard disks, but half of all reads go to FallbackURLs. So set it only
+	// if both sites are about equally far away. See docs/operate/flash.md and journal/decisions/store/routing-by-id.md.
+	RouteReadsFromSite string
 	// Token authorizes uploads and deletes.
 	Token string
 	// MaxAttempts bounds the attempts of one call, and the resumptions of a download that makes no progress.
@@ -74,6 +79,9 @@ type Client struct {
 	reads    *callQueue
 	hedges   hedge.Policy
 	sites    [siteCount]siteHealth
+	// site and otherSiteClient are set with Options.RouteReadsFromSite.
+	site            cluster.Site
+	otherSiteClient *Client
 
 	gatewayLimits              sync.Map // URL to *gatewayLimit
 	uploadHedges, deleteHedges *writeHedges
@@ -120,6 +128,9 @@ func New(options Options) (*Client, error) {
 	}
 	c.gateways.sortURLs()
 	c.direct, c.reads = newDirectReads(), newCallQueue(options.MaxRequestsInFlight)
+	if err := c.addReadRouting(); err != nil {
+		return nil, err
+	}
 	return c, nil
 }
 

@@ -86,6 +86,7 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 	if err != nil {
 		return nil, err
 	}
+	c = c.getReadClient(decoded.Needle.Volume)
 	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: &call{client: c, queue: c.reads}, needle: decoded.Needle, method: method, offset: offset, end: end}
 	// The route is chosen after the wait, with what the reads ahead have learned.
 	queueError := r.call.acquireSlot(ctx)

@@ -24,7 +24,7 @@ root=$work_directory/root
 install -D "$output_directory/$binary_name" "$root/usr/bin/haystore"
 install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm}
 install -D -m 644 deploy/debian/sysusers.conf "$root/usr/lib/sysusers.d/haystore.conf"
-install -D -m 644 -t "$root/usr/share/haystore" deploy/{alerts.yaml,prometheus.yaml,dashboard.json,haproxy.cfg,nginx.conf,cdn-nginx.conf}
+install -D -m 644 -t "$root/usr/share/haystore" deploy/{alerts.yaml,prometheus.yaml,dashboard.json,haproxy.cfg,nginx.conf,cdn-nginx.conf,cdn-routing-nginx.conf}
 sed "s/@VERSION@/$package_version/; s/@ARCHITECTURE@/$architecture/" deploy/debian/control >"$root/DEBIAN/control"
 
 # The units are those of "haystore init", which do not depend on the cluster.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // Site is one of the two data centers.
@@ -90,6 +91,10 @@ func (v VolumeID) GetIncarnation() Incarnation { return Incarnation(v >> counter
 
 // GetCounter returns the volume's number within its incarnation.
 func (v VolumeID) GetCounter() uint64 { return uint64(v) & (1<<counterBits - 1) }
+
+// GetReadSite returns the site to which reads that are routed by ID go: the parity of the last hexadecimal digit's bits.
+// Unlike the lowest bit, that splits volumes evenly even if only every second or fourth has images.
+func (v VolumeID) GetReadSite() Site { return Site(bits.OnesCount64(uint64(v)&0xf) & 1) }
 
 func (v VolumeID) String() string { return formatID(v) }
 

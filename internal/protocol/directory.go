@@ -124,6 +124,8 @@ type DiskReport struct {
 	ReadLatencySum time.Duration `cbor:"ReadLatencySum,omitempty"`
 	// AppendedBytes counts the uploads that the disk has stored since it was opened.
 	AppendedBytes int64 `cbor:"AppendedBytes,omitempty"`
+	// ImageReadCounts counts the images that clients have read from the disk, by cluster.VolumeID.GetReadSite. It halves daily.
+	ImageReadCounts [2]int64 `cbor:"ImageReadCounts"`
 }
 
 // RefusedDisk is a configured directory that a store could not open.

@@ -47,6 +47,7 @@ type Disk struct {
 	lastOpenedAt atomic.Int64
 	// readLatencySum and appendedBytes are those of protocol.DiskReport.
 	readLatencySum, appendedBytes atomic.Int64
+	imageReads                    imageReadCounts
 	// isClone is set while another disk has the same ID. claimedID is that ID, if this store had to derive another.
 	isClone   atomic.Bool
 	claimedID cluster.DiskID
@@ -270,6 +271,6 @@ func (d *Disk) getReport() protocol.DiskReport {
 		ReserveBytes: min(d.space.getAvailableBytes(), d.space.reserveBytes.Load()), BuildBytes: d.space.buildBytes.Load(),
 		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.describeProblem(),
 		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(), ReadLatencySum: time.Duration(d.readLatencySum.Load()),
-		AppendedBytes: d.appendedBytes.Load(), OpenBytes: d.sumOpenBytes(),
+		AppendedBytes: d.appendedBytes.Load(), OpenBytes: d.sumOpenBytes(), ImageReadCounts: d.imageReads.getCounts(now),
 	}
 }

@@ -37,6 +37,8 @@ func (s *Shard) recordDiskRead(record []byte, latency time.Duration) {
 	store, class, tier := s.Disk.store, "image", "hard_disk"
 	if header.Layout.ContentLength > needle.MaxImageLength {
 		class = "clip"
+	} else {
+		s.Disk.imageReads.countRead(s.GetInfo().Volume)
 	}
 	if s.Disk.IsFlash {
 		tier = "flash"

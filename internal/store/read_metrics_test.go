@@ -14,6 +14,7 @@ func TestDiskReadOfANeedlesFirstBytesRecordsItsAge(t *testing.T) {
 	f.createWriteReplica(1, 3)
 	require.NoError(t, f.readNeedle(1, 0))
 	f.metrics.diskReadsByTier.ages.Reset()
+	previousCount := f.getDiskReport().ImageReadCounts[1]
 	f.setHook(func(operation vfs.Operation) error {
 		if operation.Kind == vfs.OpTryRead {
 			return vfs.ErrWouldBlock
@@ -30,4 +31,5 @@ func TestDiskReadOfANeedlesFirstBytesRecordsItsAge(t *testing.T) {
 		require.Equal(t, offset == needle.HeaderSize, f.metrics.diskReadsByTier.ages.DeleteLabelValues("image", "hard_disk"))
 	}
 	require.Positive(t, f.getDiskReport().ReadLatencySum)
+	require.Equal(t, [2]int64{0, previousCount + 1}, f.getDiskReport().ImageReadCounts)
 }

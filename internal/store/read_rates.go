@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -49,4 +50,24 @@ func (r *readRates) takeHotVolumes(now clock.Instant) (rates []protocol.VolumeRe
 	}
 	slices.SortFunc(rates, func(a, b protocol.VolumeReadRate) int { return cmp.Compare(b.ReadsPerSecond, a.ReadsPerSecond) })
 	return rates[:min(len(rates), protocol.MaxHotVolumes)]
+}
+
+// imageReadCounts is protocol.DiskReport.ImageReadCounts.
+type imageReadCounts struct {
+	counts [2]atomic.Int64
+	// day is that of the latest call of getCounts.
+	day atomic.Int64
+}
+
+func (c *imageReadCounts) countRead(id cluster.VolumeID) { c.counts[id.GetReadSite()].Add(1) }
+
+func (c *imageReadCounts) getCounts(now clock.Instant) (counts [2]int64) {
+	day := int64(time.Duration(now) / (secondsPerDay * time.Second))
+	isNewDay := c.day.Swap(day) != day
+	for site := range counts {
+		if counts[site] = c.counts[site].Load(); isNewDay {
+			counts[site] = c.counts[site].Add(-counts[site] / 2)
+		}
+	}
+	return counts
 }

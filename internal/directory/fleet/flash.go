@@ -57,3 +57,13 @@ func (f *Fleet) ListFlashExcess(freeShare float64) (excessByDisk map[cluster.Dis
 	})
 	return excessByDisk, machineCount
 }
+
+// SumImageReads returns the site's total of protocol.DiskReport.ImageReadCounts.
+func (f *Fleet) SumImageReads() (counts [2]int64) {
+	f.readSite(func(*replicated.Topology, time.Time) {
+		for _, report := range f.diskReports {
+			counts[0], counts[1] = counts[0]+report.ImageReadCounts[0], counts[1]+report.ImageReadCounts[1]
+		}
+	})
+	return counts
+}

@@ -59,6 +59,25 @@ func (p Policy) NewDemotionCandidate(volume *state.Volume, stored state.Shard, m
 	return candidate
 }
 
+const (
+	// maxAgeWeight keeps the youngest images of both halves on flash, for a dark site.
+	maxAgeWeight = 8
+	// priorReadCount keeps the first few reads of a site from deciding its order of demotion.
+	priorReadCount = 100
+)
+
+// WeightAge makes images leave flash sooner if the site gets under a third of its reads for their half of the volumes,
+// as when reads are routed by ID. readCounts is indexed by cluster.VolumeID.GetReadSite.
+// See journal/decisions/store/routing-by-id.md.
+func (c DemotionCandidate) WeightAge(readCounts [2]int64, nowUnix int64) DemotionCandidate {
+	half := c.Volume.GetReadSite()
+	ratio := float64(readCounts[half.GetPeer()]+priorReadCount) / float64(readCounts[half]+priorReadCount)
+	if weight := min(ratio/2, maxAgeWeight); weight > 1 && c.stage == demoteImages {
+		c.sealedUnix = nowUnix - int64(weight*float64(nowUnix-c.sealedUnix))
+	}
+	return c
+}
+
 // CompareDemotionCandidates sorts the shard to demote first to the front.
 func CompareDemotionCandidates(left, right DemotionCandidate) int {
 	return cmp.Or(cmp.Compare(left.stage, right.stage), cmp.Compare(left.sealedUnix, right.sealedUnix), cmp.Compare(left.createdUnix, right.createdUnix), cmp.Compare(left.Volume, right.Volume))

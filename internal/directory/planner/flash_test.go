@@ -184,3 +184,22 @@ func TestDrainDoesNotWaitForADemotionWithoutSpace(t *testing.T) {
 	require.Equal(t, planner.Drain, job.Fallback.Purpose)
 	require.True(t, s.runJob(job.Fallback), "the other flash disk is a target")
 }
+
+func TestImagesThatASiteSeldomReadsLeaveFlashSooner(t *testing.T) {
+	const day, nowUnix = 24 * 60 * 60, 1_000 * 24 * 60 * 60
+	volume := newFlashSite(t, 2, 2, imageBytes).getVolume()
+	for _, test := range []struct {
+		readCounts [2]int64
+		// Site b's half leaves before 40-day-old images of site a's half from this age on.
+		expectedDays int64
+	}{
+		{[2]int64{0, 0}, 41}, {[2]int64{50, 0}, 41}, {[2]int64{6e6, 4e6}, 41}, {[2]int64{9e6, 1e6}, 9}, {[2]int64{1e9, 0}, 6}, {[2]int64{0, 1e9}, 321},
+	} {
+		rankImages := func(id cluster.VolumeID, ageDays int64) planner.DemotionCandidate {
+			volume.Volume.ID, volume.SealedUnix, volume.Volume.CreatedUnix = id, nowUnix-ageDays*day, nowUnix-ageDays*day
+			return planner.Policy{}.NewDemotionCandidate(volume, volume.Shards[0], 2).WeightAge(test.readCounts, nowUnix)
+		}
+		require.Negative(t, planner.CompareDemotionCandidates(rankImages(1, test.expectedDays), rankImages(0, 40)), test)
+		require.Positive(t, planner.CompareDemotionCandidates(rankImages(1, test.expectedDays-2), rankImages(0, 40)), test)
+	}
+}

@@ -23,6 +23,9 @@ type demoter struct {
 	chosen map[cluster.VolumeID][]planner.DemotionCandidate
 	// excess is that of the latest pass.
 	excess map[cluster.DiskID]fleet.FlashExcess
+	// imageReadCounts is that of the pass at passUnix.
+	imageReadCounts [2]int64
+	passUnix        int64
 }
 
 // fillInput adds the volume's chosen shards to input, and forgets those that no longer exist.
@@ -48,6 +51,7 @@ func (s *Scheduler) proposeDemotions(view state.View, now time.Time) error {
 		return nil
 	}
 	d.nextAt = now.Add(demotionInterval)
+	d.imageReadCounts, d.passUnix = s.options.Fleet.SumImageReads(), now.Unix()
 	excess, machineCount := s.options.Fleet.ListFlashExcess(s.options.FlashFreeShare)
 	changed, err := s.chooseDemotions(view, excess, machineCount)
 	for _, id := range changed {
@@ -131,7 +135,8 @@ func (s *Scheduler) listDemotionCandidates(view volumeReader, ids []cluster.Volu
 		for _, stored := range volume.Shards {
 			isSameShard := func(chosen planner.DemotionCandidate) bool { return chosen.Shard == stored.GetKey() }
 			if stored.Disk == disk && !slices.ContainsFunc(s.demoter.chosen[id], isSameShard) {
-				candidates = append(candidates, s.options.Policy.NewDemotionCandidate(volume, stored, machineCount))
+				candidate := s.options.Policy.NewDemotionCandidate(volume, stored, machineCount)
+				candidates = append(candidates, candidate.WeightAge(s.demoter.imageReadCounts, s.demoter.passUnix))
 			}
 		}
 	}

@@ -149,7 +149,7 @@ func TestReadRoutedByIDGoesToTheSiteOfItsVolumeUnlessThatIsDark(t *testing.T) {
 		r.sites[cluster.SiteA].gateways[0].isAvoided.Store(isSiteADark)
 		for range 64 {
 			volume := cluster.VolumeID(rand.Uint64())
-			expectedSite := volume.GetIncarnation().GetSite()
+			expectedSite := volume.GetReadSite()
 			if isSiteADark {
 				expectedSite = cluster.SiteB
 			}

@@ -132,10 +132,10 @@ func (r *router) pickForRead(object Reference, requiredSite *site) (server *Serv
 	return server, isRouted, err
 }
 
-// pickFirstSite returns an index into sites. An ID names the site in which its volume was created.
+// pickFirstSite returns an index into sites.
 func (r *router) pickFirstSite(object Reference) int {
 	if r.isRoutedByID {
-		return int(object.Key.Volume.GetIncarnation().GetSite()) % len(r.sites)
+		return int(object.Key.Volume.GetReadSite()) % len(r.sites)
 	}
 	return rand.IntN(len(r.sites))
 }
