@@ -48,7 +48,7 @@ func newWriteHedges(slotCount int) *writeHedges {
 
 // overdueMonitor cancels an attempt that should be replaced: for free if its gateway is unresponsive and another is not,
 // and otherwise as a hedge, within the budget. The next attempt starts only after this one has returned, so a call never
-// has two in flight, and only the last one's answer counts.
+// has two in flight.
 type overdueMonitor struct {
 	// call is a copy, since a check can outlast the attempt.
 	call    call

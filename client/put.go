@@ -22,7 +22,8 @@ const maxBufferedSize = 8 << 20
 //
 // A body that implements io.ReaderAt and io.Seeker, such as a file, is read once for its checksum, is then streamed, and
 // can always be retried. Any other body can be retried until more than 8 MiB of it have been read. A retry after a lost
-// acknowledgement has the same idempotency key. It gets the first ID, or a new one whose delete also removes the first object.
+// acknowledgement has the same idempotency key. It gets the first ID, unless the gateway of the first attempt has crashed or is
+// unreachable. That attempt's object may then stay, and keeps the erasure of the returned ID pending.
 //
 // A failed call leaves the offset of a file unchanged, but may have consumed any other body.
 // Put returns when ctx ends, even if a Read of body is blocked. Close body to release that Read.
@@ -42,7 +43,6 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 		call: call{client: c, isWrite: true}, settings: settings, source: source,
 		info: Info{ContentType: cmp.Or(contentType, "application/octet-stream"), storedHeaders: settings.storedHeaders},
 	}
-	defer func() { u.tokens.pauses.stop() }()
 	if source.stream == nil && !settings.hasCallerKey { // no attempt follows one that has sent a whole stream
 		u.settings.idempotencyKey = c.gateways.keys.generateKey()
 	}

@@ -13,7 +13,6 @@ const (
 	maxTokenAge = 10 * time.Minute
 	// A URL that leads to several gateways gets no token for a time that doubles from minTokenSuspension.
 	minTokenSuspension, maxTokenSuspension = 10 * time.Second, time.Hour
-	pauseCheckInterval                     = time.Second
 )
 
 // uploadToken lets the first attempt of an upload skip the register of its key, at the gateway that issued it.
@@ -62,59 +61,19 @@ func (c *tokenCache) recordToken(url, text string, isMisrouted bool) {
 
 // tokenTracker follows the attempts of one Put, of which at most one is a first attempt with a token.
 type tokenTracker struct {
-	token    uploadToken
-	firstAge time.Duration
+	// firstAttempt is the header of the first attempt.
+	firstAttempt string
 	// key is that of the first attempt, for as long as that may have stored an object.
 	key string
 	// isFirst is set while the first attempt runs.
 	isFirst bool
-	pauses  *pauseDetector
-}
-
-// pauseDetector bounds the times for which the process did not run, as after a snapshot whose gap the monotonic clock counts.
-type pauseDetector struct {
-	mutex     sync.Mutex
-	timer     *time.Timer
-	checkedAt time.Time
-	maxPause  time.Duration
-	isStopped bool
-}
-
-func startPauseDetector() *pauseDetector {
-	d := &pauseDetector{checkedAt: time.Now()}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.timer = time.AfterFunc(pauseCheckInterval, func() { d.measureMaxPause() })
-	return d
-}
-
-func (d *pauseDetector) measureMaxPause() time.Duration {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	now := time.Now()
-	d.maxPause, d.checkedAt = max(d.maxPause, now.Sub(d.checkedAt)), now
-	if !d.isStopped {
-		d.timer.Reset(pauseCheckInterval)
-	}
-	return d.maxPause
-}
-
-// stop accepts a nil detector.
-func (d *pauseDetector) stop() {
-	if d != nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.isStopped = true
-		d.timer.Stop()
-	}
 }
 
 // formatAttempt returns the value of uploadtoken.AttemptHeader for the next attempt, or "". It may replace an unused key.
 func (u *upload) formatAttempt(gateway gateway) string {
 	t, settings := &u.tokens, &u.settings
 	if t.isFirst = false; t.key != "" && t.key == settings.idempotencyKey {
-		retryAge := time.Since(t.token.receivedAt) // first, so that the measurement covers each pause within it
-		return uploadtoken.FormatRetry(t.token.text, t.firstAge, retryAge, t.pauses.measureMaxPause())
+		return uploadtoken.FormatRetry(t.firstAttempt)
 	}
 	isOwnKey := settings.idempotencyKey != "" && !settings.hasCallerKey && !settings.hasUploadURL
 	// The refusal of an earlier attempt may have answered a proxy's replay, after the register took its object.
@@ -127,8 +86,8 @@ func (u *upload) formatAttempt(gateway gateway) string {
 	}
 	// Only a retry would meet the refusal, and has to keep the key. A remote home costs a first attempt nothing.
 	settings.idempotencyKey = u.call.client.gateways.keys.avoidRefusedSite(settings.idempotencyKey)
-	*t = tokenTracker{pauses: startPauseDetector(), token: token, firstAge: time.Since(token.receivedAt), key: settings.idempotencyKey, isFirst: true}
-	return uploadtoken.FormatFirstAttempt(token.text, t.firstAge)
+	*t = tokenTracker{firstAttempt: uploadtoken.FormatFirstAttempt(token.text, time.Since(token.receivedAt)), key: settings.idempotencyKey, isFirst: true}
+	return t.firstAttempt
 }
 
 // recordTokenFailure follows a failed attempt. isUnsent means that the gateway cannot have the whole body.

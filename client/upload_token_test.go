@@ -24,7 +24,7 @@ import (
 
 func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 	const token, noToken, lost, overloaded, refused = "token", "no token", "lost", "overloaded", "idempotency_key_unavailable"
-	const none, first, retry = "", "token=T, first=N", "token=T, first=N, retry=N, pause=N"
+	const none, first, retry = "", "token=T, first=N", "token=T, first=N, retry"
 	for name, test := range map[string]struct {
 		options []client.PutOption
 		// replies answer as many calls of Put as they have successes.

@@ -68,6 +68,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [writer-policy](decisions/gateway/writer-policy.md) | When is an append overdue? |
 | [limiter](decisions/gateway/limiter.md) | How does one type of limiter serve every resource? |
 | [upload-registers](decisions/gateway/upload-registers.md) | Where do idempotency keys and resumable uploads keep their state? |
+| [first-attempt-claims](decisions/gateway/first-attempt-claims.md) | How does a retry avoid a duplicate without ever discarding an acknowledged first attempt? |
 | [upload-tokens](decisions/gateway/upload-tokens.md) | How does a retry stay safe if the first attempt has no register? |
 | [upload-cost](decisions/gateway/upload-cost.md) | What do a key and the wake-ups cost an upload? |
 | [upload-gateways](decisions/gateway/upload-gateways.md) | How does a large site keep few volumes open? |

@@ -13,7 +13,7 @@ paths:
       parameters:
         - {name: ttl, in: query, description: Seconds after which the object expires., schema: {type: integer, minimum: 1, maximum: 316224000}}
         - {name: Idempotency-Key, in: header, description: "A repeat within an hour returns the first ID.", schema: {type: string, maxLength: 255}}
-        - {name: Haystore-Attempt, in: header, description: "With Idempotency-Key: token=TOKEN, first=MILLISECONDS, and in each retry also retry=MILLISECONDS. These are ages of the token. A retry may add pause=MILLISECONDS, the longest time for which its process has not run since the first attempt. Only the last attempt's response counts.", schema: {type: string}}
+        - {name: Haystore-Attempt, in: header, description: "With Idempotency-Key: token=TOKEN, first=MILLISECONDS, which is the age of the token at the first attempt. Each retry repeats that, and adds the member retry.", schema: {type: string}}
         - {name: Content-Digest, in: header, description: "sha-256, sha-512, crc32c or md5 (RFC 9530)", schema: {type: string}}
         - {name: Repr-Digest, in: header, description: "as Content-Digest", schema: {type: string}}
         - {name: Digest, in: header, description: "as Content-Digest, without the colons", schema: {type: string}}

@@ -136,6 +136,7 @@ func New(options Options) (*Service, error) {
 		Memory: options.Memory, Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory), LookupInSite: s.Routes.LookupInSite,
 		Reader: s.reader, Writer: s.writer, Deletion: s.deletion, Link: s.Link, Client: options.Client, FindKey: s.Routes.FindKey,
 		Endpoint: options.Node.Endpoint, Process: options.Node.Process, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
+		NodeName: options.Node.Name, FindNode: s.Routes.FindNode, DetectPause: s.snapshotGuard.DetectPause,
 		Registers: options.Registers, Ledger: s.newLedger(), Logger: options.Logger,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
@@ -170,6 +171,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ListDeletes, s.Trash.ListLoggedDeletes)
 	rpc.Handle(server, protocol.ListUnreportedNeedles, s.Objects.Ledger.ListUnreportedNeedles)
 	rpc.Handle(server, protocol.ListFirstAttempts, s.listFirstAttempts)
+	rpc.Handle(server, protocol.ClaimFirstAttempt, s.Objects.ClaimFirstAttempt)
 	rpc.Handle(server, protocol.StoreHistoryArchive, s.Objects.StoreHistoryArchive)
 	rpc.Handle(server, protocol.ReadHistoryArchive, s.Objects.ReadHistoryArchive)
 	rpc.Handle(server, protocol.FindWinners, s.Objects.FindWinners)

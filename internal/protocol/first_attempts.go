@@ -1,17 +1,15 @@
 package protocol
 
-import (
-	"encoding/binary"
-
-	"github.com/mipic/haystore/internal/cluster"
-)
+import "github.com/mipic/haystore/internal/cluster"
 
 // Calls that find the first attempts of retried uploads. They need cluster version 6. See docs/design/upload-tokens.md.
 var (
 	// FindFirstAttempts has the directory of the writer's site ask the writer, or search its volumes.
 	FindFirstAttempts = NewDirectoryMethod[FirstAttemptsRequest, FirstAttempts]("FindFirstAttempts", AllowRemoteDirectory|LeaderOnly)
-	// ListFirstAttempts asks the writer, which afterwards takes no first attempt with any of the keys.
+	// ListFirstAttempts asks the writer, which afterwards acknowledges no first attempt with any of the keys.
 	ListFirstAttempts = NewNodeMethod[FirstAttemptsRequest, FirstAttempts]("ListFirstAttempts", AllowLocalDirectory)
+	// ClaimFirstAttempt is ListFirstAttempts for the gateway of a retry. Another gateway of the writer's site forwards it.
+	ClaimFirstAttempt = NewNodeMethod[FirstAttemptClaim, FirstAttempt]("ClaimFirstAttempt", AllowNodes)
 )
 
 // FirstAttemptsRequest has at most MaxOutcomeBatch queries.
@@ -28,15 +26,14 @@ type FirstAttemptQuery struct {
 	FirstUnixMilli int64       `cbor:"FirstUnixMilli"`
 }
 
-// EncodeAttribute returns the fields in order, little-endian, as a needle stores them.
-func (q FirstAttemptQuery) EncodeAttribute() []byte {
-	return binary.LittleEndian.AppendUint64(q.Key[:], uint64(q.FirstUnixMilli))
-}
-
-// DecodeFirstAttempt returns the zero value for an absent attribute.
-func DecodeFirstAttempt(attribute []byte) (query FirstAttemptQuery) {
-	_, _ = binary.Decode(attribute, binary.LittleEndian, &query) // a short attribute sets no field
-	return query
+// FirstAttemptClaim names the process of an upload token.
+type FirstAttemptClaim struct {
+	// Node is empty in a forwarded claim, so that stale addresses cause no loop.
+	Node   string            `cbor:"Node"`
+	Writer cluster.ProcessID `cbor:"Writer"`
+	Query  FirstAttemptQuery `cbor:"Query"`
+	// CallerUnixMilli reveals a writer that has resumed from a snapshot, and has yet to notice that.
+	CallerUnixMilli int64 `cbor:"CallerUnixMilli"`
 }
 
 // FirstAttempts answers a FirstAttemptsRequest.
@@ -47,13 +44,18 @@ type FirstAttempts struct {
 	IsWriterGone bool `cbor:"IsWriterGone,omitempty"`
 }
 
-// FirstAttempt is undecided if it is zero.
+// FirstAttempt is zero if only a search of the writer's volumes can decide the attempt.
 type FirstAttempt struct {
 	// IsComplete means that UnsignedIDs has each needle that the attempt has acknowledged or ever will.
 	IsComplete  bool     `cbor:"IsComplete,omitempty"`
 	UnsignedIDs []string `cbor:"UnsignedIDs,omitempty"`
-	// HasOtherTime means that the needles are from a request with the key and another FirstUnixMilli, which the retry does not supersede.
-	HasOtherTime bool `cbor:"HasOtherTime,omitempty"`
-	// IsEvicted means that only a search of the writer's volumes can decide the attempt.
-	IsEvicted bool `cbor:"IsEvicted,omitempty"`
+	// Attributes is set by the writer, whose only ID is certainly acknowledged.
+	Attributes UploadAttributes `cbor:"Attributes,omitzero"`
+}
+
+// UploadAttributes has the checksums by which a register compares an upload with its repeat, besides the content.
+type UploadAttributes struct {
+	// TypeChecksum covers the media type and the TTL, and HeaderChecksum the stored headers.
+	TypeChecksum   uint32 `cbor:"TypeChecksum"`
+	HeaderChecksum uint32 `cbor:"HeaderChecksum"`
 }

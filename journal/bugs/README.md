@@ -32,7 +32,6 @@ Models found, fixed and checked all of these.
 - [A node that had long been cut off vouched for an isolated site on old disks](directory/old-witness-vouches-for-rollback.md)
 - [The download of an unreadable object of 6 to 16 MiB can be reset instead of refused](gateway/download-breaks-off-from-6-mib.md)
 - [A gateway that resumes from a snapshot of its memory can delete acknowledged objects](gateway/resumed-gateway-deletes-acknowledged.md)
-- [A client that resumes from a snapshot of its memory can supersede an object that it has accepted](gateway/resumed-client-supersedes-accepted.md)
 - [An S3 read can return an older value than an earlier read](names/s3-read-misses-earlier-read.md)
 - [An S3 object that was stored but not bound stayed for ever, and used up the quota](names/unbound-s3-object-outlives-delete.md)
 - [Each site can be substituted from the other during a cut](operations/each-site-substitutes-the-other.md)
@@ -619,6 +618,7 @@ Models found, fixed and checked all of these.
 - [`compact --wait` failed if `removal_delay` exceeded 30 s](directory/removal-delay-fails-compaction.md)
 - [`remove-member` ended the quorum beside two stuck members](directory/remove-member-counts-stuck-members.md)
 - [A dead disk from `add-disk` raised an alarm that no command cleared](directory/removed-added-disk-stays.md)
+- [A client that resumed from a snapshot of its memory could supersede an object that it had accepted](gateway/resumed-client-supersedes-accepted.md)
 - [A removed gateway acknowledged deletes, which `recover --since` omitted](directory/removed-gateway-acknowledges-deletes.md)
 - [Reservations during a drain covered both replicas of a volume](store/reservation-ignores-running-job.md)
 - [`safe-to-restart` and `drain` approved steps that ended the quorum, the reads or the uploads](operations/restart-check-counts-dead-member.md)

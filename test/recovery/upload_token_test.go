@@ -24,20 +24,18 @@ import (
 
 // tokenUpload is an upload whose first attempt has skipped its register. Its key is also its content.
 type tokenUpload struct {
-	c                   *harness.Cluster
-	key, token, firstID string
-	tokenReceivedAt     time.Time
-	firstAge            time.Duration
+	c                     *harness.Cluster
+	key, attempt, firstID string
 }
 
 // sendKeyedUpload repeats the request until it succeeds.
-func sendKeyedUpload(c *harness.Cluster, gatewayURL, key string, formatAttempt func() string) (id, token string) {
+func sendKeyedUpload(c *harness.Cluster, gatewayURL, key, attempt string) (id, token string) {
 	harness.WaitUntil(c.T, "the upload succeeds", func() error {
 		request, err := http.NewRequestWithContext(c.T.Context(), http.MethodPost, gatewayURL+"/v1/objects", strings.NewReader(key))
 		require.NoError(c.T, err)
 		request.Header.Set("Authorization", "Bearer "+c.GetDescription().Token)
-		if request.Header.Set("Idempotency-Key", key); formatAttempt != nil {
-			request.Header.Set(uploadtoken.AttemptHeader, formatAttempt())
+		if request.Header.Set("Idempotency-Key", key); attempt != "" {
+			request.Header.Set(uploadtoken.AttemptHeader, attempt)
 		}
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(c.T, err)
@@ -52,61 +50,65 @@ func sendKeyedUpload(c *harness.Cluster, gatewayURL, key string, formatAttempt f
 }
 
 func startTokenUpload(c *harness.Cluster, gatewayURL, key string) *tokenUpload {
-	u := &tokenUpload{c: c, key: key}
-	_, u.token = sendKeyedUpload(c, gatewayURL, "before "+key, nil)
-	u.tokenReceivedAt = time.Now()
-	u.firstID, _ = sendKeyedUpload(c, gatewayURL, key, u.formatFirstAttempt)
+	_, token := sendKeyedUpload(c, gatewayURL, "before "+key, "")
+	u := &tokenUpload{c: c, key: key, attempt: uploadtoken.FormatFirstAttempt(token, 0)}
+	u.firstID, _ = sendKeyedUpload(c, gatewayURL, key, u.attempt)
 	return u
 }
 
-func (u *tokenUpload) formatFirstAttempt() string {
-	return uploadtoken.FormatFirstAttempt(u.token, u.firstAge)
-}
-
-// sendRetry takes the time that the client's clock has omitted.
-func (u *tokenUpload) sendRetry(gatewayURL string, omittedTime time.Duration) string {
-	id, _ := sendKeyedUpload(u.c, gatewayURL, u.key, func() string {
-		return uploadtoken.FormatRetry(u.token, u.firstAge, time.Since(u.tokenReceivedAt)-omittedTime, 0)
-	})
-	require.NotEqual(u.c.T, u.firstID, id)
+func (u *tokenUpload) sendRetry(gatewayURL string) string {
+	id, _ := sendKeyedUpload(u.c, gatewayURL, u.key, uploadtoken.FormatRetry(u.attempt))
 	return id
 }
 
-func TestFirstAttemptWithATokenFollowsOnlyATimelyRetry(t *testing.T) {
+// requireAdoption repeats sendRepeat with new uploads, since a busy machine can delay a claim beyond its timeout.
+func requireAdoption(c *harness.Cluster, gatewayURL, name string, sendRepeat func(*tokenUpload) string) (adopted *tokenUpload) {
+	harness.WaitUntil(c.T, name+" gets the ID of the first attempt", func() error {
+		adopted = startTokenUpload(c, gatewayURL, fmt.Sprint(name, c.LastSeed.Add(1)))
+		if id := sendRepeat(adopted); id != adopted.firstID {
+			return fmt.Errorf("ID is %s, expected %s", id, adopted.firstID)
+		}
+		return nil
+	})
+	return adopted
+}
+
+func TestRetryAdoptsTheFirstAttemptOrKeepsBothObjects(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 3})
 	shell, crashing, otherURL, remoteURL := c.GetShell(), c.Sites[0].Nodes[1], c.Sites[0].Nodes[0].URL, c.Sites[1].Nodes[0].URL
 	shell.WaitUntilHealthy()
 	c.WaitForRegisterHolders(cluster.SiteA, 3)
 	c.WaitForRegisterHolders(cluster.SiteB, 3)
 
-	replayed, resumed := startTokenUpload(c, otherURL, "replayed by a proxy"), startTokenUpload(c, otherURL, "retried after a snapshot")
-	replayID, _ := sendKeyedUpload(c, remoteURL, replayed.key, replayed.formatFirstAttempt)
-	paused := startTokenUpload(c, otherURL, "retried after a snapshot whose gap the clock counts")
-	lost, orphaned := startTokenUpload(c, otherURL, "its response is lost"), startTokenUpload(c, otherURL, "its orphan is deleted")
-	lostRetryID, orphanedRetryID := lost.sendRetry(remoteURL, 0), orphaned.sendRetry(otherURL, 0)
-	require.Equal(t, lostRetryID, lost.sendRetry(otherURL, 0))
-	settled := startTokenUpload(c, crashing.URL, "its writer crashes after the report")
-	time.Sleep(2 * uploadtoken.MaxLag) // also exceeds the delay of the writer's report
-	resumedRetryID := resumed.sendRetry(otherURL, time.Since(resumed.tokenReceivedAt))
-	pausedRetryID, _ := sendKeyedUpload(c, otherURL, paused.key, func() string {
-		return fmt.Sprint(paused.formatFirstAttempt(), ", retry=", time.Since(paused.tokenReceivedAt).Milliseconds())
-	})
+	adopted := []*tokenUpload{
+		requireAdoption(c, crashing.URL, "a retry in the site", func(u *tokenUpload) string { return u.sendRetry(otherURL) }),
+		requireAdoption(c, crashing.URL, "a retry in the other site", func(u *tokenUpload) string { return u.sendRetry(remoteURL) }),
+		requireAdoption(c, crashing.URL, "a proxy's replay", func(u *tokenUpload) string {
+			id, _ := sendKeyedUpload(c, remoteURL, u.key, u.attempt)
+			return id
+		}),
+	}
+	accepted, orphaned := startTokenUpload(c, crashing.URL, "its retry is deleted"), startTokenUpload(c, crashing.URL, "its first attempt is deleted")
+	time.Sleep(2 * uploadtoken.MaxLag) // exceeds the delay of the writer's report, so that only the search finds the first attempts
 	endFault := c.BeginFault(history.Crash, crashing)
 	c.KillProcesses(crashing)
 	c.StartProcesses(crashing)
 	endFault()
-	settledRetryID := settled.sendRetry(remoteURL, 0)
+	acceptedRetryID, orphanedRetryID := accepted.sendRetry(remoteURL), orphaned.sendRetry(otherURL)
+	require.NotEqual(t, accepted.firstID, acceptedRetryID)
+	require.Equal(t, acceptedRetryID, accepted.sendRetry(otherURL))
 
-	shell.RunCommand("delete", replayID, resumedRetryID, pausedRetryID, lostRetryID, orphaned.firstID, settledRetryID)
-	for retryID, firstID := range map[string]string{lostRetryID: lost.firstID, settledRetryID: settled.firstID} {
-		waitUntilErased(shell, retryID)
-		shell.RunCommand("admin", "erasure-status", firstID)
+	for _, u := range adopted {
+		require.Equal(t, u.firstID, u.sendRetry(otherURL), "the register outlasts the process")
+		shell.RunCommand("delete", u.firstID)
 	}
-	for deletedID, keptID := range map[string]string{replayID: replayed.firstID, resumedRetryID: resumed.firstID, pausedRetryID: paused.firstID} {
+	shell.RunCommand("delete", acceptedRetryID, orphaned.firstID)
+	for _, u := range adopted {
+		waitUntilErased(shell, u.firstID)
+	}
+	for deletedID, keptID := range map[string]string{acceptedRetryID: accepted.firstID, orphaned.firstID: orphanedRetryID} {
 		shell.RequireRefusal("confirm-in-use "+keptID, "admin", "erasure-status", deletedID)
-	}
-	for _, id := range []string{replayed.firstID, resumed.firstID, paused.firstID, orphanedRetryID} {
-		shell.RequireRefusal(id+",live", "admin", "erasure-status", id)
+		shell.RequireRefusal(keptID+",live", "admin", "erasure-status", keptID)
 	}
 }
 
@@ -137,8 +139,7 @@ func TestGoClientSkipsTheRegisterAndLeavesNoDuplicateOfALostResponse(t *testing.
 		}
 		return err
 	})
-	require.NotEqual(t, *lostID.Load(), string(info.ID))
+	require.Equal(t, *lostID.Load(), string(info.ID))
 	require.NoError(t, uploader.Delete(t.Context(), info.ID))
 	waitUntilErased(shell, string(info.ID))
-	shell.RunCommand("admin", "erasure-status", *lostID.Load())
 }

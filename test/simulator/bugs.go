@@ -30,7 +30,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"adopt-for-another-address": {replaceText("internal/transport/rpc/duplex.go", "	s.client.peers.adoptMultiplexed(", "if BUG { caller.address = s.address }; s.client.peers.adoptMultiplexed(")},
 	"shared-call-ids-collide":   {replaceText("internal/transport/rpc/multiplexed.go", "	m.lifetime, m.fail = ", "if BUG { m.lastCallID = 0 }; m.lifetime, m.fail = ")},
 
-	"late-retry-supersedes":       {replaceText("internal/gateway/objects/upload_token.go", "attempt.SupersedesFirstAttempt(arrivedAt)", "(BUG && attempt.IsRetry || attempt.SupersedesFirstAttempt(arrivedAt))")},
+	"claim-hides-first-attempt":   {replaceText("internal/gateway/objects/upload_token.go", "len(first.UnsignedIDs) == 0 {", "BUG || len(first.UnsignedIDs) == 0 {")},
 	"retry-is-unrecorded":         {replaceText("internal/gateway/objects/upload_token.go", "case !mayHaveSkipped,", "case BUG, !mayHaveSkipped,")},
 	"gone-writer-is-not-searched": {replaceText("internal/directory/outcomes/first_attempts.go", "if len(search.indexesByKey) == 0 {", "if BUG || len(search.indexesByKey) == 0 {")},
 

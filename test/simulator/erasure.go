@@ -56,7 +56,7 @@ func (s *simulation) mayHaveLostDuplicates(gatewayURL string) bool {
 func (s *simulation) markRepeatedUploads() {
 	firstIDs := map[history.Content]string{}
 	for _, event := range s.getEvents() {
-		if event.Kind == history.Ignored && event.ID != "" { // it has to follow the delete of its retry
+		if event.Kind == history.Ignored && event.ID != "" { // its retry adopts it, or the operator deletes it
 			continue
 		}
 		if firstID, wasSent := firstIDs[event.Content]; !wasSent {

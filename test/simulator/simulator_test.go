@@ -106,7 +106,7 @@ var bugSearches = map[string]struct {
 	"acknowledge-one-site":          {"cut-link", "lacks redundancy|P4", false},
 	"adopt-for-another-address":     {"none", "until the cluster has converged", true},
 	"shared-call-ids-collide":       {"none", "until the cluster has converged", true},
-	"late-retry-supersedes":         {"none", lostData, true},
+	"claim-hides-first-attempt":     {"none", "erased", true},
 	"retry-is-unrecorded":           {"erasure-status", "erased", true},
 	"gone-writer-is-not-searched":   {"kill,terminate,power-loss", "erased", true},
 	"audit-trusts-records":          {"kill", `the status is "safe"`, false},

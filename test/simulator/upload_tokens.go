@@ -2,17 +2,9 @@ package main
 
 import (
 	"slices"
-	"time"
 
-	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/lab/history"
 )
-
-// duplicateKeepingKinds can lose a register or a pending discard, or make a retry appear late. The first attempt then stays.
-var duplicateKeepingKinds = []string{
-	"clock-step", expiryClockStepKind, "lost-disk", "rollback-disk", "clone", "lost-site", "remove-node", "lost-directory", "rollback-members",
-	"rollback-directories", isolatedRestartKind, substitutionKind, namesKind, returningDisksKind,
-}
 
 // listTokenDuplicates returns, by the ID of an accepted upload with a token, the requests that got another ID for its key.
 func listTokenDuplicates(events []history.Event) map[string][]history.Event {
@@ -32,13 +24,10 @@ func listTokenDuplicates(events []history.Event) map[string][]history.Event {
 	return duplicates
 }
 
-// mayKeepFirstAttempt reports whether the cluster may keep the ignored first attempt of upload beyond its delete.
+// mayKeepFirstAttempt reports whether a fault may have kept upload from adopting its ignored first attempt.
 func (s *simulation) mayKeepFirstAttempt(upload history.Event, duplicates []history.Event) bool {
 	index := slices.IndexFunc(duplicates, func(other history.Event) bool { return other.Kind == history.Ignored })
-	if index < 0 {
-		return false
-	}
-	// The token's own delay is unknown, but needs a fault too.
-	isLate := upload.End.Sub(upload.Start) > uploadtoken.MaxLag-time.Second || s.hasFaultDuringSettlement(duplicates[index]) && slices.Contains(s.kinds, "pause")
-	return isLate || s.faultCount > 0 && slices.ContainsFunc(s.kinds, func(kind string) bool { return slices.Contains(duplicateKeepingKinds, kind) })
+	return index >= 0 && slices.ContainsFunc(s.endedFaults, func(f *fault) bool {
+		return f.startedAt.Before(upload.End) && f.endedAt.Add(settlingTime).After(duplicates[index].Start)
+	})
 }

@@ -58,10 +58,10 @@ func (g *Gateway) storeOnce(upload *objects.Upload, parsed parsedUpload) (object
 	} else if parsed.terms.isSigned {
 		return g.storeForSignedURL(upload, parsed)
 	}
-	if attempt := parsed.attempt; attempt.hasToken() {
-		if id, hasTried, err := upload.TryFirstAttempt(idempotency, attempt.Attempt, parsed.content); hasTried {
+	if attempt := parsed.attempt; attempt.HasToken() {
+		if id, hasTried, err := upload.TryFirstAttempt(idempotency, attempt, parsed.content); hasTried {
 			return id, err
-		} else if err := upload.DeclareRetry(attempt.Attempt, attempt.arrivedAt, idempotency, parsed.content.TTL); err != nil {
+		} else if err := upload.DeclareRetry(attempt, idempotency, parsed.content.TTL); err != nil {
 			return objectid.ID{}, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/gateway/objects"
 )
 
@@ -15,7 +16,7 @@ const defaultMediaType = "application/octet-stream"
 // parsedUpload is a request whose body is a whole object.
 type parsedUpload struct {
 	terms   uploadTerms
-	attempt parsedAttempt
+	attempt uploadtoken.Attempt
 	body    *frontend.RequestBody
 	content objects.Content
 }
@@ -32,7 +33,7 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload
 		request.SetConnectionClose()
 		return parsed, err
 	}
-	if parsed.attempt, err = g.parseAttempt(header, parsed.terms); err != nil {
+	if parsed.attempt, err = parseAttempt(header, parsed.terms); err != nil {
 		return parsed, err
 	}
 	mediaType, err := parsed.terms.selectMediaType(string(header.ContentType()))

@@ -17,7 +17,6 @@ import (
 	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -43,31 +42,46 @@ func (f *fixture) listUnreportedRetries() []metadata.CopyLink {
 	return unreported.Retries
 }
 
-func TestFirstAttemptCallsNoRegisterAndItsRetryHasARecord(t *testing.T) {
+func TestFirstAttemptCallsNoRegisterAndEachRepeatGetsItsID(t *testing.T) {
 	f, token, registerCallCount := newTokenFixture(t)
-	first := f.sendAttempt(uploadtoken.FormatFirstAttempt(token, 0))
-	require.Equal(t, http.StatusCreated, first.status)
+	attempt := uploadtoken.FormatFirstAttempt(token, 0)
+	first := f.sendAttempt(attempt)
+	accepted := f.parseCreated(first, []byte("12"))
 	require.NotEmpty(t, first.header.Get(uploadtoken.TokenHeader))
 	require.Zero(t, registerCallCount.Load())
-	require.Empty(t, f.listUnreportedRetries())
 
-	retry := f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(token, 0, time.Millisecond, 0)), []byte("12"))
-	require.NotZero(t, registerCallCount.Load())
-	records := f.listUnreportedRetries()
-	require.Len(t, records, 1)
-	require.Equal(t, retry.id.FormatUnsigned(), records[0].CopyID)
-	require.Equal(t, f.readAppend(1).Origin, records[0].Retry.Origin)
-	require.True(t, records[0].Retry.Supersedes)
-	require.False(t, f.isUnacknowledged(1))
+	f.setDirectoryFailing(false)
+	for _, headers := range [][]string{{"Content-Type", "image/png"}, {"Content-Disposition", "inline"}} {
+		headers = append(headers, headerIdempotencyKey, localKey, uploadtoken.AttemptHeader, uploadtoken.FormatRetry(attempt))
+		require.Equal(t, http.StatusUnprocessableEntity, f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("12"), headers...).status)
+	}
+	for _, repeat := range []response{f.sendAttempt(uploadtoken.FormatRetry(attempt)), f.sendAttempt(attempt), f.sendWithKey()} {
+		require.Equal(t, accepted.id, f.parseCreated(repeat, []byte("12")).id)
+	}
+	for index := 1; index <= 5; index++ {
+		waittest.WaitUntil(t, "the repeat's needle is discarded", func() bool { return f.isAppendDeleted(index) })
+	}
+	require.False(t, f.isAppendDeleted(0))
+	require.Zero(t, f.getMetric("haystore_gateway_retry_records_total", ""))
 }
 
-func TestRetryOfAClientThatResumesAtOnceSupersedesNothing(t *testing.T) {
+func TestRetryBeforeItsFirstAttemptNeedsNoRecord(t *testing.T) {
 	f, token, _ := newTokenFixture(t)
-	accepted := f.parseCreated(f.sendAttempt(uploadtoken.FormatFirstAttempt(token, 0)), []byte("12"))
-	resumed := f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(token, 0, time.Second, time.Second)), []byte("12"))
-	knownbug.ExpectFailure(t, "resumed-client-supersedes-accepted", func(t require.TestingT) {
-		require.True(t, resumed.id == accepted.id || !f.listUnreportedRetries()[0].Retry.Supersedes)
-	})
+	attempt := uploadtoken.FormatFirstAttempt(token, 0)
+	retry := f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(attempt)), []byte("12"))
+	require.Empty(t, f.listUnreportedRetries())
+	f.setDirectoryFailing(false)
+	require.Equal(t, retry.id, f.parseCreated(f.sendAttempt(attempt), []byte("12")).id)
+}
+
+func TestRetryHasARecordIfItsKeyHasAnotherObjectThanTheFirstAttempt(t *testing.T) {
+	f, token, _ := newTokenFixture(t)
+	attempt := uploadtoken.FormatFirstAttempt(token, 0)
+	first, keyed := f.parseCreated(f.sendAttempt(attempt), []byte("12")), f.uploadWithKey()
+	require.NotEqual(t, first.id, keyed.id)
+	f.setDirectoryFailing(false)
+	require.Equal(t, keyed.id, f.parseCreated(f.sendAttempt(uploadtoken.FormatRetry(attempt)), []byte("12")).id)
+	require.Equal(t, 1, f.getMetric("haystore_gateway_retry_records_total", ""))
 }
 
 func TestMisroutedFirstAttemptUsesTheRegisterAndGetsNoToken(t *testing.T) {
@@ -75,8 +89,11 @@ func TestMisroutedFirstAttemptUsesTheRegisterAndGetsNoToken(t *testing.T) {
 	other := uploadtoken.Token{Process: f.Node.Process + 1, IssuedUnixMilli: time.Now().UnixMilli()}
 	misrouted := f.sendAttempt(uploadtoken.FormatFirstAttempt(other.String(), 0))
 	require.Empty(t, misrouted.header.Get(uploadtoken.TokenHeader))
-	require.Equal(t, f.parseCreated(misrouted, []byte("12")).id, f.uploadWithKey().id)
-	require.False(t, f.listUnreportedRetries()[0].Retry.Supersedes)
+	created := f.parseCreated(misrouted, []byte("12"))
+	require.Equal(t, created.id, f.uploadWithKey().id)
+	record := metadata.Retry{Key: f.readAppend(0).Origin.Key, Writer: other.Process, FirstUnixMilli: other.IssuedUnixMilli}
+	require.Equal(t, []metadata.CopyLink{record.NewLink(created.id.FormatUnsigned(), created.id.Checksum)}, f.listUnreportedRetries())
+	require.False(t, f.isUnacknowledged(0))
 }
 
 func TestFirstAttemptThatIsEvictedDuringItsBodyUsesTheRegister(t *testing.T) {
@@ -93,14 +110,14 @@ func TestFirstAttemptThatIsEvictedDuringItsBodyUsesTheRegister(t *testing.T) {
 
 	created := f.parseCreated(client.sendText("2").readResponse(), []byte("12"))
 	require.EqualValues(t, 1, f.fakeWriter.appendCount.Load())
-	require.False(t, f.listUnreportedRetries()[0].Retry.Supersedes)
+	require.Len(t, f.listUnreportedRetries(), 1)
 	require.Equal(t, created.id, f.uploadWithKey().id)
 }
 
 func TestFullTenantGetsNoTokenAndAddsNoRecord(t *testing.T) {
 	f, token, _ := newTokenFixture(t)
 	f.Objects.FirstAttempts.RecordHeartbeat([]cluster.TenantID{cluster.DefaultTenant})
-	require.Equal(t, http.StatusServiceUnavailable, f.sendAttempt(uploadtoken.FormatRetry(token, 0, 0, 0)).status)
+	require.Equal(t, http.StatusServiceUnavailable, f.sendAttempt(uploadtoken.FormatRetry(uploadtoken.FormatFirstAttempt(token, 0))).status)
 	keyed := f.sendWithKey()
 	require.Equal(t, http.StatusCreated, keyed.status)
 	require.Empty(t, keyed.header.Get(uploadtoken.TokenHeader))

@@ -12,15 +12,13 @@ const RetryGroupVolume = ContentGroupVolume - 1
 
 // Retry says that a first attempt may have skipped the register into which a later request has stored a needle.
 type Retry struct {
-	// Origin is that of the later request's needle.
-	Origin UploadOrigin `json:"Origin"`
+	// Key is that of the register.
+	Key [16]byte `json:"Key"`
 	// Site and Writer name the only process that can have taken the first attempt.
 	Site   cluster.Site      `json:"Site"`
 	Writer cluster.ProcessID `json:"Writer"`
 	// FirstUnixMilli is when the first attempt was sent, by the clock of Writer.
 	FirstUnixMilli int64 `json:"FirstUnixMilli"`
-	// Supersedes is set if no client can have accepted the ID of the first attempt.
-	Supersedes bool `json:"Supersedes"`
 }
 
 // EncodeAttribute returns the fields in order, little-endian, as a needle stores them.

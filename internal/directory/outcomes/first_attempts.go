@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -46,15 +45,15 @@ func (r *Recorder) decideFirstAttempts(ctx context.Context, request protocol.Fir
 			return response, err
 		}
 	} else if response.IsWriterGone = true; request.IsWriterFenced {
-		response.Results = slices.Repeat([]protocol.FirstAttempt{{IsEvicted: true}}, len(request.Queries))
+		response.Results = make([]protocol.FirstAttempt, len(request.Queries))
 	}
 	if len(response.Results) != len(request.Queries) {
 		return response, nil
 	}
-	search := attemptSearch{queries: request.Queries, results: response.Results, indexesByKey: map[protocol.RegisterKey][]int{}, startUnixMilli: math.MaxInt64}
+	search := attemptSearch{results: response.Results, indexesByKey: map[protocol.RegisterKey][]int{}, startUnixMilli: math.MaxInt64}
 	for index, query := range request.Queries {
-		if result := &response.Results[index]; result.IsEvicted {
-			*result = protocol.FirstAttempt{IsComplete: true}
+		if result := &response.Results[index]; !result.IsComplete {
+			result.IsComplete = true
 			search.indexesByKey[query.Key] = append(search.indexesByKey[query.Key], index)
 			search.startUnixMilli = min(search.startUnixMilli, query.FirstUnixMilli-searchMargin.Milliseconds())
 			search.endUnixMilli = max(search.endUnixMilli, query.FirstUnixMilli+(uploadtoken.MaxDuration+searchMargin).Milliseconds())
@@ -80,7 +79,6 @@ func (r *Recorder) findRunningWriter(process cluster.ProcessID) (writer cluster.
 
 // attemptSearch adds the needles with its keys, whose upload times are within its bounds, to the results.
 type attemptSearch struct {
-	queries []protocol.FirstAttemptQuery
 	results []protocol.FirstAttempt
 	// indexesByKey selects the queries that are searched for.
 	indexesByKey                 map[protocol.RegisterKey][]int
@@ -88,14 +86,12 @@ type attemptSearch struct {
 }
 
 func (s attemptSearch) matchNeedle(header needle.Header, attributes needle.Attributes) {
-	stored := protocol.DecodeFirstAttempt(attributes.FindValue(needle.AttributeFirstAttempt))
-	if stored == (protocol.FirstAttemptQuery{}) {
+	key := attributes.FindValue(needle.AttributeFirstAttempt)
+	if len(key) != len(protocol.RegisterKey{}) {
 		return
 	}
-	for _, index := range s.indexesByKey[stored.Key] {
-		result := &s.results[index]
-		result.UnsignedIDs = append(result.UnsignedIDs, objectid.FromHeader(header).FormatUnsigned())
-		result.HasOtherTime = result.HasOtherTime || stored != s.queries[index]
+	for _, index := range s.indexesByKey[protocol.RegisterKey(key)] {
+		s.results[index].UnsignedIDs = append(s.results[index].UnsignedIDs, objectid.FromHeader(header).FormatUnsigned())
 	}
 }
 

@@ -147,7 +147,7 @@ func (p *retryProgress) recordWriterStatus(links []metadata.CopyLink, isGone boo
 func (r *Recorder) resolveBatch(ctx context.Context, writer retryWriter, links []metadata.CopyLink, isFenced bool) (err error) {
 	request := protocol.FirstAttemptsRequest{Writer: writer.process, IsWriterFenced: isFenced}
 	for _, link := range links {
-		request.Queries = append(request.Queries, protocol.FirstAttemptQuery{Key: link.Retry.Origin.Key, FirstUnixMilli: link.Retry.FirstUnixMilli})
+		request.Queries = append(request.Queries, protocol.FirstAttemptQuery{Key: link.Retry.Key, FirstUnixMilli: link.Retry.FirstUnixMilli})
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
@@ -163,38 +163,25 @@ func (r *Recorder) resolveBatch(ctx context.Context, writer retryWriter, links [
 	return r.commitFirstAttempts(ctx, links, found.Results)
 }
 
-// commitFirstAttempts records the needles of the complete results as unacknowledged, and then deletes their retry records.
+// commitFirstAttempts records each first attempt and its retry as unacknowledged, and then deletes the retry records. A client
+// may have either ID, so both objects stay, and keep each other's erasure pending.
 func (r *Recorder) commitFirstAttempts(ctx context.Context, links []metadata.CopyLink, results []protocol.FirstAttempt) error {
 	var report protocol.OutcomeReport
-	var resolved []metadata.CopyLink
 	for index, link := range links {
-		if result := results[index]; result.IsComplete {
-			report.Needles, resolved = append(report.Needles, listUnacknowledgedAttempts(link, result)...), append(resolved, link)
-		}
+		report.Needles = append(report.Needles, listUnacknowledgedAttempts(link, results[index])...)
 	}
-	if len(report.Needles) > 0 {
-		if err := r.settleNeedles(ctx, report); err != nil {
-			return err
-		}
+	if err := r.settleNeedles(ctx, report); err != nil {
+		return err
 	}
-	if len(resolved) == 0 {
-		return nil
-	}
-	_, err := r.State.Propose(ctx, state.ForgetLinks{Links: resolved})
+	_, err := r.State.Propose(ctx, state.ForgetLinks{Links: links})
 	return err
 }
 
-// listUnacknowledgedAttempts gives the needles of a superseded first attempt the origin of their register, so that they
-// follow its winner's delete. Otherwise a client may have either ID, so both stay, and keep each other's erasure pending.
+// listUnacknowledgedAttempts gives no needle an origin, with which it would follow the delete of its register's winner.
+// It always lists the retry, because a search misses a first attempt that a client has accepted and already erased.
 func listUnacknowledgedAttempts(link metadata.CopyLink, first protocol.FirstAttempt) (needles []metadata.UnacknowledgedNeedle) {
-	var origin metadata.UploadOrigin
-	if link.Retry.Supersedes && !first.HasOtherTime {
-		origin = link.Retry.Origin
-	} else if len(first.UnsignedIDs) > 0 {
-		needles = append(needles, metadata.UnacknowledgedNeedle{ID: link.CopyID})
-	}
 	for _, id := range first.UnsignedIDs {
-		needles = append(needles, metadata.UnacknowledgedNeedle{ID: id, Origin: origin})
+		needles = append(needles, metadata.UnacknowledgedNeedle{ID: id})
 	}
-	return needles
+	return append(needles, metadata.UnacknowledgedNeedle{ID: link.CopyID})
 }

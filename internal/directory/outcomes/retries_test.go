@@ -68,18 +68,15 @@ func TestSearchForAFirstAttemptWaitsForTheFenceAndReadsOnlyItsTime(t *testing.T)
 	const firstSequence, retrySequence = 50_000, 80_000
 	query := protocol.FirstAttemptQuery{Key: keyedOrigin.Key, FirstUnixMilli: getUploadUnixMilli(firstSequence)}
 	for name, test := range map[string]struct {
-		retry                  metadata.Retry
-		expectedRecorded       []cluster.Sequence
-		expectedUndecidedCount int
+		retry            metadata.Retry
+		expectedRecorded []cluster.Sequence
 	}{
-		"retry":        {metadata.Retry{FirstUnixMilli: query.FirstUnixMilli, Supersedes: true}, []cluster.Sequence{firstSequence}, 1},
-		"replay":       {metadata.Retry{FirstUnixMilli: query.FirstUnixMilli}, []cluster.Sequence{firstSequence, retrySequence}, 0},
-		"another time": {metadata.Retry{FirstUnixMilli: query.FirstUnixMilli + 1, Supersedes: true}, []cluster.Sequence{firstSequence, retrySequence}, 0},
-		"no needle":    {metadata.Retry{FirstUnixMilli: query.FirstUnixMilli / 2}, nil, 0},
+		"retry":     {metadata.Retry{FirstUnixMilli: query.FirstUnixMilli}, []cluster.Sequence{firstSequence, retrySequence}},
+		"no needle": {metadata.Retry{FirstUnixMilli: query.FirstUnixMilli / 2}, []cluster.Sequence{retrySequence}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, readCount := newGoneWriterFixture(t, map[cluster.Sequence]needle.Attributes{firstSequence: encodeAttribute(needle.AttributeFirstAttempt, query.EncodeAttribute())})
-			test.retry.Origin, test.retry.Writer = keyedOrigin, writerProcess
+			f, readCount := newGoneWriterFixture(t, map[cluster.Sequence]needle.Attributes{firstSequence: encodeAttribute(needle.AttributeFirstAttempt, query.Key[:])})
+			test.retry.Key, test.retry.Writer = query.Key, writerProcess
 			f.commitRetry(test.retry, objectid.FromHeader(f.getHeader(retrySequence)))
 			require.Len(t, f.runRetryPass(), 1)
 			f.endFenceDelay()
@@ -93,13 +90,13 @@ func TestSearchForAFirstAttemptWaitsForTheFenceAndReadsOnlyItsTime(t *testing.T)
 			require.Equal(t, test.expectedRecorded, f.listRecordedSequences())
 			undecided, _, err := f.local.ListUndecidedNeedles(cluster.NeedleKey{}, pageSize)
 			require.NoError(t, err)
-			require.Len(t, undecided, test.expectedUndecidedCount)
+			require.Empty(t, undecided, "no needle follows the delete of another")
 		})
 	}
 }
 
 func TestScanOfAGoneWritersNeedlesCommitsTheirRetryRecords(t *testing.T) {
-	retry := metadata.Retry{Origin: keyedOrigin, Site: cluster.SiteB, Writer: 9, FirstUnixMilli: 5, Supersedes: true}
+	retry := metadata.Retry{Key: keyedOrigin.Key, Site: cluster.SiteB, Writer: 9, FirstUnixMilli: 5}
 	f, _ := newGoneWriterFixture(t, map[cluster.Sequence]needle.Attributes{1: encodeAttribute(needle.AttributeRetry, retry.EncodeAttribute())})
 	f.sealVolume(3, 0)
 	require.NoError(t, f.recorder.settleVolume(t.Context(), f.volume))

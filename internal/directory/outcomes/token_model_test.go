@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -18,8 +19,8 @@ import (
 // gateway 0 has issued the token. Any request may reach either gateway, late or never, and any response may be lost. Any
 // needle may be deleted at any time, as an orphan from a listing is. A directory's decision is the real listUnacknowledgedAttempts.
 //
-// It assumes that a snapshot and the fence delay each last longer than uploadtoken.MaxLag, and that a retry's needle
-// stays in the trash while only that needle has its record.
+// The client may accept any response, and resume from a snapshot at once. The model assumes that the fence delay lasts
+// longer than uploadtoken.MaxLag, and that a retry's needle stays in the trash while only that needle has its record.
 
 const (
 	firstIndex = iota
@@ -28,12 +29,12 @@ const (
 	extraIndex
 	requestCount
 
-	lostObject     = "an accepted object is lost"
-	falseErased    = "erasure-status says erased while a copy is live"
-	outlivingFirst = "the first attempt outlives the delete of its retry"
+	lostObject   = "an accepted object is lost"
+	falseErased  = "erasure-status says erased while a copy is live"
+	needlessCopy = "two objects stay although each claim was decided"
 )
 
-var fullModelFlag = flag.Bool("full-token-model", false, "also combine the faults, which takes 24 million states and four minutes of CPU time")
+var fullModelFlag = flag.Bool("full-token-model", false, "also combine the faults, which takes minutes of CPU time")
 
 // requestSet has one bit for each request.
 type requestSet uint8
@@ -50,7 +51,16 @@ const (
 	ended
 )
 
+type claimResult uint8
+
+const (
+	undecided claimResult = iota
+	ruledOut
+	adoptable
+)
+
 type modelRequest struct {
+	claim   claimResult
 	phase   requestPhase
 	gateway uint8
 	// returnedIndex is the request whose needle the response names.
@@ -69,7 +79,7 @@ const (
 
 type modelDirectory struct {
 	records, outboxRecords, settled, unacknowledged requestSet
-	// discardsFirst is the pending discard of the first attempt, which the other site does not get.
+	// discardsFirst is the pending discard of a wrong rule.
 	discardsFirst bool
 }
 
@@ -77,13 +87,14 @@ type tokenState struct {
 	requests    [requestCount]modelRequest
 	gateways    [2]gatewayStatus
 	directories [2]modelDirectory
-	// stored, skipped and supersedes describe the needles. unreported and failed are in the ledgers.
-	stored, live, skipped, supersedes, unreported, failed requestSet
-	winner, accepted, deleted                             requestSet
-	// hasEntry and isEvicted are the table of gateway 0. isOverdue makes its first attempts fail.
+	// stored and skipped describe the needles. unreported, failed and withdrawn records are in the ledgers.
+	stored, live, skipped, unreported, failed, withdrawn requestSet
+	winner, accepted, deleted                            requestSet
+	// hasEntry, isEvicted and acknowledged are the table of gateway 0. isOverdue makes its first attempts fail.
+	acknowledged                               requestSet
 	hasEntry, isEvicted, isOverdue             bool
 	hasReturned, hasResumed, hasDirectoryFault bool
-	// mayKeepFirst is set once only erasure-status has to report the first attempt.
+	// mayKeepFirst is set once a request is answered with an undecided claim.
 	mayKeepFirst bool
 }
 
@@ -91,9 +102,9 @@ type tokenFaults struct{ omitsRetry, secondRetry, replay, snapshot, crash, silen
 
 // tokenRules has the deviations from the design.
 type tokenRules struct {
-	acceptsEarlierAnswer, anyGatewaySkips, lateRequestSkips, forgetsKeys, evictedKeySkips     bool
-	lateRetrySupersedes, replaySupersedes, omitsFence, ignoresRunningAttempt, omitsSearch     bool
-	searchesWithoutDelay, omitsRecordInScan, commitsInOneSite, expiresRecords, checksNoRecord bool
+	anyGatewaySkips, lateRequestSkips, forgetsKeys, evictedKeySkips, retrySupersedes, omitsAdoption bool
+	adoptsRunningAttempt, omitsFence, ignoresRunningAttempt, evictedKeyIsRuledOut, omitsSearch      bool
+	searchesWithoutDelay, omitsRecordInScan, commitsInOneSite, expiresRecords, checksNoRecord       bool
 }
 
 type tokenModel struct {
@@ -114,21 +125,19 @@ func (m tokenModel) visitClientSteps(s tokenState) {
 		}
 	}
 	if next := s; !s.hasReturned && (lastIndex < firstIndex || lastIndex == firstIndex && !m.omitsRetry || lastIndex == retryIndex && m.secondRetry) {
-		next.requests[lastIndex+1] = modelRequest{phase: inFlight, isLate: s.hasResumed}
+		next.requests[lastIndex+1] = modelRequest{phase: inFlight}
 		m.visit(fmt.Sprint("client sends #", lastIndex+1), next)
 	}
 	if next := s; m.replay && lastIndex >= 0 && s.requests[extraIndex].phase == unsent {
 		next.requests[extraIndex] = modelRequest{phase: inFlight, isLate: s.requests[firstIndex].isLate}
-		next.mayKeepFirst = true
 		m.visit("proxy replays #0 as #2", next)
 	}
 	if next := s; m.snapshot && s.hasReturned && !s.hasResumed {
-		next.hasReturned, next.hasResumed, next.mayKeepFirst = false, true, true
+		next.hasReturned, next.hasResumed = false, true
 		m.visit("client resumes from a snapshot", next)
 	}
 	for index, request := range s.requests {
-		answersLast := index == lastIndex || lastIndex == firstIndex && !m.isRetry(index)
-		if next := s; request.phase == answered && !s.hasReturned && (answersLast || m.acceptsEarlierAnswer) {
+		if next := s; request.phase == answered && !s.hasReturned {
 			next.requests[index].phase, next.hasReturned, next.accepted = ended, true, s.accepted|1<<request.returnedIndex
 			m.visit(fmt.Sprint("client accepts #", index), next)
 		}
@@ -136,8 +145,8 @@ func (m tokenModel) visitClientSteps(s tokenState) {
 			next.live, next.deleted = s.live&^(1<<index), s.deleted|1<<index
 			m.visit(fmt.Sprint("needle #", index, " is deleted"), next)
 		}
-		if next := s; request.phase == inFlight && !request.isLate {
-			next.requests[index].isLate, next.mayKeepFirst = true, s.mayKeepFirst || m.isRetry(index)
+		if next := s; request.phase == inFlight && !request.isLate && !m.isRetry(index) {
+			next.requests[index].isLate = true
 			m.visit(fmt.Sprint("#", index, " is delayed"), next)
 		}
 		for gateway, status := range s.gateways {
@@ -147,7 +156,16 @@ func (m tokenModel) visitClientSteps(s tokenState) {
 		}
 		if next := s; request.phase == appended && s.gateways[request.gateway] == running {
 			next.requests[index].phase, next.failed = ended, s.failed|1<<index
-			m.visit(fmt.Sprint("#", index, " fails, and its needle stays"), next)
+			m.visit(fmt.Sprint("#", index, " fails"), next)
+		}
+		if next := s; (s.failed & s.skipped).hasRequest(index) && s.gateways[request.gateway] == running {
+			next.live &^= 1 << index
+			m.visit(fmt.Sprint("the failed #", index, " is discarded"), next)
+		}
+		if request.phase == appended && request.claim == undecided && !s.skipped.hasRequest(index) && s.gateways[0] == running {
+			next, claim := m.queryTable(s)
+			next.requests[index].claim = claim
+			m.visit(fmt.Sprint("#", index, " claims the first attempt"), next)
 		}
 	}
 }
@@ -156,13 +174,25 @@ func (m tokenModel) appendNeedle(s tokenState, index, gateway int) tokenState {
 	request, bit := &s.requests[index], requestSet(1)<<index
 	request.phase, request.gateway, s.stored, s.live, s.unreported = appended, uint8(gateway), s.stored|bit, s.live|bit, s.unreported|bit
 	isKeyNew := (!s.hasEntry || m.forgetsKeys) && (!s.isEvicted || m.evictedKeySkips)
-	switch {
-	case !m.isRetry(index) && (gateway == 0 || m.anyGatewaySkips) && (!request.isLate || m.lateRequestSkips) && (isKeyNew || gateway != 0):
+	if !m.isRetry(index) && (gateway == 0 || m.anyGatewaySkips) && (!request.isLate || m.lateRequestSkips) && (isKeyNew || gateway != 0) {
 		s.skipped, s.hasEntry, s.isOverdue = s.skipped|bit, s.hasEntry || gateway == 0, false
-	case m.isRetry(index) && (!request.isLate || m.lateRetrySupersedes), !m.isRetry(index) && m.replaySupersedes:
-		s.supersedes |= bit
 	}
 	return s
+}
+
+// queryTable is the answer of gateway 0 to a claim or a directory.
+func (m tokenModel) queryTable(s tokenState) (tokenState, claimResult) {
+	switch {
+	case s.isEvicted && !m.evictedKeyIsRuledOut:
+		return s, undecided
+	case s.acknowledged != 0, m.adoptsRunningAttempt && s.skipped != 0:
+		return s, adoptable
+	case s.hasEntry:
+		s.isOverdue = s.isOverdue || !m.ignoresRunningAttempt
+	default:
+		s.hasEntry = !m.omitsFence
+	}
+	return s, ruledOut
 }
 
 func (m tokenModel) visitFaults(s tokenState) {
@@ -186,7 +216,7 @@ func (m tokenModel) visitFaults(s tokenState) {
 		m.visit("gateway 0 becomes silent", next)
 	}
 	if next := s; m.eviction && s.hasEntry {
-		next.hasEntry, next.isEvicted, next.isOverdue = false, true, true
+		next.hasEntry, next.isEvicted, next.isOverdue, next.acknowledged = false, true, true, 0
 		m.visit("the entry is evicted", next)
 	}
 	for site, directory := range s.directories {
@@ -229,16 +259,27 @@ func (m tokenModel) visitBackgroundSteps(s tokenState) {
 
 func (m tokenModel) answerRequest(s tokenState, index int) tokenState {
 	request, bit := &s.requests[index], requestSet(1)<<index
-	request.phase, request.returnedIndex = answered, uint8(index)
+	claim := request.claim
+	request.phase, request.returnedIndex, request.claim = answered, uint8(index), undecided
 	switch {
 	case s.skipped.hasRequest(index) && s.isOverdue:
 		request.phase, s.failed = ended, s.failed|bit
+		return s
 	case s.skipped.hasRequest(index):
+		s.acknowledged = bit
+		return s
+	case s.winner == 0 && claim == adoptable && !m.omitsAdoption:
+		s.winner = s.skipped
 	case s.winner == 0:
 		s.winner = bit
-	default:
-		request.returnedIndex, s.live = uint8(s.winner>>1), s.live&^bit
 	}
+	if request.returnedIndex = uint8(bits.TrailingZeros8(uint8(s.winner))); s.winner != bit {
+		s.live &^= bit
+	}
+	if claim == ruledOut || claim == adoptable && s.winner == s.skipped {
+		s.withdrawn |= bit
+	}
+	s.mayKeepFirst = s.mayKeepFirst || claim == undecided
 	return s
 }
 
@@ -255,6 +296,7 @@ func (m tokenModel) settleNeedles(s tokenState, site int) tokenState {
 				directory.records, directory.outboxRecords = directory.records|record, directory.outboxRecords|record
 			}
 		case s.gateways[site] == running && request.phase != appended && s.unreported.hasRequest(index):
+			record &^= s.withdrawn
 			if directory.records |= record; m.commitsInOneSite {
 				directory.outboxRecords |= record
 			} else {
@@ -272,36 +314,31 @@ func (m tokenModel) settleNeedles(s tokenState, site int) tokenState {
 }
 
 func (m tokenModel) resolveRecord(s tokenState, site, index int) tokenState {
-	var found requestSet
-	isRunning := false
-	for other, request := range s.requests {
-		if s.skipped.hasRequest(other) && request.gateway == 0 {
-			found, isRunning = found|1<<other, isRunning || request.phase == appended
-		}
-	}
-	switch isGone := s.gateways[0] != running; {
-	case !isGone && s.hasEntry && isRunning && !m.ignoresRunningAttempt:
-		return s
-	case !isGone && s.hasEntry && isRunning, (isGone || s.isEvicted) && m.omitsSearch:
-		found = 0
-	case !isGone && !s.isEvicted:
-		s.hasEntry = s.hasEntry || !m.omitsFence
-	case isGone && !m.searchesWithoutDelay:
+	claim := undecided
+	if s.gateways[0] == running {
+		s, claim = m.queryTable(s)
+	} else if !m.searchesWithoutDelay {
 		s.isOverdue = true
 		s.requests[firstIndex].isLate, s.requests[extraIndex].isLate = true, s.requests[extraIndex].isLate || m.replay
 	}
-	if isRunning && (s.gateways[0] == silent || s.isEvicted) { // the append has not reached a sealed volume
+	found := s.acknowledged
+	if claim == undecided {
 		found = 0
+		for other, request := range s.requests { // an append in progress has not reached a sealed volume, and a deleted needle may be purged
+			if (s.skipped & s.live).hasRequest(other) && request.gateway == 0 && !m.omitsSearch && (request.phase != appended || s.gateways[0] == crashed) {
+				found |= 1 << other
+			}
+		}
 	}
 	result := protocol.FirstAttempt{IsComplete: true}
 	if found != 0 {
 		result.UnsignedIDs = []string{"first"}
 	}
 	directory := &s.directories[site]
-	link := metadata.Retry{Origin: keyedOrigin, Supersedes: s.supersedes.hasRequest(index)}.NewLink("retry", checksum)
+	link := metadata.Retry{Key: keyedOrigin.Key}.NewLink("retry", checksum)
 	for _, needle := range listUnacknowledgedAttempts(link, result) {
 		directory.unacknowledged |= map[string]requestSet{"first": found, "retry": 1 << index}[needle.ID]
-		directory.discardsFirst = directory.discardsFirst || needle.Origin == keyedOrigin
+		directory.discardsFirst = directory.discardsFirst || needle.Origin != metadata.UploadOrigin{} || m.retrySupersedes && s.winner != s.skipped
 	}
 	directory.records &^= 1 << index
 	return s
@@ -318,7 +355,7 @@ func (m tokenModel) isReportedErased(s tokenState) bool {
 		case s.gateways[request.gateway] != running && !s.directories[request.gateway].settled.hasRequest(index):
 			return false
 		case s.gateways[request.gateway] == running && s.unreported.hasRequest(index):
-			if records |= bit &^ s.skipped; request.phase == appended || s.failed.hasRequest(index) {
+			if records |= bit &^ s.skipped &^ s.withdrawn; request.phase == appended || s.failed.hasRequest(index) {
 				unacknowledged |= bit
 			}
 		}
@@ -333,13 +370,14 @@ func (m tokenModel) listViolations(s tokenState) (violations []string) {
 	if s.accepted&s.deleted != 0 && s.live != 0 && m.isReportedErased(s) {
 		violations = append(violations, falseErased)
 	}
-	// An attempt that failed is recorded, and discarded by its gateway if that is safe.
-	if s.accepted&s.deleted&s.winner != 0 && s.live&s.skipped&^s.failed != 0 && !s.mayKeepFirst && s.requests[firstIndex].phase != appended {
-		isQuiescent := true
-		m.visit = func(_ string, next tokenState) { isQuiescent = isQuiescent && next == s }
-		if m.visitBackgroundSteps(s); isQuiescent {
-			violations = append(violations, outlivingFirst)
+	var answeredLive requestSet
+	for index, request := range s.requests {
+		if request.phase > appended {
+			answeredLive |= 1 << index & s.live &^ s.failed
 		}
+	}
+	if bits.OnesCount8(uint8(answeredLive)) > 1 && !s.mayKeepFirst {
+		violations = append(violations, needlessCopy)
 	}
 	return violations
 }
@@ -377,7 +415,7 @@ func (m tokenModel) searchStates(expectedViolation string) (traces map[string]st
 
 func TestTokenModelKeepsItsProperties(t *testing.T) {
 	variants := map[string]tokenFaults{
-		"crash": {crash: true}, "silence": {silence: true}, "eviction and snapshot": {eviction: true, snapshot: true},
+		"crash and snapshot": {crash: true, snapshot: true}, "silence": {silence: true}, "eviction and snapshot": {eviction: true, snapshot: true},
 		"rollback": {rollback: true}, "site loss": {siteLoss: true}, "replay": {replay: true, omitsRetry: true, crash: true, eviction: true},
 	}
 	if *fullModelFlag {
@@ -400,22 +438,23 @@ func TestTokenModelCatchesWrongRules(t *testing.T) {
 		faults            tokenFaults
 		expectedViolation string
 	}{
-		"an earlier answer counts":           {tokenRules{acceptsEarlierAnswer: true}, tokenFaults{}, lostObject},
-		"a late retry supersedes":            {tokenRules{lateRetrySupersedes: true}, tokenFaults{snapshot: true}, lostObject},
-		"a replay supersedes":                {tokenRules{replaySupersedes: true}, tokenFaults{replay: true}, lostObject},
-		"any gateway takes the token":        {tokenRules{anyGatewaySkips: true}, tokenFaults{replay: true}, falseErased},
-		"a known key skips the register":     {tokenRules{forgetsKeys: true}, tokenFaults{replay: true}, falseErased},
-		"an evicted key skips the register":  {tokenRules{evictedKeySkips: true}, tokenFaults{replay: true, eviction: true}, falseErased},
-		"a late request skips the register":  {tokenRules{lateRequestSkips: true}, tokenFaults{silence: true}, outlivingFirst},
-		"a query sets no fence":              {tokenRules{omitsFence: true}, tokenFaults{}, outlivingFirst},
-		"a query ignores a running attempt":  {tokenRules{ignoresRunningAttempt: true}, tokenFaults{}, outlivingFirst},
-		"a crashed writer is not searched":   {tokenRules{omitsSearch: true}, tokenFaults{crash: true}, falseErased},
-		"an evicted attempt is not searched": {tokenRules{omitsSearch: true}, tokenFaults{eviction: true}, falseErased},
-		"a silent writer is searched early":  {tokenRules{searchesWithoutDelay: true}, tokenFaults{silence: true}, falseErased},
-		"the scan of a lost site omits it":   {tokenRules{omitsRecordInScan: true}, tokenFaults{siteLoss: true}, falseErased},
-		"one site commits the record":        {tokenRules{commitsInOneSite: true}, tokenFaults{rollback: true}, falseErased},
-		"an unresolved record expires":       {tokenRules{expiresRecords: true}, tokenFaults{}, falseErased},
-		"the check ignores the records":      {tokenRules{checksNoRecord: true}, tokenFaults{}, falseErased},
+		"a retry supersedes the first attempt": {tokenRules{retrySupersedes: true}, tokenFaults{snapshot: true}, lostObject},
+		"a running attempt is adopted":         {tokenRules{adoptsRunningAttempt: true}, tokenFaults{}, lostObject},
+		"a retry adopts nothing":               {tokenRules{omitsAdoption: true}, tokenFaults{}, needlessCopy},
+		"an evicted key is ruled out":          {tokenRules{evictedKeyIsRuledOut: true}, tokenFaults{eviction: true}, falseErased},
+		"any gateway takes the token":          {tokenRules{anyGatewaySkips: true}, tokenFaults{replay: true}, falseErased},
+		"a known key skips the register":       {tokenRules{forgetsKeys: true}, tokenFaults{replay: true}, falseErased},
+		"an evicted key skips the register":    {tokenRules{evictedKeySkips: true}, tokenFaults{replay: true, eviction: true}, falseErased},
+		"a late request skips the register":    {tokenRules{lateRequestSkips: true}, tokenFaults{silence: true}, falseErased},
+		"a query sets no fence":                {tokenRules{omitsFence: true}, tokenFaults{}, falseErased},
+		"a query ignores a running attempt":    {tokenRules{ignoresRunningAttempt: true}, tokenFaults{}, falseErased},
+		"a crashed writer is not searched":     {tokenRules{omitsSearch: true}, tokenFaults{crash: true}, falseErased},
+		"an evicted attempt is not searched":   {tokenRules{omitsSearch: true}, tokenFaults{eviction: true}, falseErased},
+		"a silent writer is searched early":    {tokenRules{searchesWithoutDelay: true}, tokenFaults{silence: true}, falseErased},
+		"the scan of a lost site omits it":     {tokenRules{omitsRecordInScan: true}, tokenFaults{siteLoss: true}, falseErased},
+		"one site commits the record":          {tokenRules{commitsInOneSite: true}, tokenFaults{rollback: true}, falseErased},
+		"an unresolved record expires":         {tokenRules{expiresRecords: true}, tokenFaults{}, falseErased},
+		"the check ignores the records":        {tokenRules{checksNoRecord: true}, tokenFaults{}, falseErased},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -4,7 +4,7 @@ package needle
 const (
 	// AttributeUploadOrigin has the format of metadata.UploadOrigin.
 	AttributeUploadOrigin AttributeType = 2
-	// AttributeFirstAttempt has the format of protocol.FirstAttemptQuery.
+	// AttributeFirstAttempt is the key of the register that the upload has skipped.
 	AttributeFirstAttempt AttributeType = 3
 	// AttributeRetry has the format of metadata.Retry.
 	AttributeRetry AttributeType = 4

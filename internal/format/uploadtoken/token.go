@@ -6,7 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -24,7 +24,7 @@ const (
 	MaxObjectSize = 16 << 20
 	MinTTL        = 75 * time.Minute
 
-	// MaxLag bounds the difference between an attempt's arrival and the time that its AttemptHeader states.
+	// MaxLag bounds the difference between a first attempt's arrival and the time that its AttemptHeader states.
 	MaxLag = 5 * time.Second
 	// MaxDuration bounds the time from the arrival of a first attempt to its acknowledgement.
 	MaxDuration = 2 * time.Minute
@@ -37,51 +37,50 @@ const (
 )
 
 // ErrMalformed is the error of ParseAttempt.
-var ErrMalformed = errors.New(AttemptHeader + ` must be "token=TOKEN, first=MILLISECONDS", for a retry followed by ", retry=MILLISECONDS" and optionally ", pause=MILLISECONDS", with the TOKEN of a response`)
+var ErrMalformed = errors.New(AttemptHeader + ` must be "token=TOKEN, first=MILLISECONDS", for a retry followed by ", retry", with the TOKEN of a response`)
 
 // Token names the gateway process that has issued it. It grants nothing, and so has no signature.
 type Token struct {
 	Site    cluster.Site
+	Node    string
 	Process cluster.ProcessID
 	// IssuedUnixMilli is from the clock with which that process dates its needles.
 	IssuedUnixMilli int64
 }
 
-// String returns, in base64url, the version (1), the site (1), the process (8) and the time (8), little-endian.
+// String returns, in base64url, the version (1), the site (1), the process (8) and the time (8), little-endian. A dot and the
+// percent-encoded Node follow, by which a balancer can route.
 func (t Token) String() string {
 	encoded := append(make([]byte, 0, 18), formatVersion, byte(t.Site))
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(t.Process))
-	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(encoded, uint64(t.IssuedUnixMilli)))
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(encoded, uint64(t.IssuedUnixMilli))) + "." + url.QueryEscape(t.Node)
 }
 
 func parseToken(text string) (token Token, isValid bool) {
-	encoded, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(encoded) != 18 || encoded[0] != formatVersion || encoded[1] > byte(cluster.SiteB) {
+	fields, escapedNode, hasNode := strings.Cut(text, ".")
+	encoded, err := base64.RawURLEncoding.DecodeString(fields)
+	node, nodeErr := url.QueryUnescape(escapedNode)
+	if err != nil || nodeErr != nil || !hasNode || len(encoded) != 18 || encoded[0] != formatVersion || encoded[1] > byte(cluster.SiteB) {
 		return token, false
 	}
 	process, issued := binary.LittleEndian.Uint64(encoded[2:]), binary.LittleEndian.Uint64(encoded[10:])
-	return Token{Site: cluster.Site(encoded[1]), Process: cluster.ProcessID(process), IssuedUnixMilli: int64(issued)}, process != 0 && issued < 1<<timeBits
+	return Token{Site: cluster.Site(encoded[1]), Node: node, Process: cluster.ProcessID(process), IssuedUnixMilli: int64(issued)}, process != 0 && issued < 1<<timeBits
 }
 
-// Attempt is a parsed AttemptHeader. The client's monotonic clock has advanced its times from Token.IssuedUnixMilli.
+// Attempt is a parsed AttemptHeader.
 type Attempt struct {
 	Token   Token
 	IsRetry bool
-	// FirstUnixMilli is when the first attempt was sent, and SentUnixMilli when this one was.
-	FirstUnixMilli, SentUnixMilli int64
-	// MaxPauseMilli bounds each time for which the client's process has not run since the first attempt.
-	MaxPauseMilli int64
+	// FirstUnixMilli is when the first attempt was sent. The client's monotonic clock has advanced it from Token.IssuedUnixMilli.
+	FirstUnixMilli int64
 }
 
-// SupersedesFirstAttempt is false if the client may have resumed from a snapshot, after it had accepted the first attempt's ID.
-// The gap is in the lag if its monotonic clock omits that, and otherwise in the pause.
-func (a Attempt) SupersedesFirstAttempt(now time.Time) bool {
-	return a.IsRetry && a.IsTimely(now) && a.MaxPauseMilli <= MaxLag.Milliseconds()
-}
+// HasToken is false for the zero value.
+func (a Attempt) HasToken() bool { return a.Token.Process != 0 }
 
-// IsTimely is false for a delayed request, and for one of a client that has resumed from a snapshot of its memory.
+// IsTimely is false for a delayed first attempt.
 func (a Attempt) IsTimely(now time.Time) bool {
-	return now.Sub(time.UnixMilli(a.SentUnixMilli)).Abs() <= MaxLag
+	return now.Sub(time.UnixMilli(a.FirstUnixMilli)).Abs() <= MaxLag
 }
 
 // FormatFirstAttempt takes the time since the client received token.
@@ -89,44 +88,30 @@ func FormatFirstAttempt(token string, firstAge time.Duration) string {
 	return "token=" + token + ", first=" + strconv.FormatInt(firstAge.Milliseconds(), 10)
 }
 
-// FormatRetry takes the arguments of the first attempt, the present age of token, and the process's longest pause between the two.
-func FormatRetry(token string, firstAge, retryAge, maxPause time.Duration) string {
-	return fmt.Sprintf("%s, retry=%d, pause=%d", FormatFirstAttempt(token, firstAge), retryAge.Milliseconds(), maxPause.Milliseconds())
-}
+// FormatRetry takes the result of FormatFirstAttempt.
+func FormatRetry(firstAttempt string) string { return firstAttempt + ", retry" }
 
-// ParseAttempt takes the members of the dictionary in any order. Without "pause", all the time since the first attempt may be one.
+// ParseAttempt takes the members in any order.
 func ParseAttempt(value string) (attempt Attempt, _ error) {
-	var tokenText, firstText, retryText, pauseText string
-	hasPause := false
+	var tokenText, firstText string
 	for member := range strings.SplitSeq(value, ",") {
-		switch name, text, _ := strings.Cut(strings.TrimSpace(member), "="); {
+		switch name, text, hasValue := strings.Cut(strings.TrimSpace(member), "="); {
 		case name == "token" && tokenText == "":
 			tokenText = text
 		case name == "first" && firstText == "":
 			firstText = text
-		case name == "retry" && !attempt.IsRetry:
-			retryText, attempt.IsRetry = text, true
-		case name == "pause" && !hasPause:
-			pauseText, hasPause = text, true
+		case name == "retry" && !hasValue && !attempt.IsRetry:
+			attempt.IsRetry = true
 		default:
 			return Attempt{}, ErrMalformed
 		}
 	}
-	if !attempt.IsRetry {
-		retryText = firstText
-	}
 	token, isValid := parseToken(tokenText)
-	firstAge, firstErr := strconv.ParseUint(firstText, 10, timeBits)
-	age, ageErr := strconv.ParseUint(retryText, 10, timeBits)
-	maxPause, pauseErr := age-firstAge, error(nil)
-	if hasPause {
-		maxPause, pauseErr = strconv.ParseUint(pauseText, 10, timeBits)
-	}
-	if !isValid || errors.Join(firstErr, ageErr, pauseErr) != nil || age < firstAge || hasPause && !attempt.IsRetry {
+	firstAge, err := strconv.ParseUint(firstText, 10, timeBits)
+	if !isValid || err != nil {
 		return Attempt{}, ErrMalformed
 	}
-	attempt.MaxPauseMilli = int64(maxPause)
-	attempt.Token, attempt.FirstUnixMilli, attempt.SentUnixMilli = token, token.IssuedUnixMilli+int64(firstAge), token.IssuedUnixMilli+int64(age)
+	attempt.Token, attempt.FirstUnixMilli = token, token.IssuedUnixMilli+int64(firstAge)
 	return attempt, nil
 }
 

@@ -9,42 +9,28 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-const tokenText = "AQEHAAAAAAAAAOgDAAAAAAAA"
+const tokenText = "AQEHAAAAAAAAAOgDAAAAAAAA.b-node.1%2C+x"
 
-func TestAttemptStatesItsTimesFromTheToken(t *testing.T) {
-	token := Token{Site: cluster.SiteB, Process: 7, IssuedUnixMilli: 1000}
+func TestAttemptStatesItsTimeFromTheToken(t *testing.T) {
+	token := Token{Site: cluster.SiteB, Node: "b-node.1, x", Process: 7, IssuedUnixMilli: 1000}
 	require.Equal(t, tokenText, token.String())
-	retry := Attempt{Token: token, IsRetry: true, FirstUnixMilli: 1020, SentUnixMilli: 1300, MaxPauseMilli: 280}
-	for value, expected := range map[string]Attempt{
-		FormatFirstAttempt(tokenText, 20*time.Millisecond):                                      {Token: token, FirstUnixMilli: 1020, SentUnixMilli: 1020},
-		FormatRetry(tokenText, 20*time.Millisecond, 300*time.Millisecond, 280*time.Millisecond): retry,
-		"retry=300,first=20,token=" + tokenText:                                                 retry,
-	} {
+	first, retry := Attempt{Token: token, FirstUnixMilli: 1020}, Attempt{Token: token, IsRetry: true, FirstUnixMilli: 1020}
+	firstText := FormatFirstAttempt(tokenText, 20*time.Millisecond)
+	for value, expected := range map[string]Attempt{firstText: first, FormatRetry(firstText): retry, "retry,first=20,token=" + tokenText: retry} {
 		attempt, err := ParseAttempt(value)
 		require.NoError(t, err)
 		require.Equal(t, expected, attempt)
 	}
-	require.True(t, retry.IsTimely(time.UnixMilli(1300).Add(MaxLag)))
-	require.False(t, retry.IsTimely(time.UnixMilli(1301).Add(MaxLag)))
-	require.False(t, retry.IsTimely(time.UnixMilli(1299).Add(-MaxLag)))
-}
-
-func TestRetrySupersedesOnlyIfItRulesOutAPause(t *testing.T) {
-	for members, isExpected := range map[string]bool{
-		"first=9000": false, "first=4000, retry=9000": true, "first=3999, retry=9000": false,
-		"first=0, retry=9000, pause=5000": true, "first=0, retry=9000, pause=5001": false, "first=0, retry=3999, pause=0": false,
-	} {
-		attempt, err := ParseAttempt("token=" + tokenText + ", " + members)
-		require.NoError(t, err)
-		require.Equal(t, isExpected, attempt.SupersedesFirstAttempt(time.UnixMilli(10_000)), members)
-	}
+	require.True(t, first.IsTimely(time.UnixMilli(1020).Add(MaxLag)))
+	require.False(t, first.IsTimely(time.UnixMilli(1021).Add(MaxLag)))
+	require.False(t, first.IsTimely(time.UnixMilli(1019).Add(-MaxLag)))
 }
 
 func TestMalformedAttemptIsRefused(t *testing.T) {
 	const prefix = "token=" + tokenText
 	for _, value := range []string{
-		"", prefix, "first=1", prefix + "A, first=1", prefix + ", first=-1", prefix + ", first=1.5", prefix + ", first=1, first=2", prefix + ", first=2, retry=1",
-		prefix + ", first=1, retry=", prefix + ", first=1, pause=0", prefix + ", first=1, retry=1, pause=", prefix + ", first=1, other=1", prefix + ", first=9223372036854775807",
+		"", prefix, "first=1", prefix + "%, first=1", "token=A" + tokenText + ", first=1", prefix + ", first=-1", prefix + ", first=1.5", prefix + ", first=1, first=2", prefix + ", first=2, retry=1",
+		prefix + ", first=1, retry=", prefix + ", first=1, retry, retry", prefix + ", first=1, other=1", prefix + ", first=9223372036854775807",
 		FormatFirstAttempt(Token{Site: 2, Process: 1}.String(), 0), FormatFirstAttempt(Token{}.String(), 0), FormatFirstAttempt(Token{Process: 1, IssuedUnixMilli: -1}.String(), 0),
 	} {
 		_, err := ParseAttempt(value)

@@ -1,5 +1,5 @@
-// Package firstattempts remembers the uploads that have skipped their registers in this process, so that a directory
-// finds the duplicate of a retry without reading a disk. See docs/design/upload-tokens.md.
+// Package firstattempts remembers the uploads that have skipped their registers in this process, so that a retry
+// gets the ID of its first attempt. See docs/design/upload-tokens.md.
 package firstattempts
 
 import (
@@ -20,10 +20,12 @@ const (
 	// maxEntryCount takes about 15 MB.
 	maxEntryCount = 1 << 16
 	retention     = 10 * time.Minute
+	// maxCallerLead is the lead of a claim's time above which this process may have resumed from a snapshot.
+	maxCallerLead = 3 * time.Second
 )
 
-// ErrNotFindable fails a first attempt that the search for it may have missed.
-var ErrNotFindable = errcode.Errorf(errcode.Unavailable, "the first attempt of an upload with %s took too long, so retry it", uploadtoken.AttemptHeader)
+// ErrNotFindable fails a first attempt that a retry or a search may have missed.
+var ErrNotFindable = errcode.Errorf(errcode.Unavailable, "the first attempt of an upload with %s took too long or has been repeated, so retry it", uploadtoken.AttemptHeader)
 
 // Table is safe for concurrent use.
 type Table struct {
@@ -49,8 +51,9 @@ type Entry struct {
 	query     protocol.FirstAttemptQuery
 	startedAt clock.Instant
 	// The table's mutex guards the fields below.
-	needles  []objectid.ID
-	hasEnded bool
+	isFenced, isAcknowledged bool
+	id                       objectid.ID
+	attributes               protocol.UploadAttributes
 }
 
 // New returns the table of process.
@@ -88,7 +91,7 @@ func (t *Table) RecordResumption(siteUnixMilli int64) {
 	t.evictedUnixMilli = max(t.evictedUnixMilli, t.getUploadTime().UnixMilli(), siteUnixMilli)
 }
 
-// BeginAttempt returns nil unless the request may skip the register key. The caller must otherwise call EndAttempt once.
+// BeginAttempt returns nil unless the request may skip the register key.
 func (t *Table) BeginAttempt(key protocol.RegisterKey, attempt uploadtoken.Attempt) *Entry {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -114,35 +117,43 @@ func (t *Table) evictEntriesLocked(now clock.Instant) {
 	}
 }
 
-// GetQuery returns the query that finds the attempt.
-func (e *Entry) GetQuery() protocol.FirstAttemptQuery { return e.query }
+// GetKey returns the key of the register that the attempt skips.
+func (e *Entry) GetKey() protocol.RegisterKey { return e.query.Key }
 
-// AddNeedle takes each needle as soon as it is sent to its volume.
-func (e *Entry) AddNeedle(id objectid.ID) {
+// CheckFindable returns ErrNotFindable if Acknowledge would.
+func (e *Entry) CheckFindable() error {
 	e.table.mutex.Lock()
 	defer e.table.mutex.Unlock()
-	e.needles = append(e.needles, id)
+	return e.checkFindableLocked()
 }
 
-// CheckFindable must follow the append and precede the acknowledgement. It returns ErrNotFindable if a directory may
-// have searched the volumes without waiting for the attempt, or would not search the time of its needle.
-func (e *Entry) CheckFindable() error {
-	t := e.table
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := t.clock.Now()
+// checkFindableLocked fails after a query, and if a directory may have searched the volumes without waiting for the
+// attempt, or would not search the time of its needle.
+func (e *Entry) checkFindableLocked() error {
+	t, now := e.table, e.table.clock.Now()
 	wasSilent := now.Sub(t.heartbeatAt) > uploadtoken.MaxSilence || t.silenceEndedAt.Sub(e.startedAt) >= 0
-	if age := now.Sub(e.startedAt); t.entries[e.query.Key] != e || age > uploadtoken.MaxDuration || age > uploadtoken.MaxSilence && wasSilent {
+	if age := now.Sub(e.startedAt); e.isFenced || t.entries[e.query.Key] != e || age > uploadtoken.MaxDuration || age > uploadtoken.MaxSilence && wasSilent {
 		return ErrNotFindable
 	}
 	return nil
 }
 
-// EndAttempt follows the last AddNeedle.
-func (e *Entry) EndAttempt() {
+// Acknowledge must be the last check before the response. After nil, a retry may return id, so the object must stay.
+func (e *Entry) Acknowledge(id objectid.ID, attributes protocol.UploadAttributes) error {
 	e.table.mutex.Lock()
 	defer e.table.mutex.Unlock()
-	e.hasEnded = true
+	err := e.checkFindableLocked()
+	e.isAcknowledged, e.id, e.attributes = err == nil, id, attributes
+	return err
+}
+
+// ClaimAttempt answers protocol.ClaimFirstAttempt.
+func (t *Table) ClaimAttempt(claim protocol.FirstAttemptClaim) (protocol.FirstAttempt, error) {
+	response, err := t.ListAttempts(protocol.FirstAttemptsRequest{Writer: claim.Writer, Queries: []protocol.FirstAttemptQuery{claim.Query}})
+	if err != nil || len(response.Results[0].UnsignedIDs) == 0 && time.UnixMilli(claim.CallerUnixMilli).Sub(t.getUploadTime()) > maxCallerLead {
+		return protocol.FirstAttempt{}, err
+	}
+	return response.Results[0], nil
 }
 
 // ListAttempts answers protocol.ListFirstAttempts.
@@ -160,23 +171,18 @@ func (t *Table) ListAttempts(request protocol.FirstAttemptsRequest) (response pr
 	return response, nil
 }
 
-func (t *Table) decideQueryLocked(query protocol.FirstAttemptQuery) (result protocol.FirstAttempt) {
-	entry := t.entries[query.Key]
+// decideQueryLocked omits the needles of a failed attempt, which the ledger has.
+func (t *Table) decideQueryLocked(query protocol.FirstAttemptQuery) protocol.FirstAttempt {
+	entry, now := t.entries[query.Key], t.getUploadTime()
+	isForgettable := query.FirstUnixMilli <= t.evictedUnixMilli
 	switch {
-	case entry != nil && !entry.hasEnded:
-		return result
-	case (entry == nil || len(entry.needles) == 0) && query.FirstUnixMilli <= t.evictedUnixMilli:
-		return protocol.FirstAttempt{IsEvicted: true}
-	case entry == nil:
-		if now := t.getUploadTime(); query.FirstUnixMilli >= now.Add(-uploadtoken.MaxLag).UnixMilli() {
-			query.FirstUnixMilli = min(query.FirstUnixMilli, now.Add(uploadtoken.MaxLag).UnixMilli()) // a client chose it, and its eviction must not bar later attempts
-			t.insertEntryLocked(query).hasEnded = true
-		}
-		return protocol.FirstAttempt{IsComplete: true}
+	case entry != nil && entry.isAcknowledged:
+		return protocol.FirstAttempt{IsComplete: true, UnsignedIDs: []string{entry.id.FormatUnsigned()}, Attributes: entry.attributes}
+	case entry != nil:
+		entry.isFenced = true
+	case !isForgettable && query.FirstUnixMilli >= now.Add(-uploadtoken.MaxLag).UnixMilli():
+		query.FirstUnixMilli = min(query.FirstUnixMilli, now.Add(uploadtoken.MaxLag).UnixMilli()) // a client chose it, and its eviction must not bar later attempts
+		t.insertEntryLocked(query)
 	}
-	for _, id := range entry.needles {
-		result.UnsignedIDs = append(result.UnsignedIDs, id.FormatUnsigned())
-	}
-	result.IsComplete, result.HasOtherTime = true, len(entry.needles) > 0 && entry.query != query
-	return result
+	return protocol.FirstAttempt{IsComplete: !isForgettable}
 }

@@ -37,7 +37,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) newAttempt() uploadtoken.Attempt {
-	return uploadtoken.Attempt{Token: uploadtoken.Token{Process: process}, FirstUnixMilli: f.now.UnixMilli(), SentUnixMilli: f.now.UnixMilli()}
+	return uploadtoken.Attempt{Token: uploadtoken.Token{Process: process}, FirstUnixMilli: f.now.UnixMilli()}
 }
 
 func (f *fixture) advanceTime(duration time.Duration, hasHeartbeats bool) {
@@ -79,19 +79,34 @@ func TestOnlyOneTimelyFirstAttemptAtItsIssuerSkipsTheRegister(t *testing.T) {
 	}
 }
 
-func TestQueryWaitsForTheAttemptAndNeedsASearchAfterItsEviction(t *testing.T) {
-	f := newFixture(t)
-	entry := f.BeginAttempt(key, f.first)
-	entry.AddNeedle(needleID)
-	require.Zero(t, f.queryAttempt(f.first.FirstUnixMilli))
-	entry.EndAttempt()
-	require.Equal(t, protocol.FirstAttempt{IsComplete: true, UnsignedIDs: []string{needleID.FormatUnsigned()}}, f.queryAttempt(f.first.FirstUnixMilli))
-	require.True(t, f.queryAttempt(f.first.FirstUnixMilli+1).HasOtherTime)
+func TestQueryReturnsAnAcknowledgedAttemptAndNeedsASearchAfterItsEviction(t *testing.T) {
+	f, attributes := newFixture(t), protocol.UploadAttributes{TypeChecksum: 1, HeaderChecksum: 3}
+	require.NoError(t, f.BeginAttempt(key, f.first).Acknowledge(needleID, attributes))
+	f.RecordResumption(0)
+	require.Equal(t, protocol.FirstAttempt{IsComplete: true, UnsignedIDs: []string{needleID.FormatUnsigned()}, Attributes: attributes}, f.queryAttempt(f.first.FirstUnixMilli))
 	f.advanceTime(retention+time.Second, true)
 	require.Empty(t, f.entries)
-	require.Equal(t, protocol.FirstAttempt{IsEvicted: true}, f.queryAttempt(f.first.FirstUnixMilli))
+	require.Zero(t, f.queryAttempt(f.first.FirstUnixMilli))
 	_, err := f.ListAttempts(protocol.FirstAttemptsRequest{Writer: process + 1})
 	require.Error(t, err)
+}
+
+func TestClaimFailsARunningAttemptAndRulesItOutUnlessTheMemoryMayBeOld(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasResumed, isExpectedComplete bool
+		callerLead                     time.Duration
+	}{"running": {isExpectedComplete: true}, "resumed": {hasResumed: true}, "clock omits a gap": {callerLead: maxCallerLead + time.Millisecond}} {
+		f := newFixture(t)
+		entry := f.BeginAttempt(key, f.first)
+		if test.hasResumed {
+			f.RecordResumption(0)
+		}
+		result, err := f.ClaimAttempt(protocol.FirstAttemptClaim{Writer: process, Query: entry.query, CallerUnixMilli: f.now.Add(test.callerLead).UnixMilli()})
+		require.NoError(t, err)
+		require.Equal(t, protocol.FirstAttempt{IsComplete: test.isExpectedComplete}, result, name)
+		require.Equal(t, ErrNotFindable, entry.Acknowledge(needleID, protocol.UploadAttributes{}), name)
+		require.Empty(t, f.queryAttempt(f.first.FirstUnixMilli).UnsignedIDs, name)
+	}
 }
 
 func TestQueryWithAFutureTimeBarsNoLaterAttempt(t *testing.T) {

@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
@@ -84,6 +86,16 @@ type idempotencyState struct {
 	Proposer cluster.Endpoint `cbor:"11,keyasint,omitzero"`
 	// IsTimeUnconfirmed is set if ProposedUnix may be wrong.
 	IsTimeUnconfirmed bool `cbor:"12,keyasint,omitempty"`
+}
+
+func (c Content) hashAttributes() protocol.UploadAttributes {
+	return protocol.UploadAttributes{
+		TypeChecksum: needle.UpdateChecksum(0, fmt.Appendln(nil, c.TTL, c.MediaType)), HeaderChecksum: needle.UpdateChecksum(0, []byte(c.Headers)) | 1,
+	}
+}
+
+func newIdempotencyState(unsignedID string, attributes protocol.UploadAttributes) *idempotencyState {
+	return &idempotencyState{ObjectID: unsignedID, Attributes: attributes.TypeChecksum, HeaderChecksum: attributes.HeaderChecksum}
 }
 
 func (s idempotencyState) hasSameAttributes(other idempotencyState) bool {
@@ -167,7 +179,7 @@ func (s *Service) ConfirmRecordedObject(ctx context.Context, idempotency Idempot
 	return s.SignRecordedID(record.ObjectID)
 }
 
-// hasSameContent compares the objects of two records. It reads them only if an earlier build has written chosen.
+// hasSameContent compares the objects of two records. It reads them only if chosen is from an earlier build, or an adopted first attempt.
 func (s *Service) hasSameContent(ctx context.Context, chosen, own idempotencyState, first, second objectid.ID) (bool, error) {
 	switch {
 	case first.Size != second.Size || first.Checksum != second.Checksum:

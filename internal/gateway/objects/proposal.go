@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/sys/panics"
@@ -41,6 +39,8 @@ type Proposal struct {
 	preparing   sync.WaitGroup
 	// delaysAppend is set within prepareFailureWindow.
 	delaysAppend bool
+	// firstAttempt, unless nil, is proposed instead of the upload's own object. It is acknowledged, and so never revocable.
+	firstAttempt *idempotencyState
 
 	// The fields below are valid after preparing.
 	register *register.Register
@@ -119,17 +119,18 @@ func (u *Upload) FillIdempotencyRecord(p *Proposal, content Content) (objectid.I
 	if err != nil {
 		return stored, err
 	}
-	defer u.startRetryCommit(ctx, stored)()
-	own := idempotencyState{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
-	own.Digest, own.HeaderChecksum = digest.Sum64(), needle.UpdateChecksum(0, []byte(content.Headers))|1
-	own.ContentSHA256 = secureDigest.Sum(nil)[:recordedSHA256Bytes]
+	own := *newIdempotencyState(stored.FormatUnsigned(), content.hashAttributes())
+	own.Owner, own.Digest, own.ContentSHA256 = p.Owner, digest.Sum64(), secureDigest.Sum(nil)[:recordedSHA256Bytes]
 	if content.TTL != 0 && content.TTL < p.idempotency.Lifetime {
 		own.Proposer = s.Endpoint
 	}
 	object := &proposedObject{idempotency: p.idempotency, id: own.ObjectID, needles: u.stored, appendedAt: u.appendedAt, storedAt: time.Now()}
 	object.storedUnix = s.Clock.GetWallTime().Unix()
 	u.isAcknowledged = false
-	chosen, err := p.proposeObject(ctx, stored, &own, object)
+	chosen, err := u.proposeAfterClaim(ctx, stored, func(firstAttempt *idempotencyState) (idempotencyState, error) {
+		p.firstAttempt = firstAttempt
+		return p.proposeObject(ctx, stored, &own, object)
+	})
 	var first objectid.ID
 	if err == nil {
 		first, err = s.SignRecordedID(chosen.ObjectID)
@@ -203,14 +204,15 @@ func (p *Proposal) chooseObject(ctx context.Context, stored objectid.ID, own *id
 			return err
 		case !p.idempotency.IsKey && p.mayHaveExpired(*record), object.hasOutlastedRecord(s.Clock):
 			return errRecordExpired
+		case p.firstAttempt != nil:
+			*record = *p.firstAttempt
+			record.ProposedUnix, record.IsTimeUnconfirmed = s.getProposalTime()
 		default:
 			if err := s.checkIdempotencyLoss(ctx, p.idempotency, p.register, *record); err != nil {
 				return err
 			}
-			own.ProposedUnix = s.Clock.GetWallTime().Unix()
+			own.ProposedUnix, own.IsTimeUnconfirmed = s.getProposalTime()
 			own.UploadCount, own.Uploads, own.IsRevocable = record.UploadCount, record.Uploads, true
-			_, clockErr := s.ExpiryClock.GetTime()
-			own.IsTimeUnconfirmed = clockErr != nil
 			*record = *own
 			if object.holders == nil {
 				object.proposedAt = s.Clock.Now()
@@ -221,6 +223,11 @@ func (p *Proposal) chooseObject(ctx context.Context, stored objectid.ID, own *id
 		}
 		return nil
 	})
+}
+
+func (s *Service) getProposalTime() (unix int64, isUnconfirmed bool) {
+	_, err := s.ExpiryClock.GetTime()
+	return s.Clock.GetWallTime().Unix(), err != nil
 }
 
 // mayHaveExpired reports whether current may lack an object only because the idempotency record expired during the upload.

@@ -145,11 +145,11 @@ func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 	if err == nil {
 		_, err = u.getExpiry() // the last append may have outlasted the TTL
 	}
-	if err == nil && u.firstAttempt != nil {
-		err = u.firstAttempt.CheckFindable()
-	}
 	if err == nil && content.IsAbandoned() {
 		err = ErrAbandoned
+	}
+	if err == nil && u.firstAttempt != nil {
+		err = u.firstAttempt.Acknowledge(id, content.hashAttributes())
 	}
 	if u.isAcknowledged = err == nil; err == nil {
 		return id, nil

@@ -99,8 +99,6 @@ func (u *Upload) appendEntry(ctx context.Context, builder *needle.RecordBuilder,
 	id := objectid.FromHeader(builder.Header)
 	return u.service.Writer.Append(writer.WithAttemptObserver(ctx, func(key cluster.NeedleKey) {
 		id.Needle = key
-		if entry.AddAttempt(id); u.firstAttempt != nil {
-			u.firstAttempt.AddNeedle(id)
-		}
+		entry.AddAttempt(id)
 	}), builder)
 }

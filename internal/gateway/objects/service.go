@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/firstattempts"
@@ -53,9 +54,14 @@ type Options struct {
 	Client   *rpc.Client
 	// Directory and PeerDirectory are asked about the registers of a lost site.
 	Directory, PeerDirectory *rpc.DirectoryClient
-	// Endpoint and Process are the gateway's own.
+	// NodeName, Endpoint and Process are the gateway's own.
+	NodeName string
 	Endpoint cluster.Endpoint
 	Process  cluster.ProcessID
+	// FindNode returns a node of this site, or nil.
+	FindNode func(name string) *metadata.NodeRecord
+	// DetectPause precedes an answer from memory that a resumption from a snapshot would falsify.
+	DetectPause func()
 	// LookupInSite asks a site's directory for the holders of a needle.
 	LookupInSite func(cluster.Site, cluster.NeedleKey) (routes.Location, error)
 	// Registers is the node's own table, which has the site's layout.

@@ -23,20 +23,25 @@ const retryCommitTimeout = 500 * time.Millisecond
 var errTokensUnsupported = errcode.Errorf(errcode.Unavailable, "%s needs cluster version %d, which is not committed or not yet known to this gateway", uploadtoken.AttemptHeader, cluster.Version6)
 
 // tokenCounters counts the requests with an upload token.
-type tokenCounters struct{ skipped, retried, suspected prometheus.Counter }
+type tokenCounters struct{ skipped, retried, suspected, recorded prometheus.Counter }
 
 func newTokenCounters(registerer prometheus.Registerer) tokenCounters {
 	counters := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "haystore_gateway_token_uploads_total", Help: "Uploads with an upload token: first attempts without a register, retries, and delayed, replayed or misrouted requests.",
 	}, []string{"attempt"})
-	return tokenCounters{counters.WithLabelValues("first"), counters.WithLabelValues("retry"), counters.WithLabelValues("other")}
+	recorded := promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Name: "haystore_gateway_retry_records_total", Help: "Requests with an upload token that could neither adopt nor rule out a first attempt, and so may have left a duplicate.",
+	})
+	return tokenCounters{counters.WithLabelValues("first"), counters.WithLabelValues("retry"), counters.WithLabelValues("other"), recorded}
 }
 
 // tokenUpload has at most one of firstAttempt and retry.
 type tokenUpload struct {
 	firstAttempt *firstattempts.Entry
 	retry        metadata.Retry
-	// receivedBody, if set, is the whole content of a first attempt that took too long to skip the register.
+	// claim is set with retry.
+	claim *pendingClaim
+	// receivedBody, if set, is the whole content of a first attempt that can no longer skip the register.
 	receivedBody *receivedNeedle
 }
 
@@ -45,7 +50,7 @@ func (s *Service) IssueUploadToken(tenant cluster.TenantID) string {
 	if s.GetClusterVersion() < cluster.Version6 || s.FirstAttempts.IsTenantFull(tenant) {
 		return ""
 	}
-	return uploadtoken.Token{Site: s.Endpoint.Site, Process: s.Process, IssuedUnixMilli: s.ExpiryClock.GetUploadTime().UnixMilli()}.String()
+	return uploadtoken.Token{Site: s.Endpoint.Site, Node: s.NodeName, Process: s.Process, IssuedUnixMilli: s.ExpiryClock.GetUploadTime().UnixMilli()}.String()
 }
 
 // TryFirstAttempt is StoreObject if attempt may skip the register of idempotency. Otherwise FillIdempotencyRecord can take content.
@@ -58,7 +63,6 @@ func (u *Upload) TryFirstAttempt(idempotency IdempotencyRecord, attempt uploadto
 	if entry == nil {
 		return objectid.ID{}, false, nil
 	}
-	defer entry.EndAttempt()
 	s.tokenCounters.skipped.Inc()
 	u.firstAttempt = entry
 	id, err := u.StoreObject(content)
@@ -69,23 +73,20 @@ func (u *Upload) TryFirstAttempt(idempotency IdempotencyRecord, attempt uploadto
 	return id, true, err
 }
 
-// DeclareRetry precedes FillIdempotencyRecord for any other request with a token. It makes the directories search for the
-// first attempt. arrivedAt is a time of the ExpiryClock's GetUploadTime.
-func (u *Upload) DeclareRetry(attempt uploadtoken.Attempt, arrivedAt time.Time, idempotency IdempotencyRecord, ttl time.Duration) error {
+// DeclareRetry precedes FillIdempotencyRecord for any other request with a token. It starts the claim of the first attempt.
+func (u *Upload) DeclareRetry(attempt uploadtoken.Attempt, idempotency IdempotencyRecord, ttl time.Duration) error {
 	s := u.service
 	// A proxy may have removed the size of only this request.
 	switch mayHaveSkipped := uploadtoken.IsEligible(u.size, ttl) || u.size < 0; {
-	case !mayHaveSkipped, arrivedAt.Sub(time.UnixMilli(attempt.FirstUnixMilli)) > idempotency.Lifetime:
+	case !mayHaveSkipped, s.ExpiryClock.GetUploadTime().Sub(time.UnixMilli(attempt.FirstUnixMilli)) > idempotency.Lifetime:
 		return nil
 	case s.GetClusterVersion() != 0 && !s.awaitClusterVersion(u.ctx, cluster.Version6): // before the first heartbeat, the token is the evidence
 		return errTokensUnsupported
 	case s.FirstAttempts.IsTenantFull(u.Tenant):
 		return errcode.Errorf(errcode.Busy, "the directory has too many retry records of tenant %d", u.Tenant)
 	}
-	u.retry = metadata.Retry{
-		Site: attempt.Token.Site, Writer: attempt.Token.Process, FirstUnixMilli: attempt.FirstUnixMilli, Supersedes: attempt.SupersedesFirstAttempt(arrivedAt),
-	}
-	if u.retry.Supersedes {
+	u.retry = metadata.Retry{Key: idempotency.Name.Key, Site: attempt.Token.Site, Writer: attempt.Token.Process, FirstUnixMilli: attempt.FirstUnixMilli}
+	if u.claim = s.startClaim(u.ctx, attempt, idempotency.Name.Key); attempt.IsRetry {
 		s.tokenCounters.retried.Inc()
 	} else {
 		s.tokenCounters.suspected.Inc()
@@ -93,31 +94,48 @@ func (u *Upload) DeclareRetry(attempt uploadtoken.Attempt, arrivedAt time.Time, 
 	return nil
 }
 
-// startRetryCommit commits the record of a retry that has stored id, which a purge of that needle would otherwise erase if
-// this process crashed before its report. After a failure the ledger reports the record.
-func (u *Upload) startRetryCommit(ctx context.Context, id objectid.ID) (wait func()) {
-	var commit sync.WaitGroup
-	if entry := u.entry; u.retry.Writer != 0 {
-		link := u.retry.NewLink(id.FormatUnsigned(), id.Checksum)
-		commit.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, retryCommitTimeout)
-			defer cancel()
-			if u.service.Deletion.CommitLinks(ctx, []metadata.CopyLink{link}) == nil {
-				entry.SetRetry(metadata.Retry{})
-			}
-		})
+// proposeAfterClaim calls propose with the state that adopts an acknowledged first attempt, or with nil. If a first attempt
+// may exist beside the chosen object, it commits the record of the retry that has stored id. A purge of that needle would
+// otherwise erase the record if this process crashed before its report. After a failure the ledger reports the record.
+func (u *Upload) proposeAfterClaim(ctx context.Context, id objectid.ID, propose func(first *idempotencyState) (idempotencyState, error)) (idempotencyState, error) {
+	if u.claim == nil {
+		return propose(nil)
 	}
-	return commit.Wait
+	entry, link := u.entry, u.retry.NewLink(id.FormatUnsigned(), id.Checksum)
+	commitRecord := func() {
+		ctx, cancel := context.WithTimeout(ctx, retryCommitTimeout)
+		defer cancel()
+		if u.service.tokenCounters.recorded.Inc(); u.service.Deletion.CommitLinks(ctx, []metadata.CopyLink{link}) == nil {
+			entry.SetRetry(metadata.Retry{})
+		}
+	}
+	first := u.claim.awaitResult()
+	if !first.IsComplete {
+		var commit sync.WaitGroup
+		commit.Go(commitRecord)
+		defer commit.Wait()
+		return propose(nil)
+	} else if len(first.UnsignedIDs) == 0 {
+		entry.SetRetry(metadata.Retry{})
+		return propose(nil)
+	}
+	chosen, err := propose(newIdempotencyState(first.UnsignedIDs[0], first.Attributes))
+	if chosen.ObjectID == first.UnsignedIDs[0] {
+		entry.SetRetry(metadata.Retry{})
+	} else {
+		commitRecord()
+	}
+	return chosen, err
 }
 
 // setTokenAttribute follows the creation of u.entry.
 func (u *Upload) setTokenAttribute(builder *needle.RecordBuilder) error {
 	if u.firstAttempt != nil {
-		return builder.SetAttribute(needle.AttributeFirstAttempt, u.firstAttempt.GetQuery().EncodeAttribute())
+		key := u.firstAttempt.GetKey()
+		return builder.SetAttribute(needle.AttributeFirstAttempt, key[:])
 	} else if u.retry.Writer == 0 {
 		return nil
 	}
-	u.retry.Origin = u.origin
 	u.entry.SetRetry(u.retry)
 	return builder.SetAttribute(needle.AttributeRetry, u.retry.EncodeAttribute())
 }

@@ -117,6 +117,13 @@ func (m *Map) ListNodes() []*metadata.NodeRecord {
 	return slices.AppendSeq(make([]*metadata.NodeRecord, 0, len(m.table.nodes)), maps.Values(m.table.nodes))
 }
 
+// FindNode returns a read-only record, or nil.
+func (m *Map) FindNode(name string) *metadata.NodeRecord {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.table.nodes[name]
+}
+
 // ListKeys returns the keys of both sites. The result is read-only.
 func (m *Map) ListKeys() []*Key { return m.keyring.listKeys() }
 

@@ -161,7 +161,7 @@ func TestErasePurgesOnlyTheAttemptsThatTheRecordNames(t *testing.T) {
 func TestEraseCommitsTheRetryRecordOfAnUnsettledNeedle(t *testing.T) {
 	for settledCount, isExpected := range []bool{true, false} {
 		f := newFakeErasureSite()
-		f.hasRecord, f.retry, f.settledCount = true, metadata.Retry{Writer: 7, Supersedes: true}, cluster.Sequence(settledCount)
+		f.hasRecord, f.retry, f.settledCount = true, metadata.Retry{Writer: 7}, cluster.Sequence(settledCount)
 		f.eraseObject(t)
 		require.Equal(t, isExpected, slices.Contains(f.copyLinks, f.retry.NewLink(f.object.FormatUnsigned(), f.object.Checksum)))
 	}

@@ -61,7 +61,7 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 }
 
 func TestOneFirstAttemptMayHaveItsOwnID(t *testing.T) {
-	const first, retry, secondID = "token=T, first=1", "token=T, first=1, retry=2", "gave a second ID"
+	const first, retry, secondID = "token=T, first=1", "token=T, first=1, retry", "gave a second ID"
 	newAttempt := func(id string, seconds float64, attempt string) Event {
 		return modifyEvent(newUploadWithID(id, seconds, seconds), func(e *Event) { e.IdempotencyKey, e.Attempt = "key", attempt })
 	}

@@ -10,8 +10,8 @@ import (
 
 const (
 	maxRetryCount = 3
-	// snapshotGap is the time that the monotonic clock of a resumed client omits.
-	snapshotGap = 12 * time.Second
+	// maxSnapshotGap bounds the time after which a client resumes from a snapshot.
+	maxSnapshotGap = 12 * time.Second
 )
 
 // uploadToken is the latest one from a gateway.
@@ -22,7 +22,7 @@ type uploadToken struct {
 
 // IsFirstAttempt reports whether an upload may have skipped the register of its idempotency key.
 func (e Event) IsFirstAttempt() bool {
-	return e.Attempt != "" && !strings.Contains(e.Attempt, "retry=")
+	return e.Attempt != "" && !strings.Contains(e.Attempt, "retry")
 }
 
 // tokenUpload sends the attempts of one upload with an upload token.
@@ -35,7 +35,7 @@ type tokenUpload struct {
 }
 
 // uploadWithToken retries a failed first attempt. It also ignores responses, replays first attempts as a proxy might, and
-// retries accepted ones as a client does that resumes from a snapshot. The last two can give two IDs, which must both stay.
+// retries accepted ones as a client does that resumes from a snapshot. A fault can give it two IDs, which must both stay.
 func (r *loadRun) uploadWithToken(random *rand.Rand, url string, content Content) []Event {
 	r.mutex.Lock()
 	u := &tokenUpload{loadRun: r, random: random, token: r.tokens[url]}
@@ -52,26 +52,24 @@ func (r *loadRun) uploadWithToken(random *rand.Rand, url string, content Content
 	}
 	switch {
 	case !u.sendAttempt(first):
-		u.sendRetries(0)
+		u.sendRetries()
 	case scenario == 5:
 		u.first.URL = u.pickURL()
 		u.sendAttempt(u.first)
 	case scenario == 6:
-		sleepUntilDone(r.done, snapshotGap)
-		if omittedTime := time.Since(u.accepted[0].End); omittedTime >= snapshotGap {
-			u.sendRetries(omittedTime)
-		}
+		sleepUntilDone(r.done, maxSnapshotGap>>random.IntN(8))
+		u.sendRetries()
 	}
 	return u.accepted
 }
 
 func (u *tokenUpload) pickURL() string { return pickElement(u.random, pickElement(u.random, u.Sites)) }
 
-func (u *tokenUpload) sendRetries(omittedTime time.Duration) {
+func (u *tokenUpload) sendRetries() {
 	for range maxRetryCount {
 		retry := u.first
 		retry.URL = u.pickURL()
-		retry.Attempt += fmt.Sprint(", retry=", (time.Since(u.token.receivedAt) - omittedTime).Milliseconds(), ", pause=0")
+		retry.Attempt += ", retry"
 		if u.sendAttempt(retry) {
 			return
 		}

@@ -4,7 +4,7 @@
 A waiting third holder also set the tail on noisy machines.
 
 **Decision.** A `201` carries a token that names the gateway process. A first attempt that returns to that process skips the register. Everything else uses the register as before, and commits a record
-that sends the directories to that one process. [The design](../../../docs/design/upload-tokens.md) has the rules.
+that sends the directories to that one process. [The design](../../../docs/design/upload-tokens.md) has the rules. A retry no longer supersedes its first attempt, as it does below: it [claims](first-attempt-claims.md) it.
 
 ## Options
 
