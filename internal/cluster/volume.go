@@ -2,10 +2,12 @@ package cluster
 
 // Redundancy within one site.
 const (
-	ReplicasPerSite = 2
-	DataFragments   = 4
-	ParityFragments = 2
-	StripeFragments = DataFragments + ParityFragments
+	// ReplicasPerSite is also the number of write replicas that must confirm an append.
+	ReplicasPerSite         = 2
+	MaxWriteReplicasPerSite = ReplicasPerSite + 1
+	DataFragments           = 4
+	ParityFragments         = 2
+	StripeFragments         = DataFragments + ParityFragments
 )
 
 // Volume is the immutable record of a volume's creation. Both directories hold it before its first append.
@@ -16,7 +18,7 @@ type Volume struct {
 	// WriterNode and WriterProcess name the only gateway process that appends. It is in the ID's site.
 	WriterNode    string    `json:"WriterNode"`
 	WriterProcess ProcessID `json:"WriterProcess"`
-	// WriteReplicas are the four replicas that acknowledge appends, indexed by site.
+	// WriteReplicas has the first two write replicas of each site. ListWriteReplicas returns all of a site.
 	WriteReplicas [2][ReplicasPerSite]WriteReplica `json:"Originals"`
 	// CreatedUnix is a wall-clock time in seconds. It drives policy and display, never safety.
 	CreatedUnix int64 `json:"CreatedUnix"`
@@ -26,6 +28,34 @@ type Volume struct {
 	CommitsManifests bool `json:"CommitsManifests,omitempty" since:"3"`
 	// StoredWriter is WriterProcess in a volume of cluster version 4. The superblocks have it, so an adopted volume keeps it.
 	StoredWriter ProcessID `json:"StoredWriter,omitempty" since:"4"`
+	// ThirdReplicas has the zero value for a site with two write replicas.
+	ThirdReplicas [2]WriteReplica `json:"ThirdReplicas,omitzero" since:"6"`
+}
+
+// CountWriteReplicas returns 2 or 3.
+func (v *Volume) CountWriteReplicas(site Site) int {
+	if v.ThirdReplicas[site].Shard == 0 {
+		return ReplicasPerSite
+	}
+	return MaxWriteReplicasPerSite
+}
+
+// GetReadQuorum returns the least number of write replicas in site of which one has every acknowledged needle. As many fences
+// end the acknowledgements.
+func (v *Volume) GetReadQuorum(site Site) int {
+	return v.CountWriteReplicas(site) - ReplicasPerSite + 1
+}
+
+// ListWriteReplicas returns the two or three write replicas of site.
+func (v *Volume) ListWriteReplicas(site Site) []WriteReplica {
+	return []WriteReplica{v.WriteReplicas[site][0], v.WriteReplicas[site][1], v.ThirdReplicas[site]}[:v.CountWriteReplicas(site)]
+}
+
+// SetWriteReplicas takes two or three.
+func (v *Volume) SetWriteReplicas(site Site, replicas []WriteReplica) {
+	if v.WriteReplicas[site] = [ReplicasPerSite]WriteReplica(replicas); len(replicas) > ReplicasPerSite {
+		v.ThirdReplicas[site] = replicas[ReplicasPerSite]
+	}
 }
 
 // GetWriter returns the process that wrote the volume, or zero if that is unknown.
@@ -37,7 +67,7 @@ type WriteReplica struct {
 	Disk  DiskID  `json:"Disk"`
 	Node  string  `json:"Node"`
 	// Process is the only store process that may create the shard. While that process runs, its needle
-	// count is authoritative for sealing.
+	// count is the number of appends that it has confirmed.
 	Process ProcessID `json:"Process"`
 }
 

@@ -28,6 +28,9 @@ type Config struct {
 
 	// VolumeSize is the size at which a writer closes a volume.
 	VolumeSize units.Bytes `toml:"volume_size"`
+	// WriteReplicasPerSite is 2 or 3, of which two confirm an append, or 0 for the directory's choice, which is 2. With 3, a
+	// paused store delays no upload, and open volumes take 50% more writes. See journal/decisions/gateway/two-of-three.md.
+	WriteReplicasPerSite int `toml:"write_replicas_per_site"`
 	// DeletesPerSecond throttles the needles that this site's gateways delete.
 	DeletesPerSecond int `toml:"deletes_per_second"`
 	// DeleteHistorySize bounds the part of the delete history that is in the state. Older records move to archives.
@@ -93,6 +96,7 @@ func (c Config) Validate() error {
 	return errors.Join(
 		validation.CheckRange("max_cluster_version", cmp.Or(c.MaxClusterVersion, math.MaxUint8), int(cluster.OldestWritableVersion), math.MaxUint8),
 		validation.CheckRange("volume_size", c.VolumeSize, 64*units.KiB, 1024*units.GiB),
+		validation.CheckRange("write_replicas_per_site", cmp.Or(c.WriteReplicasPerSite, cluster.ReplicasPerSite), cluster.ReplicasPerSite, cluster.MaxWriteReplicasPerSite),
 		validation.CheckMinimum("deletes_per_second", c.DeletesPerSecond, 1),
 		validation.CheckMinimum("delete_history_size", c.DeleteHistorySize, units.KiB),
 		validation.CheckPositive("max_open_duration", c.MaxOpenDuration),

@@ -139,7 +139,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
 		deletes: newDeleteQueues(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{
-			Clock: d.options.Clock, Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize),
+			Clock: d.options.Clock, Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize), WriteReplicasPerSite: config.WriteReplicasPerSite,
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}

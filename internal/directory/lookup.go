@@ -120,7 +120,7 @@ func (d *Directory) describeVolume(ctx context.Context, created protocol.Describ
 		return response, err
 	}
 	d.state.ReadTopology(func(topology *replicated.Topology) {
-		response = topology.DescribeVolume(created.WriteReplicas[d.options.Endpoint.Site], volume)
+		response = topology.DescribeVolume(created.ListWriteReplicas(d.options.Endpoint.Site), volume)
 	})
 	return response, nil
 }

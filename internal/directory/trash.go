@@ -70,7 +70,7 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 		}
 		response.Purgeable, response.NamesAttempts = metadata.NewNeedleSet(purgeable), volume.Volume.StoredWriter != 0
 		l.state.ReadTopology(func(topology *replicated.Topology) {
-			response.Shards = topology.DescribeVolume(volume.Volume.WriteReplicas[l.options.Endpoint.Site], volume).Sources
+			response.Shards = topology.DescribeVolume(volume.Volume.ListWriteReplicas(l.options.Endpoint.Site), volume).Sources
 		})
 		if response.UnreplayedLog, err = l.findUnreplayedLog(view, volume); err != nil {
 			return err

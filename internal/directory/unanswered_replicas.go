@@ -17,7 +17,7 @@ func (l *leader) checkUnansweredReplicas(subject string, disks []cluster.DiskID,
 		if err != nil {
 			return err
 		}
-		for index, writeReplica := range volume.Volume.WriteReplicas[site] {
+		for index, writeReplica := range volume.Volume.ListWriteReplicas(site) {
 			if slices.Contains(disks, writeReplica.Disk) && (!volume.Sealed || volume.Unanswered&metadata.NewWriteReplicaSet(site, index) != 0) {
 				return errcode.Errorf(errcode.Conflict, "%s may hold the last copy of the newest objects of volume %s; bring it back, or give that data up with --force", subject, id)
 			}

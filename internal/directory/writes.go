@@ -30,12 +30,13 @@ func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVo
 		Salt: rand.Uint32(), WriterNode: request.WriterNode, WriterProcess: request.WriterProcess, CreatedUnix: l.options.Clock.GetWallTime().Unix(),
 		ExpiresUnix: request.ExpiresUnix,
 	}
-	pairs, err := l.placePairs(ctx, request)
+	placements, err := l.placeInBothSites(ctx, request)
 	if err != nil {
 		return response, err
 	}
-	for site, pair := range pairs {
-		volume.WriteReplicas[site], response.Endpoints[site] = pair.WriteReplicas, pair.Endpoints
+	for site, placed := range placements {
+		volume.SetWriteReplicas(cluster.Site(site), placed.WriteReplicas)
+		response.Endpoints[site] = placed.Endpoints
 	}
 	volume.CommitsManifests = request.CommitsManifests
 	volume.StoredWriter = request.WriterProcess
@@ -51,7 +52,7 @@ func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVo
 		return response, err
 	}
 	response.Volume, response.MaxBytes = volume, int64(l.options.Config.VolumeSize)
-	if pairs[cluster.SiteA].IsFallback || pairs[cluster.SiteB].IsFallback {
+	if placements[cluster.SiteA].IsFallback || placements[cluster.SiteB].IsFallback {
 		response.MaxBytes = min(response.MaxBytes, maxFallbackVolumeBytes)
 	}
 	response.Key, _ = l.state.GetMeta().FindKey(volume.ID.GetIncarnation())
@@ -66,34 +67,35 @@ func (l *leader) checkWritable() error {
 	return l.sender.CheckLink()
 }
 
-// placePairs returns the write replicas of a new volume, by site.
-func (l *leader) placePairs(ctx context.Context, request protocol.AllocateVolumeRequest) (pairs [2]protocol.PlaceWriteReplicasResponse, err error) {
+// placeInBothSites returns the write replicas of a new volume, by site.
+func (l *leader) placeInBothSites(ctx context.Context, request protocol.AllocateVolumeRequest) (placements [2]protocol.PlaceWriteReplicasResponse, err error) {
 	select {
 	case l.placementSemaphore <- struct{}{}:
 		defer func() { <-l.placementSemaphore }()
 	case <-time.After(placementQueueTimeout):
-		return pairs, errcode.Errorf(errcode.Overloaded, "%d other placements were in progress for %s", maxConcurrentPlacements, placementQueueTimeout)
+		return placements, errcode.Errorf(errcode.Overloaded, "%d other placements were in progress for %s", maxConcurrentPlacements, placementQueueTimeout)
 	case <-ctx.Done():
-		return pairs, context.Cause(ctx)
+		return placements, context.Cause(ctx)
 	}
 	if err := cmp.Or(l.checkWritable(), l.generations.CheckNewVolumes()); err != nil {
-		return pairs, err
+		return placements, err
 	}
 	// A rolled-back directory would issue a volume ID again.
 	if err := l.sender.AwaitContact(ctx); err != nil {
-		return pairs, err
+		return placements, err
 	}
 	local := l.options.Endpoint.Site
 	for _, site := range []cluster.Site{local, local.GetPeer()} {
-		if pairs[site], err = l.placePair(ctx, site, request); err != nil {
+		if placements[site], err = l.placeInSite(ctx, site, request); err != nil {
 			break
 		}
 	}
-	return pairs, err
+	return placements, err
 }
 
-func (l *leader) placePair(ctx context.Context, site cluster.Site, request protocol.AllocateVolumeRequest) (protocol.PlaceWriteReplicasResponse, error) {
+func (l *leader) placeInSite(ctx context.Context, site cluster.Site, request protocol.AllocateVolumeRequest) (protocol.PlaceWriteReplicasResponse, error) {
 	part := protocol.PlaceWriteReplicasRequest{Spare: request.Spare, Avoid: request.Avoid[site], FailingCount: request.FailingCounts[site]}
+	part.AllowsThirdReplica = l.state.GetMeta().ClusterVersion >= cluster.Version6
 	if request.ForImages && !request.Spare {
 		part.ImageWriter = l.options.Endpoint.Site.String() + "/" + request.WriterNode
 	}
@@ -103,14 +105,16 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request proto
 		}
 		return l.PlaceWriteReplicas(part, request.WriterNode)
 	}
-	part.PreferredNode = request.RemoteNode
+	part.PreferredNode, part.RelayNode = request.RemoteNode, request.RelayNode
 	ctx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 	defer cancel()
-	pair, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.PlaceWriteReplicas, part)
+	placed, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.PlaceWriteReplicas, part)
 	if errcode.GetCode(err) == errcode.Unavailable || errcode.GetCode(err) == errcode.NotLeader {
 		err = errcode.Errorf(errcode.LinkDown, "place write replicas in site %s: %v", site, err)
+	} else if count := len(placed.WriteReplicas); err == nil && (count < cluster.ReplicasPerSite || count > cluster.MaxWriteReplicasPerSite || len(placed.Endpoints) != count) {
+		err = errcode.Errorf(errcode.Invalid, "site %s placed %d write replicas with %d endpoints, expected 2 or 3 of both", site, count, len(placed.Endpoints))
 	}
-	return pair, err
+	return placed, err
 }
 
 func (l *leader) placeWriteReplicas(_ context.Context, request protocol.PlaceWriteReplicasRequest) (protocol.PlaceWriteReplicasResponse, error) {

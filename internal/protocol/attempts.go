@@ -41,12 +41,16 @@ const (
 	AttemptKept
 	// AttemptSettled means that a store of the volume has the tombstone, where a restore finds it, or that none needs it.
 	AttemptSettled
+	// AttemptAbsent means that a write replica which may lag ends before the attempt. Only a store reports it, and it ranks as AttemptUnverified.
+	AttemptAbsent
 )
 
 // CheckAttemptsRequest has attempts in the volume of Shard.
 type CheckAttemptsRequest struct {
 	Shard    metadata.ShardAddress `cbor:"Shard"`
 	Attempts []needle.Attempt      `cbor:"Attempts"`
+	// MayLag is set if the volume has three write replicas in the store's site.
+	MayLag bool `cbor:"MayLag,omitempty"`
 }
 
 // MatchesLength reports whether a record of recordLength bytes may have the content. c.RecordLength excludes the attributes.

@@ -201,7 +201,7 @@ type ReportShardsRequest struct {
 	Shards    []metadata.ShardReport `cbor:"Copies"`
 }
 
-// AllocateVolumeRequest asks for a new volume on two machines of each site.
+// AllocateVolumeRequest asks for a new volume on two or three machines of each site.
 type AllocateVolumeRequest struct {
 	WriterNode    string            `cbor:"WriterNode"`
 	WriterProcess cluster.ProcessID `cbor:"WriterProcess"`
@@ -211,6 +211,8 @@ type AllocateVolumeRequest struct {
 	ForImages bool `cbor:"ForImages"`
 	// RemoteNode, unless empty, is the preferred store in the other site.
 	RemoteNode string `cbor:"RemoteNode"`
+	// RelayNode, unless empty, is the preferred store for a third write replica in the other site.
+	RelayNode string `cbor:"RelayNode,omitempty"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
 	Avoid [2][]string `cbor:"Avoid"`
 	// FailingCounts leading names of Avoid are stores that are late or have failed for this writer.
@@ -224,8 +226,8 @@ type AllocateVolumeRequest struct {
 type AllocateVolumeResponse struct {
 	Volume cluster.Volume `cbor:"Volume"`
 	Key    cluster.Key    `cbor:"Key"`
-	// Endpoints parallels Volume.WriteReplicas.
-	Endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Endpoints"`
+	// Endpoints parallels Volume.ListWriteReplicas.
+	Endpoints [2][]cluster.Endpoint `cbor:"Endpoints"`
 	// MaxBytes is the size at which the writer closes the volume.
 	MaxBytes int64 `cbor:"MaxBytes"`
 }

@@ -16,7 +16,7 @@ var (
 	// ReportDurableCounts raises the minimum lengths of a writer's volumes, without waiting for the other site.
 	ReportDurableCounts = NewDirectoryMethod[[]metadata.DurableCount, Empty]("ReportDurableCounts", AllowLocalNode|LeaderOnly)
 	// ScanParts asks a store which needles of a volume are parts, and which parts its manifests name.
-	ScanParts = NewNodeMethod[ScanPartsRequest, ScanPartsResponse]("ScanParts", AllowDirectories)
+	ScanParts = NewNodeMethod[ScanPartsRequest, ScanPartsResponse]("ScanParts", AllowDirectories|AllowLocalNode)
 	// ListPartsInUse asks a gateway for the parts of its uploads in progress. It waits for their appends in flight.
 	ListPartsInUse = NewNodeMethod[Empty, PartsInUse]("ListPartsInUse", AllowLocalDirectory)
 	// CollectParts returns the progress of the given pass of the collector. For an unknown one it requests a new pass.
@@ -69,8 +69,8 @@ type ScanPartsResponse struct {
 	NamedParts []cluster.NeedleKey `cbor:"NamedParts"`
 	// NamingManifests parallels NamedParts.
 	NamingManifests []cluster.Sequence `cbor:"NamingManifests,omitempty"`
-	// AcknowledgedEnd is set by a write replica whose process has run since the volume's creation. No needle from there
-	// on was acknowledged before the call.
+	// AcknowledgedEnd is set by a write replica whose process has run since the volume's creation. It has confirmed no
+	// needle from there on before the call.
 	AcknowledgedEnd *cluster.Sequence `cbor:"AcknowledgedEnd"`
 }
 

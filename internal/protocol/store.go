@@ -94,7 +94,7 @@ const (
 	PartlyRead
 	// Restarted means that the count is that of the file, which may have been rolled back, or zero without a file.
 	Restarted
-	// Authoritative means that WriteReplica.Process still runs, so the count covers every acknowledged needle.
+	// Authoritative means that WriteReplica.Process still runs, so the count covers every append that the replica has confirmed.
 	Authoritative
 )
 
@@ -115,6 +115,8 @@ type Job struct {
 	// ExpiresUnix and StoredWriter are those of cluster.Volume.
 	ExpiresUnix  uint32            `cbor:"ExpiresUnix,omitempty"`
 	StoredWriter cluster.ProcessID `cbor:"StoredWriter,omitempty"`
+	// ReadQuorums has cluster.Volume.GetReadQuorum for each site. Zero means 1.
+	ReadQuorums [2]int `cbor:"ReadQuorums,omitzero"`
 	// NeedleCount is the volume's length, exact or provisional.
 	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 	Generation  uint32           `cbor:"Generation"`
@@ -142,7 +144,7 @@ type JobSource struct {
 // JobResult parallels Job.Targets. Each shard is durable, read back, verified and mounted.
 type JobResult struct {
 	Shards []metadata.ShardReport `cbor:"Copies"`
-	// SuspectedTail has the missing needles that lie beyond every write replica that answered.
+	// SuspectedTail has the missing needles that lie beyond every write replica that answered, if those include a read quorum.
 	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero"`
 }
 

@@ -9,7 +9,7 @@ import (
 var (
 	// PushSyncRecords succeeds once the receiver has committed the request. An empty one probes the link.
 	PushSyncRecords = NewDirectoryMethod[metadata.SyncBatch, PushSyncRecordsResponse]("PushFacts", AllowRemoteDirectory|LeaderOnly)
-	// PlaceWriteReplicas chooses the receiver's pair of write replicas for a new volume and commits nothing.
+	// PlaceWriteReplicas chooses the receiver's write replicas for a new volume and commits nothing.
 	PlaceWriteReplicas = NewDirectoryMethod[PlaceWriteReplicasRequest, PlaceWriteReplicasResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
 	// DescribeVolume is read from the member's applied state, so its answer may be stale unless IsLinearizable is set.
 	DescribeVolume = NewDirectoryMethod[DescribeVolumeRequest, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
@@ -52,16 +52,19 @@ type PlaceWriteReplicasRequest struct {
 	ImageWriter string `cbor:"ImageWriter"`
 	// PreferredNode may be empty.
 	PreferredNode string `cbor:"PreferredNode"`
+	// AllowsThirdReplica is set from cluster version 6 on. RelayNode is that of AllocateVolumeRequest.
+	AllowsThirdReplica bool   `cbor:"AllowsThirdReplica,omitempty"`
+	RelayNode          string `cbor:"RelayNode,omitempty"`
 
 	Spare        bool     `cbor:"Spare"`
 	Avoid        []string `cbor:"Avoid"`
 	FailingCount int      `cbor:"FailingCount,omitempty"`
 }
 
-// PlaceWriteReplicasResponse names two disks on distinct machines.
+// PlaceWriteReplicasResponse names two or three disks on distinct machines.
 type PlaceWriteReplicasResponse struct {
-	WriteReplicas [cluster.ReplicasPerSite]cluster.WriteReplica `cbor:"Originals"`
-	Endpoints     [cluster.ReplicasPerSite]cluster.Endpoint     `cbor:"Endpoints"`
+	WriteReplicas []cluster.WriteReplica `cbor:"Originals"`
+	Endpoints     []cluster.Endpoint     `cbor:"Endpoints"`
 	// IsFallback is set if a replica may be on a hard disk although the site has a flash tier.
 	IsFallback bool `cbor:"IsFallback,omitempty"`
 }
@@ -75,10 +78,10 @@ type DescribeVolumeRequest struct {
 // DescribeVolumeResponse locates a volume's shards in the receiver's site.
 type DescribeVolumeResponse struct {
 	// Claimants has the nodes that have each write replica's disk. There are several while the disk has clones.
-	Claimants [cluster.ReplicasPerSite][]cluster.Endpoint `cbor:"Claimants"`
+	Claimants [][]cluster.Endpoint `cbor:"Claimants"`
 	// IsGivenUp is set for a write replica whose disk is not expected back.
-	IsGivenUp [cluster.ReplicasPerSite]bool `cbor:"IsGivenUp"`
-	Sources   []JobSource                   `cbor:"Sources"`
+	IsGivenUp []bool      `cbor:"IsGivenUp"`
+	Sources   []JobSource `cbor:"Sources"`
 	// HasDetachedShard is set if Sources lacks a recorded shard, because no node has its disk.
 	HasDetachedShard bool `cbor:"HasDetachedCopy"`
 }

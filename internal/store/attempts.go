@@ -115,16 +115,19 @@ func (s *Store) checkAttempts(ctx context.Context, request protocol.CheckAttempt
 		if s.IsDeleted(attempt.Key) {
 			outcomes[index] = protocol.AttemptSettled
 		} else if headerCount++; headerCount <= maxCheckedHeaders {
-			outcomes[index] = shard.checkAttempt(ctx, attempt)
+			outcomes[index] = shard.checkAttempt(ctx, attempt, request.MayLag)
 		}
 	}
 	return outcomes, nil
 }
 
-func (s *Shard) checkAttempt(ctx context.Context, attempt needle.Attempt) protocol.AttemptOutcome {
+func (s *Shard) checkAttempt(ctx context.Context, attempt needle.Attempt, mayLag bool) protocol.AttemptOutcome {
 	info, state := s.GetInfo(), s.GetState()
 	if info.Form == cluster.Replica && attempt.Key.Sequence >= state.End && !state.IsIncomplete {
-		return protocol.AttemptDiscarded // an acknowledged needle is in every replica
+		if mayLag && info.WriteReplica {
+			return protocol.AttemptAbsent
+		}
+		return protocol.AttemptDiscarded // an acknowledged needle is in every other replica
 	}
 	encoded, _ := s.readFromDisk(ctx, protocol.ReadRequest{Needle: attempt.Key, Length: needle.HeaderSize}) // an unread header fails to parse
 	defer encoded.Release()

@@ -40,8 +40,8 @@ func (s *Store) fenceShard(ctx context.Context, request protocol.FenceRequest) (
 	return response, nil
 }
 
-// FindAcknowledgedEnd returns a bound on the volume's acknowledged needles so far, without fencing it. That is nil unless one of
-// writeReplicas was assigned to this process.
+// FindAcknowledgedEnd returns how many appends this store has confirmed so far, without fencing it. That is nil unless one of
+// writeReplicas was assigned to this process. The greatest result of a read quorum bounds the acknowledged needles.
 func (s *Store) FindAcknowledgedEnd(id cluster.VolumeID, writeReplicas []cluster.WriteReplica) *cluster.Sequence {
 	for _, writeReplica := range writeReplicas {
 		if disk := s.FindDisk(writeReplica.Disk); writeReplica.Process != s.node.Process || disk == nil || disk.isClone.Load() {

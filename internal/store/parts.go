@@ -61,7 +61,7 @@ func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest
 		// The state comes first, so that the list covers every needle before its end.
 		state := shard.GetState()
 		listed, hasKinds := shard.ListPartsAndManifests()
-		for sequence := state.First; sequence < state.End && ctx.Err() == nil; sequence++ {
+		for sequence := state.First; sequence < state.End && !requested.IsEmpty() && ctx.Err() == nil; sequence++ {
 			if !requested.Contains(uint32(sequence)) || examined.Contains(uint32(sequence)) || !shard.hasNeedle(sequence) {
 				continue
 			}

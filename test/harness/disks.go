@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/engine/volume"
@@ -125,7 +127,11 @@ func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, er
 		}
 	}
 	var failures []error
+	thirdReplicaCounts := map[string]int64{}
 	for key, files := range shards {
+		if len(files) == cluster.MaxWriteReplicasPerSite {
+			thirdReplicaCounts[key.site]++
+		}
 		if fingerprint := fmt.Sprint(files); !verified[fingerprint] {
 			if err := verifyShards(c.T.Context(), files, liveNeedles[key.volume]); err != nil {
 				failures = append(failures, fmt.Errorf("volume %s in site %s: %w", key.volume, key.site, err))
@@ -137,10 +143,28 @@ func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, er
 			stripeCount++
 		}
 	}
+	if len(failures) == 0 && len(thirdReplicaCounts) > 0 {
+		failures = append(failures, c.checkOpenVolumeCounts(thirdReplicaCounts))
+	}
 	if len(partialFiles) > 0 {
 		failures = append(failures, fmt.Errorf("partial files: %v", partialFiles))
 	}
 	return stripeCount, errors.Join(failures[:min(len(failures), 10)]...)
+}
+
+// checkOpenVolumeCounts fails if a site has more volumes with a third write replica than open ones.
+func (c *Cluster) checkOpenVolumeCounts(thirdReplicaCounts map[string]int64) error {
+	var status admin.Status
+	output, _ := c.GetShell().TryCommand("status", "--json") // an unhealthy cluster has a status too
+	if err := json.Unmarshal([]byte(output), &status); err != nil {
+		return fmt.Errorf("parse the status %q: %w", output, err)
+	}
+	for _, site := range status.Sites {
+		if count := thirdReplicaCounts[site.Name]; count > site.Volumes.Unsealed {
+			return fmt.Errorf("site %s has %d volumes with three replicas, and %d open ones", site.Name, count, site.Volumes.Unsealed)
+		}
+	}
+	return nil
 }
 
 // verifyShards checks one site's shards of a volume.
@@ -160,6 +184,9 @@ func verifyShards(ctx context.Context, files []shardFile, liveNeedles []cluster.
 	expectedCount := cluster.StripeFragments
 	if infos[0].Form == cluster.Replica {
 		expectedCount = cluster.ReplicasPerSite
+	}
+	if len(infos) == cluster.MaxWriteReplicasPerSite && !slices.ContainsFunc(infos, func(info cluster.ShardInfo) bool { return !info.WriteReplica }) {
+		return nil
 	}
 	// A volume without live objects needs no redundancy.
 	if len(infos) > expectedCount || len(infos) < expectedCount && len(liveNeedles) > 0 {

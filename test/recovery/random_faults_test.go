@@ -78,14 +78,22 @@ type faultInjector struct {
 
 // TestRandomFaults can run for as long as you like:
 //
-//	go test ./test/recovery -run TestRandomFaults -timeout 0 -v -seed 7 -faults.duration 1h [-faults.soak]
-func TestRandomFaults(t *testing.T) {
+//	go test ./test/recovery -run 'TestRandomFaults$' -timeout 0 -v -seed 7 -faults.duration 1h [-faults.soak]
+//
+// So can TestRandomFaultsWithThreeWriteReplicas.
+func TestRandomFaults(t *testing.T) { runRandomFaults(t, "directory.write_replicas_per_site=2") }
+
+func TestRandomFaultsWithThreeWriteReplicas(t *testing.T) {
+	runRandomFaults(t, "directory.write_replicas_per_site=3")
+}
+
+func runRandomFaults(t *testing.T, setting string) {
 	profile := quickProfile
 	if *soakFlag {
 		profile = soakProfile
 	}
 	c := harness.StartCluster(t, harness.Options{
-		Build: harness.FaultsBuild, NodesPerSite: *nodesPerSiteFlag, VolumeSize: profile.volumeSize, Settings: profile.settings, HasEdgeCases: profile.isSoak,
+		Build: harness.FaultsBuild, NodesPerSite: *nodesPerSiteFlag, VolumeSize: profile.volumeSize, Settings: append(slices.Clip(profile.settings), setting), HasEdgeCases: profile.isSoak,
 	})
 	f := &faultInjector{Cluster: c, faultProfile: profile, random: rand.New(rand.NewPCG(*harness.SeedFlag, 1))}
 	t.Cleanup(f.probes.Wait)

@@ -117,12 +117,19 @@ func (s *simulation) requireConvergence() {
 		s.waitForCondition("a scrub has finished", s.scrubAllDisks)
 	}
 	s.waitForCondition("the cluster has converged", func() error {
-		for _, check := range []func() error{s.checkHealth, s.checkBacklog, func() error { return s.checkRedundant(false) }, s.checkSurplus, s.checkPurge, s.checkParity} {
+		for _, check := range []func() error{s.checkHealth, s.checkBacklog, func() error { return s.checkRedundant(false) }, func() error { return s.checkSurplus(true) }, s.checkPurge, s.checkParity} {
 			if err := check(); err != nil {
 				return err
 			}
 		}
 		return nil
+	})
+	s.waitForCondition("a seal has removed each third write replica", func() error {
+		err := s.checkSurplus(false)
+		if err != nil {
+			err = errors.Join(err, s.runOperation(cluster.SiteA, admin.OperationRequest{Kind: protocol.OperationSeal}))
+		}
+		return err
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
@@ -198,8 +205,8 @@ func (s *simulation) checkBacklog() error {
 	return nil
 }
 
-// checkSurplus finds partial files, and more shards than a volume needs.
-func (s *simulation) checkSurplus() error {
+// checkSurplus finds partial files, and more shards than a volume needs. allowsThirdReplica is for open volumes.
+func (s *simulation) checkSurplus(allowsThirdReplica bool) error {
 	return s.checkFiles(func(m *machine, _ *disk, path string) error {
 		id, isShard := findVolume(path)
 		if !isShard {
@@ -210,6 +217,9 @@ func (s *simulation) checkSurplus() error {
 		}
 		shards := filterShards(s.listShards(id), func(h shard) bool { return h.machine.site == m.site })
 		replicaCount := len(filterShards(shards, func(h shard) bool { return h.Form == cluster.Replica }))
+		if allowsThirdReplica && replicaCount == cluster.MaxWriteReplicasPerSite && !slices.ContainsFunc(shards, func(h shard) bool { return !h.WriteReplica }) {
+			return nil
+		}
 		if replicaCount > cluster.ReplicasPerSite || len(shards) > cluster.StripeFragments || replicaCount > 0 && replicaCount < len(shards) {
 			return fmt.Errorf("surplus shards remain: %v", shards)
 		}

@@ -32,11 +32,25 @@ var bothSites = []cluster.Site{cluster.SiteA, cluster.SiteB}
 // policies that count in days, are scaled down so that every job runs within minutes.
 type layout struct {
 	nodesPerSite, disksPerNode, rackCount int
+	writeReplicaCounts                    [2]int
 	hasFlashTier, requiresSignedURLs      bool
 	syncTime                              time.Duration
 	volumeSize, recordCacheSize           units.Bytes
 	convertAfter, eraseDeadline           time.Duration
 	purgedCacheMaxAge                     time.Duration
+}
+
+// chooseWriteReplicaCounts returns the setting of each site. It draws nothing, so a seed has the same scenario with each form.
+func chooseWriteReplicaCounts(o options) [2]int {
+	switch {
+	case o.writeReplicaCount != 0:
+		return [2]int{o.writeReplicaCount, o.writeReplicaCount}
+	case o.seed%8 == 7:
+		return [2]int{3, 2}
+	case o.seed%2 == 1:
+		return [2]int{3, 3}
+	}
+	return [2]int{2, 2}
 }
 
 func drawLayout() layout {
@@ -186,6 +200,7 @@ func (s *simulation) getDirectoryConfig(m *machine) node.DirectoryConfig {
 	settings := &config.Directory
 	settings.MemberNames = mapMachines(s.listSiteMembers(m), (*machine).String)
 	settings.VolumeSize, settings.ConvertMinSize = s.layout.volumeSize, 16*units.KiB
+	settings.WriteReplicasPerSite = s.layout.writeReplicaCounts[m.site]
 	settings.TrashRetention = units.Duration(s.layout.getTrashRetention())
 	settings.ConvertAfter, settings.EraseDeadline = units.Duration(s.layout.convertAfter), units.Duration(s.layout.eraseDeadline)
 	return config

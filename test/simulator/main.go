@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,16 +19,18 @@ import (
 
 // options are the flags.
 type options struct {
-	seed, count  uint64
-	jobCount     int
-	duration     time.Duration
-	kinds, bug   string
-	isVerbose    bool
-	logDirectory string
-	outputPath   string
-	profilePath  string
-	realTimeout  time.Duration
-	isChild      bool
+	seed, count uint64
+	jobCount    int
+	// writeReplicaCount is zero for the seed's choice.
+	writeReplicaCount int
+	duration          time.Duration
+	kinds, bug        string
+	isVerbose         bool
+	logDirectory      string
+	outputPath        string
+	profilePath       string
+	realTimeout       time.Duration
+	isChild           bool
 }
 
 func parseOptions() (o options) {
@@ -36,6 +39,7 @@ func parseOptions() (o options) {
 	flag.IntVar(&o.jobCount, "jobs", runtime.NumCPU(), "seeds that run at once")
 	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "simulated time during which faults begin")
 	flag.StringVar(&o.kinds, "kinds", "", `comma-separated kinds of fault, or "none" (default: a subset that the seed selects)`)
+	flag.IntVar(&o.writeReplicaCount, "write-replicas", 0, "2 or 3 write replicas in each site (default: 3 for an odd seed, and in only one site for every eighth)")
 	flag.StringVar(&o.bug, "bug", "", "seeded bug to turn on: "+strings.Join(listBugNames(), ", "))
 	flag.BoolVar(&o.isVerbose, "v", false, "print the faults, the requests and every process's log")
 	flag.StringVar(&o.logDirectory, "logs", "", "write the output of -v for each failed seed to this `directory`")
@@ -61,6 +65,8 @@ func runCommand(o options) error {
 	switch {
 	case o.jobCount < 1 || flag.NArg() > 0:
 		return fmt.Errorf("-jobs is %d and the arguments are %q, expected at least 1 and none", o.jobCount, flag.Args())
+	case !slices.Contains([]int{0, 2, 3}, o.writeReplicaCount):
+		return fmt.Errorf("-write-replicas is %d, expected 2 or 3", o.writeReplicaCount)
 	case o.bug != "" && seededBugs[o.bug] == nil:
 		return fmt.Errorf("-bug is %q, expected one of %q", o.bug, listBugNames())
 	case virtual.IsAvailable() && (o.bug != "" && !hasSeededBugs || o.outputPath != ""):

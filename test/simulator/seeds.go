@@ -46,7 +46,7 @@ func runChild(executable string, o options, seed uint64) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), o.realTimeout)
 	defer cancel()
 	child := exec.CommandContext(ctx, executable, "-child", fmt.Sprint("-seed=", seed), fmt.Sprint("-duration=", o.duration),
-		"-kinds="+o.kinds, fmt.Sprint("-v=", o.isVerbose || o.logDirectory != ""), "-cpuprofile="+o.profilePath)
+		"-kinds="+o.kinds, fmt.Sprint("-v=", o.isVerbose || o.logDirectory != ""), "-cpuprofile="+o.profilePath, fmt.Sprint("-write-replicas=", o.writeReplicaCount))
 	// GOGC and GOMEMLIMIT also keep the simulated nodes from tuning the collector that they share. With
 	// cryptocustomrand, keys follow the seed.
 	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GOMEMLIMIT=3GiB", "GODEBUG=cryptocustomrand=1,tlsmlkem=0", "TZ=UTC", bugVariable+"="+o.bug)

@@ -61,6 +61,7 @@ func newSimulation(o options) *simulation {
 	s := &simulation{options: o, startedAt: time.Now(), log: io.Discard}
 	// These are drawn before any process runs, so that a change of the product leaves a seed its scenario.
 	s.layout, s.kinds = drawLayout(), drawKinds(o.kinds)
+	s.layout.writeReplicaCounts = chooseWriteReplicaCounts(o)
 	s.load = drawLoad(s.kinds)
 	if o.isVerbose {
 		s.log = os.Stderr

@@ -281,7 +281,7 @@ type fakeWriter struct {
 	volume cluster.VolumeID
 	stores []*fakeStore
 	// confirmers stand for the write replicas in receipts.
-	confirmers [2][cluster.ReplicasPerSite]cluster.Endpoint
+	confirmers [2][]cluster.Endpoint
 	// beforeManifest, if set, runs before a manifest is stored.
 	beforeManifest atomic.Pointer[func()]
 	pause          gate

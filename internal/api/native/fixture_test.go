@@ -148,7 +148,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		store := &fakeStore{node: cluster.Node{Name: fmt.Sprint("a-", index), Process: cluster.ProcessID(index + 1), URL: fmt.Sprint("http://a-", index), Disks: []cluster.DiskID{getDiskID(index)}}}
 		store.node.Endpoint, store.stop = network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) { store.registerHandlers(server, f.decodable) })
 		store.shardID.Store(uint64(1 + index))
-		f.fakeWriter.confirmers[index/2][index%2] = store.node.Endpoint
+		f.fakeWriter.confirmers[index/2] = append(f.fakeWriter.confirmers[index/2], store.node.Endpoint)
 		f.stores[index], local.nodes = store, append(local.nodes, metadata.NodeRecord{Node: store.node})
 	}
 	for _, index := range options.holders {

@@ -2,8 +2,6 @@ package metadata
 
 import "github.com/mipic/haystore/internal/cluster"
 
-const allWriteReplicas WriteReplicaSet = 1<<(2*cluster.ReplicasPerSite) - 1
-
 // NewAdoptedVolume returns the record of a volume that is known only from closed shards.
 func NewAdoptedVolume(id cluster.VolumeID, salt, expiresUnix uint32, length cluster.Sequence) VolumeSyncRecord {
 	return VolumeSyncRecord{Volume: cluster.Volume{ID: id, Salt: salt, ExpiresUnix: expiresUnix}, Sealed: true, FinalLength: length}
@@ -18,7 +16,11 @@ func (r VolumeSyncRecord) IsAdopted() bool {
 func (r VolumeSyncRecord) CompleteFrom(other VolumeSyncRecord) VolumeSyncRecord {
 	if r.IsAdopted() && !other.IsAdopted() && !r.IsSummary && !other.IsSummary {
 		if r.Volume, r.Spare = other.Volume, other.Spare; !r.IsExact {
-			r.Unanswered = allWriteReplicas
+			for site := range cluster.Site(2) {
+				for index := range r.Volume.CountWriteReplicas(site) {
+					r.Unanswered |= NewWriteReplicaSet(site, index)
+				}
+			}
 		}
 	}
 	return r

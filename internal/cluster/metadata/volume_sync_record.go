@@ -5,11 +5,14 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// WriteReplicaSet has one bit for each element of cluster.Volume.WriteReplicas.
+// WriteReplicaSet has one bit for each write replica: bits 0 to 3 for cluster.Volume.WriteReplicas, and 4 and 5 for ThirdReplicas.
 type WriteReplicaSet uint8
 
 // NewWriteReplicaSet returns the set with one write replica.
 func NewWriteReplicaSet(site cluster.Site, index int) WriteReplicaSet {
+	if index == cluster.ReplicasPerSite {
+		return 1 << (2*cluster.ReplicasPerSite + site)
+	}
 	return 1 << (int(site)*cluster.ReplicasPerSite + index)
 }
 
@@ -86,9 +89,9 @@ func (r VolumeSyncRecord) IsLengthConfirmed() bool { return r.Sealed && r.Unansw
 
 // ListUnansweredNodes returns the nodes on which the write replicas in Unanswered were created.
 func (r VolumeSyncRecord) ListUnansweredNodes() (names []string) {
-	for site, writeReplicas := range r.Volume.WriteReplicas {
-		for index, writeReplica := range writeReplicas {
-			if r.Unanswered&NewWriteReplicaSet(cluster.Site(site), index) != 0 {
+	for site := range cluster.Site(2) {
+		for index, writeReplica := range r.Volume.ListWriteReplicas(site) {
+			if r.Unanswered&NewWriteReplicaSet(site, index) != 0 {
 				names = append(names, writeReplica.Node)
 			}
 		}

@@ -45,19 +45,20 @@ func (r VolumeRecord) NeedsTombstone(losing protocol.LosingAttempt) bool {
 	return !r.Tombstones.Contains(uint32(losing.Attempt.Key.Sequence)) && (!r.IsAbsent || losing.IsCommitted)
 }
 
-// checkWithStores waits for the first store that can check all attempts.
+// checkWithStores waits until each attempt is checked by one store, or absent from a read quorum.
 func (d *Discarder) checkWithStores(ctx context.Context, volume *state.Volume, attempts []needle.Attempt) map[needle.Attempt]protocol.AttemptOutcome {
 	if len(attempts) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	checked := map[needle.Attempt]protocol.AttemptOutcome{}
+	checked, absentFrom := map[needle.Attempt]protocol.AttemptOutcome{}, map[needle.Attempt][]cluster.ShardID{}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	for _, asked := range d.listWitnesses(volume) {
 		calls.Go(func() {
-			outcomes, err := rpc.Call(ctx, d.Client, asked.endpoint, protocol.CheckAttempts, protocol.CheckAttemptsRequest{Shard: asked.shard, Attempts: attempts})
+			quorum := volume.Volume.GetReadQuorum(asked.endpoint.Site)
+			outcomes, err := rpc.Call(ctx, d.Client, asked.endpoint, protocol.CheckAttempts, protocol.CheckAttemptsRequest{Shard: asked.shard, Attempts: attempts, MayLag: quorum > 1})
 			if err != nil || len(outcomes) != len(attempts) {
 				return
 			}
@@ -67,9 +68,17 @@ func (d *Discarder) checkWithStores(ctx context.Context, volume *state.Volume, a
 				if asked.isWriter && outcomes[index] != protocol.AttemptSettled {
 					outcomes[index] = protocol.AttemptUnverified
 				}
+				if outcomes[index] == protocol.AttemptAbsent {
+					if !slices.Contains(absentFrom[attempt], asked.shard.Shard) { // the clones of a disk count once
+						absentFrom[attempt] = append(absentFrom[attempt], asked.shard.Shard)
+					}
+					if outcomes[index] = protocol.AttemptUnverified; len(absentFrom[attempt]) >= quorum {
+						outcomes[index] = protocol.AttemptDiscarded
+					}
+				}
 				checked[attempt] = max(checked[attempt], outcomes[index])
 			}
-			if !slices.Contains(outcomes, protocol.AttemptUnverified) {
+			if !slices.ContainsFunc(attempts, func(attempt needle.Attempt) bool { return checked[attempt] == protocol.AttemptUnverified }) {
 				cancel()
 			}
 		})

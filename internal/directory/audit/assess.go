@@ -69,7 +69,7 @@ func assessShards(volume *state.Volume, getEvidence func(state.Shard) Evidence) 
 	}
 	underReplication, stripe := newUnderReplication(volume), volume.FindStripe()
 	var reasons []string
-	counted, recordedCount := shardMachines{}, 0
+	counted, recordedCount, laggingCount := shardMachines{}, 0, 0
 	for _, stored := range volume.Shards {
 		if stored.Retired || !stored.IsInLayout(stripe) {
 			continue
@@ -79,21 +79,23 @@ func assessShards(volume *state.Volume, getEvidence func(state.Shard) Evidence) 
 		if problem := describeShardProblem(volume, stored, evidence); problem != "" {
 			reasons = append(reasons, fmt.Sprintf("copy %s on node %s %s", stored.ID, evidence.Node, problem))
 		} else {
-			counted.addShard(stored, evidence.Machine)
+			if counted.addShard(stored, evidence.Machine); volume.MayLag(stored) {
+				laggingCount = 1
+			}
 		}
 	}
 	independentCount := counted.countIndependent()
-	if independentCount >= underReplication.NominalCount {
+	if independentCount-laggingCount >= underReplication.NominalCount {
 		return nil
 	}
 	if independentCount < recordedCount-len(reasons) {
 		reasons = append(reasons, "some copies duplicate each other or share a machine")
 	}
-	if recordedCount < underReplication.NominalCount {
-		reasons = append(reasons, fmt.Sprintf("%d of %d copies are on no known disk", underReplication.NominalCount-recordedCount, underReplication.NominalCount))
+	if expectedCount := underReplication.NominalCount + laggingCount; recordedCount < expectedCount {
+		reasons = append(reasons, fmt.Sprintf("%d of %d copies are on no known disk", expectedCount-recordedCount, expectedCount))
 	}
 	// Fragments that share a machine give no redundancy, but they still decode.
-	underReplication.ReadableCount = max(independentCount, min(len(counted), underReplication.RequiredCount))
+	underReplication.ReadableCount = max(independentCount-laggingCount, min(len(counted)-laggingCount, underReplication.RequiredCount))
 	underReplication.Reason = strings.Join(reasons, "; ")
 	return &underReplication
 }
@@ -115,8 +117,8 @@ func mayBeRolledBack(volume *state.Volume, stored state.Shard, process cluster.P
 	if process == 0 {
 		return false
 	}
-	writeReplicas := volume.Volume.WriteReplicas
-	return slices.ContainsFunc(slices.Concat(writeReplicas[0][:], writeReplicas[1][:]), func(writeReplica cluster.WriteReplica) bool {
+	writeReplicas := slices.Concat(volume.Volume.ListWriteReplicas(cluster.SiteA), volume.Volume.ListWriteReplicas(cluster.SiteB))
+	return slices.ContainsFunc(writeReplicas, func(writeReplica cluster.WriteReplica) bool {
 		return writeReplica.Shard == stored.ID && writeReplica.Process != process
 	})
 }

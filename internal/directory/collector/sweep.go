@@ -189,7 +189,7 @@ func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(protoc
 }
 
 // scanHolders asks this site's holders in turn until each live needle has been examined by one of them, and returns the other needles.
-// Without a confirmed length it asks them all, and takes the greatest end: a store may have been rolled back with its memory.
+// Without a confirmed length it asks them all, and takes the greatest end: a store may lag, or have been rolled back with its memory.
 func (s *sweep) scanHolders(ctx context.Context, volume Volume, visit func(protocol.ScanPartsResponse)) (remaining *roaring.Bitmap, hasLength bool, failure error) {
 	remaining = roaring.New()
 	remaining.AddRange(0, uint64(cluster.SequenceLimit))
@@ -198,11 +198,13 @@ func (s *sweep) scanHolders(ctx context.Context, volume Volume, visit func(proto
 		removeNeedlesFrom(remaining, length)
 	}
 	remaining.AndNot(volume.Tombstones)
+	endCount := 0
 	for _, store := range volume.Holders {
 		requested, hasEnd := remaining.Clone(), volume.IsLengthConfirmed
 		err := s.scanStore(ctx, store, volume, requested, func(page protocol.ScanPartsResponse, examined *roaring.Bitmap) {
 			if page.AcknowledgedEnd != nil && !hasEnd {
-				length, hasLength, hasEnd = max(length, *page.AcknowledgedEnd), true, true
+				endCount++
+				length, hasLength, hasEnd = max(length, *page.AcknowledgedEnd), endCount >= volume.GetReadQuorum(store.Site), true
 				removeNeedlesFrom(requested, length)
 			}
 			visit(page)
@@ -230,7 +232,7 @@ func (s *sweep) scanPeerHolders(ctx context.Context, volume Volume, remaining *r
 
 // scanStore fetches pages while they have progress, and removes their examined needles from requested.
 func (s *sweep) scanStore(ctx context.Context, store cluster.Endpoint, volume Volume, requested *roaring.Bitmap, visit func(_ protocol.ScanPartsResponse, examined *roaring.Bitmap)) error {
-	writeReplicas := slices.Concat(volume.WriteReplicas[0][:], volume.WriteReplicas[1][:])
+	writeReplicas := slices.Concat(volume.ListWriteReplicas(cluster.SiteA), volume.ListWriteReplicas(cluster.SiteB))
 	for hasProgress := true; hasProgress && !requested.IsEmpty(); {
 		page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, WriteReplicas: writeReplicas, Needles: metadata.EncodeBitmap(requested)})
 		examined, decodeErr := metadata.DecodeBitmap(page.Examined)

@@ -36,10 +36,12 @@ type Options struct {
 	Site        cluster.Site
 	Detector    detector.Config
 	VolumeBytes int64
-	State       *replicated.State
-	Client      *rpc.Client
-	Peer        *rpc.DirectoryClient
-	Logger      *slog.Logger
+	// WriteReplicasPerSite is that of the directory's Config.
+	WriteReplicasPerSite int
+	State                *replicated.State
+	Client               *rpc.Client
+	Peer                 *rpc.DirectoryClient
+	Logger               *slog.Logger
 }
 
 // Fleet is safe for concurrent use.

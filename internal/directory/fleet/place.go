@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -124,18 +125,18 @@ func (f *Fleet) ChooseTargets(request placement.Request) (targets []Target) {
 	return targets
 }
 
-// PlaceWriteReplicas chooses this site's pair for a new volume. preferredNode may be empty.
+// PlaceWriteReplicas chooses this site's write replicas for a new volume. preferredNode may be empty.
 func (f *Fleet) PlaceWriteReplicas(request protocol.PlaceWriteReplicasRequest, preferredNode string) (response protocol.PlaceWriteReplicasResponse, err error) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		var targets []Target
 		if targets, err = f.chooseWriteReplicas(topology, request, preferredNode, now); err != nil {
 			return
 		}
-		for index, target := range targets {
-			response.Endpoints[index] = target.Endpoint
-			response.WriteReplicas[index] = cluster.WriteReplica{
+		for _, target := range targets {
+			response.Endpoints = append(response.Endpoints, target.Endpoint)
+			response.WriteReplicas = append(response.WriteReplicas, cluster.WriteReplica{
 				Shard: cluster.NewRandomID[cluster.ShardID](), Disk: target.ID, Node: target.Node, Process: target.Process,
-			}
+			})
 			response.IsFallback = response.IsFallback || f.isFallback(target)
 			f.reserveDisk(target, state.GetOpenWeight(request.Spare), now)
 		}
@@ -167,28 +168,48 @@ func (f *Fleet) areAllStoresIsolated(topology *replicated.Topology, now time.Tim
 	return hasStore
 }
 
-func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, pair protocol.PlaceWriteReplicasRequest, preferredNode string, now time.Time) ([]Target, error) {
+// getWriteReplicaCount returns how many write replicas a new volume gets in this site, if it has that many usable disks.
+func (f *Fleet) getWriteReplicaCount(allowsThirdReplica bool, version cluster.Version) int {
+	if !allowsThirdReplica || version < cluster.Version6 {
+		return cluster.ReplicasPerSite
+	}
+	return cmp.Or(f.options.WriteReplicasPerSite, cluster.ReplicasPerSite)
+}
+
+// isUsefulThirdReplica is false for a disk that would lag from the start, or end the volume: one that is unhealthy, has failed
+// for the writer, or is a hard disk beside two flash disks.
+func isUsefulThirdReplica(targets []Target, request placement.Request) bool {
+	third := targets[cluster.ReplicasPerSite]
+	return third.isHealthy && !request.IsFailing(third.Node) && (third.IsFlash || !targets[0].IsFlash || !targets[1].IsFlash)
+}
+
+func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol.PlaceWriteReplicasRequest, preferredNode string, now time.Time) ([]Target, error) {
 	if !topology.Meta.IsImported() {
 		return nil, state.ErrNotImported
 	}
 	request := placement.Request{
-		Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersRestarted: true,
-		SizeBytes: f.getNewVolumeBytes(), Avoid: pair.Avoid, FailingCount: pair.FailingCount,
+		Count: f.getWriteReplicaCount(site.AllowsThirdReplica, topology.Meta.ClusterVersion), IsReplicated: true, PrefersRestarted: true,
+		SizeBytes: f.getNewVolumeBytes(), Avoid: site.Avoid, FailingCount: site.FailingCount,
 	}
-	if cluster.PrefersWriterStore(len(topology.Nodes)) {
-		request.Prefer = []string{preferredNode}
+	if !cluster.PrefersWriterStore(len(topology.Nodes)) {
+		preferredNode = ""
 	}
+	// A relay that holds a replica saves one transfer. The third is removed after the seal, so it does not unbalance the disks.
+	request.Prefer = []string{preferredNode, "", site.RelayNode}[:request.Count]
 	f.preferFlash(&request, topology, now)
-	if pair.ImageWriter != "" {
-		f.imageVolumes.replaceVolume(pair.ImageWriter, nil)
+	if site.ImageWriter != "" {
+		f.imageVolumes.replaceVolume(site.ImageWriter, nil)
 		request.GetLoad = f.imageVolumes.getLoad
 	}
 	targets := f.chooseTargets(topology, request, now)
-	if len(targets) < request.Count {
+	if request.Count = cluster.ReplicasPerSite; len(targets) < request.Count {
 		return nil, f.explainShortage(topology, request, len(targets), now)
 	}
-	if pair.ImageWriter != "" {
-		f.imageVolumes.replaceVolume(pair.ImageWriter, targets)
+	if len(targets) > request.Count && !isUsefulThirdReplica(targets, request) {
+		targets = targets[:request.Count]
+	}
+	if site.ImageWriter != "" {
+		f.imageVolumes.replaceVolume(site.ImageWriter, targets)
 	}
 	return targets, nil
 }

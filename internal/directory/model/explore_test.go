@@ -59,7 +59,7 @@ func (e *explorer) visitWorld(w *world) error {
 		return e.newViolation(livelock, w)
 	case isVisited:
 		return nil
-	case e.isSought(falseSafety) && w.isFalselySafe():
+	case e.isSought(falseSafety) && w.isFalselySafe(e.rules):
 		return e.newViolation(falseSafety, w)
 	}
 	e.isOnPath[hash] = true
@@ -103,8 +103,8 @@ func (e *explorer) takeSteps(w *world, steps []step, faultCount int, takesOnlyFi
 }
 
 // passesAudit counts the shards whose stores answer, and report what the record says.
-func (s *site) passesAudit() bool {
-	return audit.AssessVolume(s.loadRecord(), func(stored state.Shard) audit.Evidence {
+func (s *site) passesAudit(rules ruleSet) bool {
+	return rules.assessVolume(s.loadRecord(), func(stored state.Shard) audit.Evidence {
 		m := s.findMachine(stored.Disk)
 		if m == nil || m.isStopped || m.needsInventory || m.needsReport {
 			return audit.Evidence{Problem: "is unconfirmed"}
@@ -116,26 +116,31 @@ func (s *site) passesAudit() bool {
 	}) == nil
 }
 
-// isFalselySafe makes two exceptions. If all four write replicas are lost, rolled back or given up while no length is
-// exact, nothing shows that their last needles were acknowledged. And only the seal reveals a replica that was shortened
+// isFalselySafe makes two exceptions. If all write replicas that had every needle are lost, rolled back or given up
+// while no length is exact, nothing shows that their last needles were acknowledged. And only the seal reveals a replica that was shortened
 // under its process.
-func (w *world) isFalselySafe() bool {
+func (w *world) isFalselySafe(rules ruleSet) bool {
 	siteA, siteB := &w.sites[0], &w.sites[1]
-	if siteA.machines[0].isShortened && !siteA.syncRecord.Sealed || siteB.machines[0].isShortened && !siteB.syncRecord.Sealed {
+	isShortened := func(m machine) bool { return m.isShortened }
+	if slices.ContainsFunc(siteA.listMachines(), isShortened) && !siteA.syncRecord.Sealed || slices.ContainsFunc(siteB.listMachines(), isShortened) && !siteB.syncRecord.Sealed {
 		return false
 	}
 	endangered := w.listLiveNeedles() &^ (siteA.listRedundant(false) & siteB.listRedundant(false))
-	if siteA.machines[0].hasForgotten && siteA.machines[1].hasForgotten && siteB.machines[0].hasForgotten && siteB.machines[1].hasForgotten &&
+	hasEveryNeedle := func(m machine) bool { return !m.hasForgotten && !m.isLagging }
+	if !slices.ContainsFunc(siteA.machines[:w.replicaCounts[0]], hasEveryNeedle) && !slices.ContainsFunc(siteB.machines[:w.replicaCounts[1]], hasEveryNeedle) &&
 		(!siteA.syncRecord.IsExact || !siteB.syncRecord.IsExact) {
 		endangered &= getOldImage(&siteA.machines[0]).written
 	}
-	return endangered != 0 && siteA.passesAudit() && siteB.passesAudit()
+	return endangered != 0 && siteA.passesAudit(rules) && siteB.passesAudit(rules)
 }
 
 // checkHealed judges a state in which the system has nothing left to do.
 func (w *world) checkHealed(rules ruleSet) (violation string) {
 	for id := range cluster.Site(2) {
 		s := &w.sites[id]
+		if w.replicaCounts[id] > cluster.ReplicasPerSite && !s.syncRecord.Sealed && w.mayStayOpen(id) {
+			continue
+		}
 		if len(slices.DeleteFunc(slices.Clone(s.listMachines()), func(m machine) bool { return !m.isWritable() })) < cluster.ReplicasPerSite {
 			continue
 		}
@@ -147,6 +152,27 @@ func (w *world) checkHealed(rules ruleSet) (violation string) {
 		}
 	}
 	return ""
+}
+
+// mayStayOpen reports whether a site has no reason to fence, or reaches too few write replicas to end the acknowledgements.
+func (w *world) mayStayOpen(from cluster.Site) bool {
+	if w.isCut && from != cluster.SiteA {
+		return !slices.ContainsFunc(w.sites[from].machines[:w.replicaCounts[from]], func(m machine) bool { return m.isLost || m.hasRestarted })
+	}
+	for id, s := range w.sites {
+		answerCount, givenUpCount := 0, 0
+		for _, m := range s.machines[:w.replicaCounts[id]] {
+			if m.disk > idStride || m.isRemoved {
+				givenUpCount++
+			} else if !m.isStopped {
+				answerCount++
+			}
+		}
+		if answerCount > 0 && answerCount+givenUpCount > w.replicaCounts[id]-cluster.ReplicasPerSite {
+			return false
+		}
+	}
+	return true
 }
 
 func (w *world) hasUnneededBytes(id cluster.Site) bool {

@@ -55,8 +55,10 @@ func (w *world) listFaults() (steps stepList) {
 			steps.addSiteStep("lose directory", id, func(w *world, _ *site) { w.rebuildDirectory(id) })
 			steps.addSiteStep("roll back directory", id, func(w *world, s *site) {
 				w.rebuildDirectory(id)
-				s.shards, s.shardCount = newOpenWorld(s.machineCount).sites[id].shards, cluster.ReplicasPerSite
-				s.machines[0].needsInventory, s.machines[1].needsInventory = true, true
+				s.shards, s.shardCount = newWorldWithReplicas(s.machineCount, w.replicaCounts).sites[id].shards, w.replicaCounts[id]
+				for index := range w.replicaCounts[id] {
+					s.machines[index].needsInventory = true
+				}
 			})
 			steps.addSiteStep("lose site", id, func(w *world, s *site) {
 				for index := range s.listMachines() {
@@ -84,7 +86,7 @@ func (w *world) addMachineFaults(steps *stepList, id cluster.Site, index int) {
 	if current.isLost {
 		addFault("remove node", func(_ *site, m *machine) { m.isRemoved, m.hasForgotten = true, true })
 	}
-	if index >= cluster.ReplicasPerSite || current.disk > idStride {
+	if index >= w.replicaCounts[id] || current.disk > idStride {
 		addFault("roll back", func(s *site, m *machine) { s.replaceFiles(m) })
 	} else {
 		addFault("roll back", func(s *site, m *machine) { s.replaceFiles(m, getOldImage(m)) })

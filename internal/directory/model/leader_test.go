@@ -108,7 +108,7 @@ func (w *world) addLeaderSteps(steps *stepList, id cluster.Site, rules ruleSet) 
 	}
 	input := w.newPlannerInput(id)
 	if sealing.AssessVolume(input.Volume, sealing.SealInput{
-		HasWriterExited: id == cluster.SiteA, IsOverdue: input.Volume.GarbageSinceUnix != 0,
+		Site: id, HasWriterExited: id == cluster.SiteA, IsOverdue: input.Volume.GarbageSinceUnix != 0,
 		IsReachable: func(disk cluster.DiskID) bool { return input.Disks[disk].Availability == planner.Available },
 		IsDraining:  func(cluster.DiskID) bool { return false },
 	}) != sealing.NotNeeded {
@@ -164,7 +164,7 @@ func (w *world) fenceWriteReplicas(from cluster.Site) (results sealing.FenceResu
 			continue
 		}
 		s := &w.sites[id]
-		for index, writeReplica := range w.sites[from].syncRecord.Volume.WriteReplicas[id] {
+		for index, writeReplica := range w.sites[from].syncRecord.Volume.ListWriteReplicas(id) {
 			result, owner := &results[id][index], s.findMachine(writeReplica.Disk)
 			if result.IsGivenUp = owner == nil || owner.isRemoved; result.IsGivenUp {
 				continue

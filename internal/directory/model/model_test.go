@@ -23,21 +23,28 @@ const acknowledgedCount = 2
 
 // newOpenWorld returns a volume whose writer has just crashed. Machines 0 and 1 of each site have its write replicas.
 func newOpenWorld(siteAMachineCount int) *world {
-	w := &world{acknowledgedCount: acknowledgedCount}
+	return newWorldWithReplicas(siteAMachineCount, [2]int{cluster.ReplicasPerSite, cluster.ReplicasPerSite})
+}
+
+// newWorldWithReplicas is newOpenWorld for two or three write replicas in each site.
+func newWorldWithReplicas(siteAMachineCount int, replicaCounts [2]int) *world {
+	w := &world{acknowledgedCount: acknowledgedCount, replicaCounts: replicaCounts}
 	created := cluster.Volume{Salt: volumeSalt}
 	for id, machineCount := range []int{siteAMachineCount, 4} {
 		s := &w.sites[id]
-		s.machineCount, s.shardCount = machineCount, cluster.ReplicasPerSite
+		s.machineCount, s.shardCount = machineCount, replicaCounts[id]
 		for index := range machineCount {
 			s.machines[index].disk = cluster.DiskID(id*maxMachines + index + 1)
 		}
-		for index := range cluster.ReplicasPerSite {
+		var replicas []cluster.WriteReplica
+		for index := range replicaCounts[id] {
 			m := &s.machines[index]
 			m.addFile(file{id: cluster.ShardID(m.disk), isWriteReplica: true, isOpen: true})
 			m.appendNeedles(acknowledgedCount)
-			created.WriteReplicas[id][index] = cluster.WriteReplica{Shard: m.files[0].id, Disk: m.disk, Process: writeReplicaProcess}
+			replicas = append(replicas, cluster.WriteReplica{Shard: m.files[0].id, Disk: m.disk, Process: writeReplicaProcess})
 			s.shards[index] = state.Shard{ID: m.files[0].id, Disk: m.disk, WriteReplica: true, Open: true}
 		}
+		created.SetWriteReplicas(cluster.Site(id), replicas)
 	}
 	w.sites[0].syncRecord.Volume, w.sites[1].syncRecord.Volume = created, created
 	return w

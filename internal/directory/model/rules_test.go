@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/sealing"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // ruleSet lets a test replace the decisions by those of cluster version 1.
@@ -18,6 +20,7 @@ type ruleSet struct {
 	decideSeal   func(*world, cluster.Site, sealing.FenceResults) *state.SealVolume
 	decide       func(planner.Input) planner.Decision
 	proveRemoval func(*state.Volume, *roaring.Bitmap, planner.Removal, planner.Inspections) planner.Proof
+	assessVolume func(*state.Volume, func(state.Shard) audit.Evidence) *protocol.UnderReplicatedVolume
 	// soughtViolation, if set, lets the search continue past other kinds.
 	soughtViolation string
 }
@@ -26,7 +29,7 @@ var currentRules = ruleSet{
 	decideSeal: func(w *world, id cluster.Site, results sealing.FenceResults) *state.SealVolume {
 		return sealing.DecideSeal(w.sites[id].loadRecord(), id, results)
 	},
-	decide: planner.Decide, proveRemoval: planner.ProveRemoval,
+	decide: planner.Decide, proveRemoval: planner.ProveRemoval, assessVolume: audit.AssessVolume,
 }
 
 // sealByCounting takes the longest intact prefix for final, once three write replicas answer and any other is lost or

@@ -134,11 +134,22 @@ func (w *world) buildOutput(id cluster.Site, plan *planner.Job) (output file, su
 		return output, 0, failure
 	}
 	writeReplicas := slices.DeleteFunc(sources.files, func(f file) bool { return !f.isWriteReplica })
-	if len(writeReplicas) > 0 {
+	if w.hasReadQuorum(writeReplicas) {
 		suspectedTail = missing
 	}
 	for _, f := range writeReplicas {
 		suspectedTail &^= newPrefixMask(f.length)
 	}
 	return file{generation: plan.Generation, length: plan.NeedleCount, written: live & obtainable, hasMissing: missing != 0}, suspectedTail, errcode.OK
+}
+
+func (w *world) hasReadQuorum(writeReplicas []file) bool {
+	shards := [2]map[cluster.ShardID]bool{{}, {}}
+	for _, f := range writeReplicas {
+		site := cluster.Site((f.id - 1) / maxMachines)
+		if shards[site][f.id] = true; len(shards[site]) > w.replicaCounts[site]-cluster.ReplicasPerSite {
+			return true
+		}
+	}
+	return false
 }

@@ -104,6 +104,8 @@ type machine struct {
 	isContested                  bool
 	// hasForgotten is set once the machine's write replica was lost, rolled back or given up.
 	hasForgotten bool
+	// isLagging is set if its write replica, one of three, has never received the last acknowledged needle.
+	isLagging bool
 	// isShortened is set if its write replica has lost needles under the running process.
 	isShortened bool
 }
@@ -211,6 +213,7 @@ func (s *site) editRecord(edit func(*state.Volume)) {
 type world struct {
 	sites             [2]site
 	acknowledgedCount cluster.Sequence
+	replicaCounts     [2]int
 	deleted           needleMask
 	isCut             bool
 	faultBudget       int

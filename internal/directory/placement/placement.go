@@ -123,7 +123,7 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 			means = getClassMeans(sample, len(chosen) < request.FlashCount)
 		}
 		candidates := sample
-		if request.IsReplicated && len(used) > 0 {
+		if request.IsReplicated && len(used) > 0 && len(chosen) < cluster.ReplicasPerSite {
 			candidates = request.Nodes.listPartnerDisks(used[0].Machine)
 		}
 		best, bestRank := request.findBestDisk(candidates, len(chosen), used, means, random)
@@ -210,13 +210,18 @@ func (r *Request) isFlashFallback(disk *Disk, shardIndex int) bool {
 	return disk.Space.FreeBytes-disk.Space.PendingBytes-r.SizeBytes < disk.Space.GetFlashThresholds(r.FlashFreeShare).UploadBytes
 }
 
+// IsFailing reports whether node is among the first FailingCount of Avoid.
+func (r *Request) IsFailing(node string) bool {
+	return slices.Contains(r.Avoid[:min(max(r.FailingCount, 0), len(r.Avoid))], node)
+}
+
 func (r *Request) isBusy(disk *Disk) bool { return r.IsBusy != nil && r.IsBusy(disk) }
 
 func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 	var result rank
 	if disk.Degraded && !disk.IsOnProbation {
 		result.degraded = 2
-	} else if disk.Degraded || slices.Contains(r.Avoid[:min(max(r.FailingCount, 0), len(r.Avoid))], disk.Node) {
+	} else if disk.Degraded || r.IsFailing(disk.Node) {
 		result.degraded = 1
 	}
 	if index := slices.Index(r.Avoid, disk.Node); index >= 0 {

@@ -15,7 +15,7 @@ const maxClockSkew = 5 * time.Second
 func (l *layout) planRevision() *state.ReviseVolume {
 	volume := l.Volume
 	revision := state.ReviseVolume{Volume: volume.Volume.ID, Revision: volume.Revision, Empty: l.isEmpty}
-	isRedundant := l.isFull() && l.isReachable() && l.countAlarmedNeedles(l.kept) == 0
+	isRedundant := l.isFull() && l.isReachable() && l.countAlarmedNeedles(l.kept) == 0 && !slices.ContainsFunc(l.kept, volume.MayLag)
 	var active, retired []state.Shard
 	for _, stored := range volume.Shards {
 		isRetired := volume.Sealed && !slices.Contains(l.kept, stored) && (isRedundant || l.isUselessToReaders(stored))

@@ -68,7 +68,8 @@ func (t *Topology) IsInventoried(node cluster.Node) bool {
 
 // DescribeVolume locates this site's write replicas and the shards of volume, which may be nil. The sources that are
 // most likely to supply every needle come first.
-func (t *Topology) DescribeVolume(writeReplicas [cluster.ReplicasPerSite]cluster.WriteReplica, volume *state.Volume) (response protocol.DescribeVolumeResponse) {
+func (t *Topology) DescribeVolume(writeReplicas []cluster.WriteReplica, volume *state.Volume) (response protocol.DescribeVolumeResponse) {
+	response.Claimants, response.IsGivenUp = make([][]cluster.Endpoint, len(writeReplicas)), make([]bool, len(writeReplicas))
 	for index, writeReplica := range writeReplicas {
 		for _, claimant := range t.ListClaimants(writeReplica.Disk) {
 			response.Claimants[index] = append(response.Claimants[index], claimant.Node.Endpoint)

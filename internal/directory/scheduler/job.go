@@ -102,8 +102,8 @@ func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) protocol
 	request := protocol.Job{
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
 		Volume: job.volume, Salt: volume.Volume.Salt, ExpiresUnix: volume.Volume.ExpiresUnix, NeedleCount: record.NeedleCount, Generation: record.Generation,
-		StoredWriter: volume.Volume.StoredWriter,
-		Tombstones:   metadata.EncodeBitmap(assessed.ListPurgeable()), Targets: record.Targets,
+		StoredWriter: volume.Volume.StoredWriter, ReadQuorums: [2]int{volume.Volume.GetReadQuorum(cluster.SiteA), volume.Volume.GetReadQuorum(cluster.SiteB)},
+		Tombstones: metadata.EncodeBitmap(assessed.ListPurgeable()), Targets: record.Targets,
 		Sources: sources, MayOmit: job.plan.MayOmit && (hasBothSites || len(sources) > 0),
 	}
 	if assessed.HasTrash() {

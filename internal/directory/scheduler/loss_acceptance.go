@@ -18,7 +18,7 @@ func (s *Scheduler) startLossAcceptance(e *entry, volume *state.Volume, acceptan
 		var problem string
 		var err error
 		switch peer, hasAnswered := s.describeLinearizably(volume.Volume); {
-		case !hasAnswered && !isUnconfirmedTail(volume, acceptance.AcceptedLoss, s.fenceWriteReplicas(volume, false).FindLeastExactCount(s.options.Site)):
+		case !hasAnswered && !isUnconfirmedTail(volume, acceptance.AcceptedLoss, s.fenceWriteReplicas(volume, false).FindAcknowledgedBound(&volume.Volume, s.options.Site)):
 			problem = fmt.Sprintf("site %s does not answer, and may have its needles", s.options.Site.GetPeer())
 		case planner.MayPeerHoldAny(volume, peer, acceptance.AcceptedLoss):
 			problem = fmt.Sprintf("site %s has a copy that may hold its missing needles; if that copy is corrupt, run `haystore admin scrub %s` first", s.options.Site.GetPeer(), e.volume)
@@ -40,8 +40,8 @@ func (s *Scheduler) startLossAcceptance(e *entry, volume *state.Volume, acceptan
 	})
 }
 
-// isUnconfirmedTail reports whether a store confirmed none of the needles, so that none was acknowledged. confirmedCount
-// is nil if no store can tell. A seal without the other site takes the longer of two counts, and so may include such needles.
+// isUnconfirmedTail reports whether a read quorum of stores confirmed none of the needles, so that none was acknowledged. confirmedCount
+// is nil if the stores cannot tell. A seal without the other site takes the longer of two counts, and so may include such needles.
 func isUnconfirmedTail(volume *state.Volume, needles metadata.NeedleSet, confirmedCount *cluster.Sequence) bool {
 	return volume.IsExact && volume.Volume.CommitsManifests && confirmedCount != nil &&
 		!needles.ToBitmap().IntersectsWithInterval(0, uint64(max(volume.MinLength, *confirmedCount)))

@@ -37,6 +37,7 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 		deadline = planner.GetEarliest(deadline, s.confinements.scheduleSeal(volume, s.options.SealDelay))
 	}
 	need := sealing.AssessVolume(volume, sealing.SealInput{
+		Site:            s.options.Site,
 		HasWriterExited: !volume.Sealed && s.options.Fleet.HasWriterExited(volume.Volume),
 		IsReachable:     func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
 		IsDraining:      func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
@@ -64,7 +65,7 @@ func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 		results := s.fenceWriteReplicas(volume, true)
 		command := sealing.DecideSeal(volume, s.options.Site, results)
 		if command != nil {
-			command.Tail, command.MayHaveTail = results.AssessTail(), !volume.IsExact
+			command.Tail, command.MayHaveTail = results.AssessTail(&volume.Volume), !volume.IsExact
 		}
 		result := s.commitSeal(volume, command)
 		s.options.Recoveries.WithLabelValues(result).Inc()
@@ -95,14 +96,18 @@ func (s *Scheduler) fenceWriteReplicas(record *state.Volume, includesPeer bool) 
 	volume := record.Volume
 	var fences sync.WaitGroup
 	fenceSite := func(site cluster.Site, description protocol.DescribeVolumeResponse) {
-		for index, claimants := range description.Claimants {
+		for index, writeReplica := range volume.ListWriteReplicas(site) {
+			if index >= min(len(description.Claimants), len(description.IsGivenUp)) { // the site has not answered
+				break
+			}
+			claimants := description.Claimants[index]
 			responses := make([]protocol.FenceResponse, len(claimants))
 			results[site][index] = sealing.FenceResult{Responses: responses, IsGivenUp: description.IsGivenUp[index]}
 			for position, endpoint := range claimants {
 				fences.Go(func() {
 					ctx, cancel := context.WithTimeout(s.term, fenceTimeout)
 					defer cancel()
-					request := protocol.FenceRequest{Volume: volume.ID, WriteReplica: volume.WriteReplicas[site][index]}
+					request := protocol.FenceRequest{Volume: volume.ID, WriteReplica: writeReplica}
 					if response, err := rpc.Call(ctx, s.options.Client, endpoint, protocol.FenceShard, request); err == nil {
 						responses[position] = response
 					}
@@ -121,7 +126,7 @@ func (s *Scheduler) fenceWriteReplicas(record *state.Volume, includesPeer bool) 
 
 func (s *Scheduler) describeLocally(volume *state.Volume) (description protocol.DescribeVolumeResponse) {
 	s.options.State.ReadTopology(func(topology *replicated.Topology) {
-		description = topology.DescribeVolume(volume.Volume.WriteReplicas[s.options.Site], volume)
+		description = topology.DescribeVolume(volume.Volume.ListWriteReplicas(s.options.Site), volume)
 	})
 	return description
 }

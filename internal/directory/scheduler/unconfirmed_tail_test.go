@@ -32,6 +32,6 @@ func TestOnlyNeedlesThatARunningStoreNeverConfirmedAreAcceptedAsLostWithoutTheOt
 		{LengthSource: protocol.DiskAbsent}:                     false,
 	} {
 		results := sealing.FenceResults{{{Responses: []protocol.FenceResponse{response}}}}
-		require.Equal(t, expected, isUnconfirmedTail(&volume, metadata.NewNeedleSet(roaring.BitmapOf(9)), results.FindLeastExactCount(cluster.SiteA)), "%+v", response)
+		require.Equal(t, expected, isUnconfirmedTail(&volume, metadata.NewNeedleSet(roaring.BitmapOf(9)), results.FindAcknowledgedBound(&volume.Volume, cluster.SiteA)), "%+v", response)
 	}
 }

@@ -1,10 +1,11 @@
 // Package sealing decides when a volume's write replicas are fenced, and what their answers say about its length.
 // It performs no I/O.
 //
-// A needle is acknowledged only once all four write replicas have synced it, so one fence ends the acknowledgements.
-// The count of a process that has run since the volume's creation covers them all, unless its VM was rolled back with its
-// memory. So a length is exact once two such counts are within it. A restarted process may have an old or damaged file, so
-// its count is only a lower bound.
+// A needle is acknowledged once two write replicas in each site have synced it. So a read quorum of one site (one of two
+// write replicas, or two of three) includes one that has every acknowledged needle, and its fences end the acknowledgements.
+// The count of a process that has run since the volume's creation covers all that it has confirmed, unless its VM was rolled
+// back with its memory. So a length is exact if the counts within it still include a read quorum without any one of them.
+// A restarted process may have an old or damaged file, so its count is only a lower bound.
 package sealing
 
 import (
@@ -24,8 +25,8 @@ type FenceResult struct {
 	IsGivenUp bool
 }
 
-// FenceResults parallels cluster.Volume.WriteReplicas.
-type FenceResults [2][cluster.ReplicasPerSite]FenceResult
+// FenceResults parallels cluster.Volume.ListWriteReplicas.
+type FenceResults [2][cluster.MaxWriteReplicasPerSite]FenceResult
 
 func (r FenceResult) isFenced() bool {
 	isSilent := func(response protocol.FenceResponse) bool { return response.LengthSource == protocol.DiskAbsent }
@@ -47,65 +48,111 @@ func (r FenceResult) getNeedleCount() (needleCount cluster.Sequence) {
 	return needleCount
 }
 
-// FindLeastExactCount returns the least count of a process in site that has run since the volume's creation, or nil.
-func (r FenceResults) FindLeastExactCount(site cluster.Site) (least *cluster.Sequence) {
+// listExactCounts returns the ascending counts of the processes in site that have run since the volume's creation.
+func (r FenceResults) listExactCounts(site cluster.Site) (counts []cluster.Sequence) {
 	for _, result := range r[site] {
-		if needleCount := result.getNeedleCount(); result.isExact() && (least == nil || needleCount < *least) {
-			least = &needleCount
+		if result.isExact() {
+			counts = append(counts, result.getNeedleCount())
 		}
 	}
-	return least
+	slices.Sort(counts)
+	return counts
+}
+
+// FindAcknowledgedBound returns the least length that covers the exact counts of a read quorum in site, or nil.
+func (r FenceResults) FindAcknowledgedBound(volume *cluster.Volume, site cluster.Site) *cluster.Sequence {
+	if counts, quorum := r.listExactCounts(site), volume.GetReadQuorum(site); len(counts) >= quorum {
+		return &counts[quorum-1]
+	}
+	return nil
+}
+
+// findExactLength returns the least length that covers a read quorum in each site, or one more count in either, or nil.
+func (r FenceResults) findExactLength(volume *cluster.Volume) *cluster.Sequence {
+	var lengths []cluster.Sequence
+	for site := range cluster.Site(2) {
+		if counts, quorum := r.listExactCounts(site), volume.GetReadQuorum(site); len(counts) > quorum {
+			lengths = append(lengths, counts[quorum])
+		}
+	}
+	if boundA, boundB := r.FindAcknowledgedBound(volume, cluster.SiteA), r.FindAcknowledgedBound(volume, cluster.SiteB); boundA != nil && boundB != nil {
+		lengths = append(lengths, max(*boundA, *boundB))
+	}
+	if len(lengths) == 0 {
+		return nil
+	}
+	return new(slices.Min(lengths))
 }
 
 // AssessTail returns the state of a provisional length that covers the results.
-func (r FenceResults) AssessTail() metadata.TailState {
-	if r.FindLeastExactCount(cluster.SiteA) == nil && r.FindLeastExactCount(cluster.SiteB) == nil {
+func (r FenceResults) AssessTail(volume *cluster.Volume) metadata.TailState {
+	if r.FindAcknowledgedBound(volume, cluster.SiteA) == nil && r.FindAcknowledgedBound(volume, cluster.SiteB) == nil {
 		return metadata.TailUnverified
 	}
 	return metadata.TailVerified
 }
 
-// DecideSeal returns the command that records the results in site, or nil if the volume may still take appends.
-func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *state.SealVolume {
-	var exactCounts []cluster.Sequence
-	provisional := metadata.VolumeSyncRecord{Sealed: volume.Sealed || slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return !stored.Open })}
-	var fenced []state.FencedShard
-	for replicaSite, siteResults := range results {
-		for index, result := range siteResults {
-			needleCount := result.getNeedleCount()
-			provisional.Sealed, provisional.FinalLength = provisional.Sealed || result.isFenced(), max(provisional.FinalLength, needleCount)
-			if !result.isAnswered() && !result.IsGivenUp {
-				provisional.Unanswered |= metadata.NewWriteReplicaSet(cluster.Site(replicaSite), index)
-			}
-			if result.isExact() {
-				exactCounts = append(exactCounts, needleCount)
-			}
-			if result.isFenced() && cluster.Site(replicaSite) == site {
-				fenced = append(fenced, state.FencedShard{Shard: volume.Volume.WriteReplicas[site][index].Shard, End: needleCount})
+// haveAppendsEnded reports whether a read quorum of one site is closed. Write replicas that were given up count beside a closed one.
+func (r FenceResults) haveAppendsEnded(volume *state.Volume) bool {
+	isClosed := func(stored state.Shard) bool { return !stored.Open }
+	if volume.Sealed || slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return isClosed(stored) && !volume.MayLag(stored) }) {
+		return true
+	}
+	for site := range cluster.Site(2) {
+		closedCount, givenUpCount := 0, 0
+		for index, writeReplica := range volume.Volume.ListWriteReplicas(site) {
+			if r[site][index].isFenced() || slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return isClosed(stored) && stored.ID == writeReplica.Shard }) {
+				closedCount++
+			} else if r[site][index].IsGivenUp {
+				givenUpCount++
 			}
 		}
+		if closedCount > 0 && closedCount+givenUpCount >= volume.Volume.GetReadQuorum(site) {
+			return true
+		}
 	}
-	syncRecord := provisional
-	if slices.Sort(exactCounts); len(exactCounts) > 1 {
-		syncRecord = metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: exactCounts[1]}
-	} else if len(exactCounts) == 1 {
-		syncRecord.Unanswered = 0 // nobody is awaited, but a longer shard still raises the length
-	}
-	if !syncRecord.Sealed {
-		return nil
-	}
-	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: &syncRecord.FinalLength, IsExact: syncRecord.IsExact, Unanswered: syncRecord.Unanswered, Fenced: fenced}
+	return false
 }
 
-// DecideWriterSeal is DecideSeal for the writer's own count. That is exact if the writer knows of every needle that another
-// process has confirmed, which a writer that was rolled back with its memory does not.
-func DecideWriterSeal(volume *state.Volume, site cluster.Site, results FenceResults, request protocol.SealVolumeRequest) state.SealVolume {
-	command := state.SealVolume{Volume: volume.Volume.ID, FinalLength: request.NeedleCount}
-	for replicaSite, siteResults := range results {
-		for index, result := range siteResults {
-			isIndependent := result.isExact() && volume.Volume.WriteReplicas[replicaSite][index].Process != request.WriterProcess
-			command.IsExact = command.IsExact || isIndependent && result.getNeedleCount() <= max(*request.NeedleCount, request.AppendedCount)
+// DecideSeal returns the command that records the results in site, or nil if the volume may still take appends.
+func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *state.SealVolume {
+	if !results.haveAppendsEnded(volume) {
+		return nil
+	}
+	command := &state.SealVolume{Volume: volume.Volume.ID, FinalLength: new(cluster.Sequence)}
+	for replicaSite := range cluster.Site(2) {
+		for index, writeReplica := range volume.Volume.ListWriteReplicas(replicaSite) {
+			result := results[replicaSite][index]
+			*command.FinalLength = max(*command.FinalLength, result.getNeedleCount())
+			if !result.isAnswered() && !result.IsGivenUp {
+				command.Unanswered |= metadata.NewWriteReplicaSet(replicaSite, index)
+			}
+			if result.isFenced() && replicaSite == site {
+				command.Fenced = append(command.Fenced, state.FencedShard{Shard: writeReplica.Shard, End: result.getNeedleCount()})
+			}
 		}
+	}
+	if results.AssessTail(&volume.Volume) == metadata.TailVerified {
+		command.Unanswered = 0 // nobody is awaited, but a longer shard still raises a provisional length
+	}
+	if length := results.findExactLength(&volume.Volume); length != nil {
+		command.FinalLength, command.IsExact = length, true
+	}
+	return command
+}
+
+// DecideWriterSeal is DecideSeal for the writer's own count. That is exact if the writer knows of every needle that a read quorum
+// of other processes has confirmed, which a writer that was rolled back with its memory does not.
+func DecideWriterSeal(volume *state.Volume, site cluster.Site, results FenceResults, request protocol.SealVolumeRequest) state.SealVolume {
+	command, independent := state.SealVolume{Volume: volume.Volume.ID, FinalLength: request.NeedleCount}, results
+	for replicaSite := range cluster.Site(2) {
+		for index, writeReplica := range volume.Volume.ListWriteReplicas(replicaSite) {
+			if writeReplica.Process == request.WriterProcess {
+				independent[replicaSite][index] = FenceResult{}
+			}
+		}
+		bound := independent.FindAcknowledgedBound(&volume.Volume, replicaSite)
+		command.IsExact = command.IsExact || bound != nil && *bound <= max(*request.NeedleCount, request.AppendedCount)
 	}
 	if fenced := DecideSeal(volume, site, results); !command.IsExact && fenced != nil {
 		command.FinalLength, command.IsExact = new(max(*fenced.FinalLength, *request.NeedleCount)), fenced.IsExact
@@ -129,6 +176,7 @@ const (
 
 // SealInput is what the leader knows about a volume beyond its record.
 type SealInput struct {
+	Site cluster.Site
 	// HasWriterExited is set if the writer was in this site and its process is replaced, down or removed.
 	HasWriterExited bool
 	// IsReachable and IsDraining describe the disks of this site.
@@ -151,7 +199,7 @@ func AssessVolume(volume *state.Volume, input SealInput) Need {
 			openCount++
 		}
 	}
-	if openCount < cluster.ReplicasPerSite {
+	if openCount < volume.Volume.CountWriteReplicas(input.Site) {
 		return NeededUnlessResolved
 	}
 	return NotNeeded
@@ -160,7 +208,7 @@ func AssessVolume(volume *state.Volume, input SealInput) Need {
 func assessSealedVolume(volume *state.Volume, input SealInput) Need {
 	// A write replica that was never created is never reported closed.
 	isOpen := func(stored state.Shard) bool { return stored.Open && input.IsReachable(stored.Disk) }
-	// The length may include unacknowledged needles. If a shorter write replica is exact, it needs no repair.
+	// The length may include unacknowledged needles. An exact length may make a shorter write replica complete.
 	isShort := func(stored state.Shard) bool {
 		return stored.WriteReplica && !stored.Retired && stored.End < volume.FinalLength && input.IsReachable(stored.Disk)
 	}

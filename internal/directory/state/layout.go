@@ -39,6 +39,18 @@ func (v *Volume) IsComplete(stored Shard) bool {
 	return !stored.Retired && stored.IsCompleteTo(v.FinalLength)
 }
 
+// MayLag reports whether a shard is one of three write replicas, and is not known to have every acknowledged needle. Of
+// such shards, at most one lacks any.
+func (v *Volume) MayLag(stored Shard) bool {
+	isStored := func(replica cluster.WriteReplica) bool { return replica.Shard == stored.ID }
+	for site := range cluster.Site(2) {
+		if (stored.Open || !v.Sealed) && v.Volume.GetReadQuorum(site) > 1 && slices.ContainsFunc(v.Volume.ListWriteReplicas(site), isStored) {
+			return true
+		}
+	}
+	return false
+}
+
 // IsCompleteTo reports whether a shard is undamaged and covers its part of a volume of the given length.
 func (s Shard) IsCompleteTo(length cluster.Sequence) bool {
 	return !s.Damaged && (s.Open || s.GetVolumeLength() >= length)

@@ -5,16 +5,16 @@ import "github.com/mipic/haystore/internal/cluster"
 // UnexaminedVolume has write replicas in this site that may hold appends of which no running process knows. It outlasts the
 // volume's record.
 type UnexaminedVolume struct {
-	ID            cluster.VolumeID                              `cbor:"ID"`
-	CreatedUnix   int64                                         `cbor:"CreatedUnix"`
-	WriteReplicas [cluster.ReplicasPerSite]cluster.WriteReplica `cbor:"WriteReplicas"`
+	ID            cluster.VolumeID       `cbor:"ID"`
+	CreatedUnix   int64                  `cbor:"CreatedUnix"`
+	WriteReplicas []cluster.WriteReplica `cbor:"WriteReplicas"`
 }
 
 // indexUnexaminedVolume takes the arguments of putVolume.
 func (t *transaction) indexUnexaminedVolume(previous, volume *Volume) {
 	if previous != nil && !previous.MayHaveTail && volume.MayHaveTail && volume.TracksOutcomes {
 		t.setRecord(makeKey(prefixUnexaminedVolume, uint64(volume.Volume.ID)), UnexaminedVolume{
-			ID: volume.Volume.ID, CreatedUnix: volume.GetCreatedUnix(), WriteReplicas: volume.Volume.WriteReplicas[t.meta.Incarnation.GetSite()],
+			ID: volume.Volume.ID, CreatedUnix: volume.GetCreatedUnix(), WriteReplicas: volume.Volume.ListWriteReplicas(t.meta.Incarnation.GetSite()),
 		})
 	}
 }

@@ -58,7 +58,7 @@ func (t *transaction) mergeVolumeSyncRecord(syncRecord metadata.VolumeSyncRecord
 		// If the other site's clock is far behind, its time would make this site seal each new volume at once.
 		volume.ClampedCreatedUnix = t.nowUnix
 	}
-	for _, writeReplica := range syncRecord.Volume.WriteReplicas[t.meta.Incarnation.GetSite()] {
+	for _, writeReplica := range syncRecord.Volume.ListWriteReplicas(t.meta.Incarnation.GetSite()) {
 		// No other process creates the write replica. One that predates this directory is adopted from an inventory.
 		if t.isDiskCurrent(writeReplica.Disk, writeReplica.Process) {
 			volume.Shards = append(volume.Shards, Shard{ID: writeReplica.Shard, Disk: writeReplica.Disk, WriteReplica: true, Open: true})

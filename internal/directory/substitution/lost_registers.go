@@ -166,7 +166,7 @@ func (r *LostRegisters) readPage(request protocol.UsedRegistersRequest, failureC
 		return page, errIncompleteVolume
 	}
 	r.State.ReadTopology(func(topology *replicated.Topology) {
-		for _, source := range topology.DescribeVolume(volume.Volume.WriteReplicas[r.Directory.Site], volume).Sources {
+		for _, source := range topology.DescribeVolume(volume.Volume.ListWriteReplicas(r.Directory.Site), volume).Sources {
 			request.Holders = append(request.Holders, source.Endpoint)
 		}
 	})

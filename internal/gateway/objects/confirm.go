@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/protocol"
@@ -51,11 +52,11 @@ func (w *partWriter) updateStores(indexes []int) (hasChanged bool) {
 	return hasMoved.Load()
 }
 
-// listConfirmingHolders returns the holders of two replicas or of all fragments, or nil if location lacks one.
+// listConfirmingHolders returns the holders of the replicas or of all fragments, or nil if location has too few.
 func listConfirmingHolders(location routes.Location) (endpoints []cluster.Endpoint) {
 	holders := location.Fragments[:]
 	if location.Stripe == nil {
-		holders = location.Holders[:min(len(location.Holders), cluster.ReplicasPerSite)]
+		holders = slices.DeleteFunc(slices.Clone(location.Holders), func(holder *metadata.NodeRecord) bool { return holder == nil })
 	}
 	if len(holders) < cluster.ReplicasPerSite || slices.Contains(holders, nil) {
 		return nil
@@ -103,11 +104,14 @@ func (w *partWriter) confirmParts() (unconfirmed []int, err error) {
 				site := slices.IndexFunc(w.stores[index][:], func(stores []cluster.Endpoint) bool { return slices.Contains(stores, store) })
 				confirmations[index].addResponse(cluster.Site(site), response, position)
 			}
+			if !slices.ContainsFunc(confirmations, partConfirmation.isIncomplete) { // a third replica need not answer
+				cancel()
+			}
 		})
 	}
 	calls.Wait()
 	for index, confirmation := range confirmations {
-		if !confirmation.isConfirmedIn(cluster.SiteA) || !confirmation.isConfirmedIn(cluster.SiteB) {
+		if confirmation.isIncomplete() {
 			unconfirmed = append(unconfirmed, index)
 		}
 	}

@@ -44,3 +44,7 @@ func (c *partConfirmation) isConfirmedIn(site cluster.Site) bool {
 		return true
 	})
 }
+
+func (c partConfirmation) isIncomplete() bool {
+	return !c.isConfirmedIn(cluster.SiteA) || !c.isConfirmedIn(cluster.SiteB)
+}

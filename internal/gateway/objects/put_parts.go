@@ -148,7 +148,7 @@ func (w *partWriter) waitForAppends(maxPending int) error {
 	for ; w.pendingCount > maxPending; w.pendingCount-- {
 		if outcome := <-w.outcomes; outcome.err == nil {
 			w.manifest.Parts[outcome.index].Needle = outcome.receipt.Needle
-			w.stores[outcome.index] = [2][]cluster.Endpoint{outcome.receipt.Stores[0][:], outcome.receipt.Stores[1][:]}
+			w.stores[outcome.index] = outcome.receipt.Stores
 			w.upload.stored = append(w.upload.stored, outcome.receipt.Needle)
 		}
 	}

@@ -18,7 +18,7 @@ type failingStore struct {
 func (m *maintainer) listFailingStores(volume volumeStatus, replicas replication.ReplicaSet) (stores []failingStore) {
 	remoteSite := m.options.Node.Endpoint.Site.GetPeer()
 	for _, node := range volume.listStores(replicas) {
-		position := slices.Index(volume.endpoints[remoteSite][:], node.Endpoint)
+		position := slices.Index(volume.endpoints[remoteSite], node.Endpoint)
 		isRelaySuspect := position >= 0 && (volume.Unopened[remoteSite][position] || volume.Failure == nil)
 		stores = append(stores, failingStore{node, isRelaySuspect, volume.relayIndex})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"os"
 	"slices"
 	"sync"
@@ -53,14 +54,14 @@ type fixture struct {
 	stopWriter func()
 	machine    *snapshotguardtest.Machine
 
-	mutex           sync.Mutex
-	storesPerSite   int
-	volumeBytes     int64
-	faults          map[string]storeFault
-	outage          error
-	outageBegan     chan struct{}
-	directoryErr    error
-	committedCounts []metadata.DurableCount
+	mutex                            sync.Mutex
+	storesPerSite, writeReplicaCount int
+	volumeBytes                      int64
+	faults                           map[string]storeFault
+	outage                           error
+	outageBegan                      chan struct{}
+	directoryErr                     error
+	committedCounts                  []metadata.DurableCount
 	// The link carries one record at a time, in transferTime.
 	transferTime time.Duration
 	linkIdleAt   time.Time
@@ -85,7 +86,7 @@ func runWithWriter(t *testing.T, test func(t *testing.T, f *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{
-			t: t, storesPerSite: 12, volumeBytes: 1 << 40, faults: map[string]storeFault{}, outageBegan: make(chan struct{}),
+			t: t, storesPerSite: 12, writeReplicaCount: cluster.ReplicasPerSite, volumeBytes: 1 << 40, faults: map[string]storeFault{}, outageBegan: make(chan struct{}),
 			seals: map[cluster.VolumeID]cluster.Sequence{}, isDeleted: map[cluster.NeedleKey]bool{}, holderMasks: map[cluster.NeedleKey]int{},
 			storedAttempts: map[cluster.NeedleKey]needle.Attempt{}, earlierAttempts: map[cluster.NeedleKey][]needle.Attempt{},
 		}
@@ -187,9 +188,12 @@ func (f *fixture) AllocateVolume(_ context.Context, request protocol.AllocateVol
 		}
 		getRank := func(node string) uint { return uint(slices.Index(request.Avoid[site], node)) }
 		slices.SortStableFunc(nodes, func(a, b string) int { return cmp.Compare(getRank(b), getRank(a)) })
-		for position, node := range nodes[:cluster.ReplicasPerSite] {
-			response.Volume.WriteReplicas[site][position].Node, response.Endpoints[site][position] = node, cluster.Endpoint{Site: site, Address: node}
+		var replicas []cluster.WriteReplica
+		for _, node := range nodes[:f.writeReplicaCount] {
+			replicas = append(replicas, cluster.WriteReplica{Node: node, Shard: 1})
+			response.Endpoints[site] = append(response.Endpoints[site], cluster.Endpoint{Site: site, Address: node})
 		}
+		response.Volume.SetWriteReplicas(site, replicas)
 	}
 	response.Volume.StoredWriter = request.WriterProcess
 	return response, f.directoryErr
@@ -207,7 +211,7 @@ type fakeReplicas struct {
 	*fixture
 	log         *replication.Log
 	sentCount   cluster.Sequence
-	storeIdleAt [4]time.Time
+	storeIdleAt [6]time.Time
 }
 
 func (f *fixture) openReplicas(log *replication.Log, route replication.Route) replication.Replicas {
@@ -245,9 +249,10 @@ func (r *fakeReplicas) waitWhile(condition func() bool) {
 
 func (r *fakeReplicas) startConfirmations(linkDelay time.Duration) {
 	count, sentAt := r.sentCount, time.Now()
-	for index := range 4 {
-		site, position := cluster.Site(index/2), index%2
-		node := r.log.Volume.WriteReplicas[site][position].Node
+	replicaCount := r.log.Volume.CountWriteReplicas(cluster.SiteA)
+	for index := range 2 * replicaCount {
+		site, position := cluster.Site(index/replicaCount), index%replicaCount
+		node := r.log.Volume.ListWriteReplicas(site)[position].Node
 		go func() {
 			if site == cluster.SiteB {
 				time.Sleep(linkDelay)
@@ -285,11 +290,14 @@ func (f *fixture) tryAppend(length int) (cluster.NeedleKey, error) {
 	return receipt.Needle, err
 }
 
-// appendDurably asserts that an append succeeds, and only after four stores have confirmed it.
+// appendDurably asserts that an append succeeds, and only after two stores in each site have confirmed it.
 func (f *fixture) appendDurably(length int) cluster.NeedleKey {
 	key, err := f.tryAppend(length)
 	assert.NoError(f.t, err)
-	f.runLocked(func() { assert.Equal(f.t, allHolders, f.holderMasks[key]) })
+	f.runLocked(func() {
+		mask := uint(f.holderMasks[key])
+		assert.GreaterOrEqual(f.t, min(bits.OnesCount(mask>>f.writeReplicaCount), bits.OnesCount(mask%(1<<f.writeReplicaCount))), cluster.ReplicasPerSite)
+	})
 	return key
 }
 

@@ -63,3 +63,12 @@ func (l *loserList) releaseEndedLocked() {
 		return true
 	})
 }
+
+// exceedsLimit includes the records that wait for a third replica, which share the memory.
+func (l *loserList) exceedsLimit() bool {
+	if l.memory == nil {
+		return false
+	}
+	status := l.memory.GetStatus()
+	return status.Used > status.Limit
+}

@@ -97,6 +97,8 @@ func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Durati
 			}
 		case min(stallTime, now.Sub(m.lastOutageAt)) > progressTimeout, volume.exceedsMemory.Load():
 			m.closeVolume(volume, closedSlow, stalled)
+		case m.mustDropLag(volume, now):
+			m.closeVolume(volume, closedSlow, volume.OldestLagging.Unconfirmed)
 		case volume.Oldest.RecordBytes > 0:
 		case volume.IsFull:
 			m.closeVolume(volume, closedFull, replication.ReplicaSet{})
@@ -106,10 +108,24 @@ func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Durati
 	}
 }
 
-// isStalled scales stallTimeout with the hedge delay, because saturated stores all pause for that long.
+// getStallTimeout scales stallTimeout with the hedge delay, because saturated stores all pause for that long.
+func (p *volumePool) getStallTimeout() time.Duration {
+	return time.Duration(float64(stallTimeout) * float64(p.hedging.GetDelay()) / float64(minHedgeDelay))
+}
+
 func (p *volumePool) isStalled(volume volumeStatus, now time.Time) bool {
-	timeout := time.Duration(float64(stallTimeout) * float64(p.hedging.GetDelay()) / float64(minHedgeDelay))
-	return min(volume.getStallTime(now), p.getOverdueTime(volume.Oldest, now)) > timeout
+	return min(volume.getStallTime(now), p.getOverdueTime(volume.Oldest, now)) > p.getStallTimeout()
+}
+
+// isLagging reports whether a third replica is so far behind that another volume should take the appends.
+func (p *volumePool) isLagging(volume volumeStatus, now time.Time) bool {
+	lagTime := volume.getLagTime(now)
+	return lagTime > 0 && lagTime > p.getStallTimeout()*time.Duration(getCost(volume.OldestLagging))
+}
+
+// mustDropLag reports whether a volume is closed to free the records that wait for its third replica.
+func (m *maintainer) mustDropLag(volume volumeStatus, now time.Time) bool {
+	return m.isLagging(volume, now) && (min(volume.getLagTime(now), now.Sub(m.lastOutageAt)) > progressTimeout || m.losers.exceedsLimit())
 }
 
 // planAllocation returns the request for the volume that the volume pool lacks. A late volume is not replaced while another
@@ -121,10 +137,13 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	// The newest stall comes first. An older one may have outlasted its fault, as TCP's retransmission backoff does.
 	compareStallTimes := func(a, b volumeStatus) int { return cmp.Compare(a.getStallTime(now), b.getStallTime(now)) }
 	for _, volume := range slices.SortedStableFunc(slices.Values(all), compareStallTimes) {
+		var late replication.ReplicaSet
 		if m.isStalled(volume, now) {
-			lateStores = append(lateStores, volume.listStores(volume.Oldest.Unconfirmed)...)
-			failing = append(failing, m.listFailingStores(volume, volume.Oldest.Unconfirmed)...)
+			late = volume.Oldest.Unconfirmed
+		} else if m.isLagging(volume, now) {
+			late = volume.OldestLagging.Unconfirmed
 		}
+		lateStores, failing = append(lateStores, volume.listStores(late)...), append(failing, m.listFailingStores(volume, late)...)
 	}
 	volumes := slices.DeleteFunc(slices.Clone(all), func(volume volumeStatus) bool { return volume.IsNearlyFull })
 	hasTimelyVolume := slices.ContainsFunc(volumes, func(volume volumeStatus) bool { return !volume.hasAnyStore(lateStores) })
@@ -175,9 +194,9 @@ func (m *maintainer) getRelayIndex(isSpare bool) int {
 
 // addVolume does not wait for the replicas, whose creation the first appends follow.
 func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVolumeRequest, relayIndex int) {
-	if relay := m.options.Transport.PrepareRelay(relayIndex); !request.Spare && m.class == sitelink.Bulk {
+	if request.RelayNode = m.options.Transport.PrepareRelay(relayIndex); !request.Spare && m.class == sitelink.Bulk {
 		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
-		request.RemoteNode = relay
+		request.RemoteNode = request.RelayNode
 	}
 	callCtx, cancel := context.WithTimeout(ctx, volumeWaitTimeout-maintenanceInterval)
 	defer cancel()
@@ -200,6 +219,7 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 	added.log = replication.NewLog(allocation.Volume, allocation.MaxBytes, m.needsMaintenance, func(log *replication.Log) replication.Replicas {
 		return m.options.OpenReplicas(log, route)
 	})
+	added.log.LagMemory = m.losers.memory
 	m.History.addLog(added.log)
 	m.metrics.openVolumes.Inc()
 	m.mutex.Lock()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 // describeAttempts names each attempt's volume and stores, with the times of its steps since the upload began.
@@ -17,8 +19,13 @@ func (u *upload) describeAttempts() string {
 	descriptions := make([]string, len(u.attempts))
 	for index, a := range u.attempts {
 		steps := []string{"sent " + formatTime(a.status.AppendedAt), "relayed " + formatTime(a.status.DeliveredAt)}
-		for site, replicas := range a.volume.log.Volume.WriteReplicas {
-			steps = append(steps, fmt.Sprintf("durable on %s and %s %s", replicas[0].Node, replicas[1].Node, formatTime(a.status.DurableAt[site])))
+		for site := range cluster.Site(2) {
+			replicas := a.volume.log.Volume.ListWriteReplicas(site)
+			stores := replicas[0].Node + " and " + replicas[1].Node
+			if len(replicas) > cluster.ReplicasPerSite {
+				stores = "two of " + replicas[2].Node + ", " + stores
+			}
+			steps = append(steps, fmt.Sprintf("durable on %s %s", stores, formatTime(a.status.DurableAt[site])))
 		}
 		descriptions[index] = fmt.Sprintf("volume %s: %s", a.entry.Key.Volume, strings.Join(steps, ", "))
 	}

@@ -192,7 +192,7 @@ func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.
 		isEligible = func(volume volumeStatus) bool {
 			// If the late stores have since opened a volume through the other relay, the first relay is the cause.
 			hasOtherPath := volume.relayIndex != latest.volume.relayIndex && !volume.isOpening() && volume.openedAt.After(stalledAt)
-			return u.canUseVolume(volume) && (hasOtherPath || !volume.hasAnyStore(lateStores)) && l.getOverdueTime(volume.Oldest, now) < 0
+			return u.canUseVolume(volume) && (hasOtherPath || !volume.needsAnyStore(lateStores)) && l.getOverdueTime(volume.Oldest, now) < 0
 		}
 	}
 	volume := l.chooseVolume(now, isEligible)
@@ -312,7 +312,10 @@ func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []clus
 		if a == winner {
 			receipt = Receipt{Needle: a.entry.Key, Signer: a.volume.signer, Stores: a.volume.endpoints}
 			l.recordCommit(a.status)
-			l.recordStores(a.volume.listStores(allReplicas), peerstats.Responsive)
+			lagging := a.volume.listStores(a.status.Unconfirmed)
+			l.recordStores(slices.DeleteFunc(a.volume.listStores(allReplicas), func(store cluster.Node) bool {
+				return slices.ContainsFunc(lagging, func(other cluster.Node) bool { return other.Endpoint == store.Endpoint })
+			}), peerstats.Responsive)
 			l.metrics.observeStages(l.class, l.options.Node.Endpoint.Site, u.startedAt, a.status)
 			continue
 		}
@@ -340,8 +343,9 @@ func (u *upload) discardAttempts() {
 
 func (a *attempt) isConfirmedLocally(writer cluster.Node) bool {
 	site := writer.Endpoint.Site
-	for position, isUnconfirmed := range a.entry.GetStatus().Unconfirmed[site] {
-		if !isUnconfirmed && a.volume.log.Volume.WriteReplicas[site][position].Process != writer.Process {
+	unconfirmed := a.entry.GetStatus().Unconfirmed[site]
+	for position, replica := range a.volume.log.Volume.ListWriteReplicas(site) {
+		if !unconfirmed[position] && replica.Process != writer.Process {
 			return true
 		}
 	}

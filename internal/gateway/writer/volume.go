@@ -10,13 +10,13 @@ import (
 	"github.com/mipic/haystore/internal/transport/replication"
 )
 
-var allReplicas = replication.ReplicaSet{{true, true}, {true, true}}
+var allReplicas = replication.ReplicaSet{{true, true, true}, {true, true, true}}
 
 // openVolume is a volume of a volume pool. Only its log and exceedsMemory change.
 type openVolume struct {
 	log       *replication.Log
 	signer    *objectid.Signer
-	endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint
+	endpoints [2][]cluster.Endpoint
 	isSpare   bool
 	openedAt  time.Time
 	// relayIndex is that of the volume's replication.Route.
@@ -26,8 +26,8 @@ type openVolume struct {
 }
 
 func (v *openVolume) listStores(replicas replication.ReplicaSet) (stores []cluster.Node) {
-	for site, writeReplicas := range v.log.Volume.WriteReplicas {
-		for position, writeReplica := range writeReplicas {
+	for site := range cluster.Site(2) {
+		for position, writeReplica := range v.log.Volume.ListWriteReplicas(site) {
 			if replicas[site][position] {
 				stores = append(stores, cluster.Node{Name: writeReplica.Node, Endpoint: v.endpoints[site][position]})
 			}
@@ -36,10 +36,22 @@ func (v *openVolume) listStores(replicas replication.ReplicaSet) (stores []clust
 	return stores
 }
 
+func (v *openVolume) findReplicas(stores []cluster.Node) (replicas replication.ReplicaSet) {
+	for _, store := range stores {
+		if position := slices.Index(v.endpoints[store.Endpoint.Site], store.Endpoint); position >= 0 {
+			replicas[store.Endpoint.Site][position] = true
+		}
+	}
+	return replicas
+}
+
 func (v *openVolume) hasAnyStore(stores []cluster.Node) bool {
-	return slices.ContainsFunc(stores, func(store cluster.Node) bool {
-		return slices.Contains(v.endpoints[store.Endpoint.Site][:], store.Endpoint)
-	})
+	return v.findReplicas(stores) != replication.ReplicaSet{}
+}
+
+// needsAnyStore reports whether the volume cannot commit without stores.
+func (v *openVolume) needsAnyStore(stores []cluster.Node) bool {
+	return v.findReplicas(stores).BlocksCommits(&v.log.Volume)
 }
 
 // volumeStatus is a snapshot of a volume.
@@ -50,7 +62,15 @@ type volumeStatus struct {
 
 func (v *openVolume) getStatus() volumeStatus { return volumeStatus{v, v.log.GetStatus()} }
 
-func (v volumeStatus) isOpening() bool { return v.Unopened != replication.ReplicaSet{} }
+func (v volumeStatus) isOpening() bool { return v.Unopened.BlocksCommits(&v.log.Volume) }
+
+// getLagTime returns how long a committed entry has waited for a third replica.
+func (v volumeStatus) getLagTime(now time.Time) time.Duration {
+	if v.OldestLagging.CommittedAt.IsZero() {
+		return 0
+	}
+	return now.Sub(v.OldestLagging.CommittedAt)
+}
 
 // getStallTime returns how long a response has been pending without any commit. A volume that works through
 // a backlog is not stalled: under overload every volume has one, and replacing them would only add work.

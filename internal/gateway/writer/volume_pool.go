@@ -73,6 +73,8 @@ func (p *volumePool) getLateness(volume volumeStatus, now time.Time) time.Durati
 	// A healthy hard disk is often slightly overdue. That expires soon, because appends to the spare cost extra seeks.
 	severity := min(float64(lastOverdueTime)/float64(hedgeDelayFactor*p.hedging.GetDelay()), 1)
 	switch {
+	case p.isLagging(volume, now): // its records pile up, but it commits sooner than an overdue volume
+		return max(lateness, 1)
 	case volume.isOpening():
 		return max(lateness, now.Sub(volume.openedAt), 1)
 	case now.Sub(volume.LastCommitted.CommittedAt).Seconds() < severity*severity*progressTimeout.Seconds():

@@ -57,7 +57,7 @@ type Options struct {
 	Directory Directory
 	Link      LinkMonitor
 	Transport Transport
-	// LoserMemory, unless nil, bounds the records that wait for a late store after a hedge has ended their upload.
+	// LoserMemory, unless nil, bounds the records that wait for a late store after a hedge or the other stores have ended their upload.
 	LoserMemory *memory.Pool
 	// OpenReplicas is replication.Connector.OpenReplicas.
 	OpenReplicas func(*replication.Log, replication.Route) replication.Replicas
@@ -90,13 +90,13 @@ type Writer struct {
 	cancelSeals context.CancelFunc
 }
 
-// Receipt proves that a needle is durable on four machines.
+// Receipt proves that a needle is durable on two machines of each site.
 type Receipt struct {
 	Needle cluster.NeedleKey
 	// Signer authenticates the needle's ID.
 	Signer *objectid.Signer
-	// Stores hold the four write replicas, by site.
-	Stores [2][cluster.ReplicasPerSite]cluster.Endpoint
+	// Stores hold the write replicas, by site. One of three may lack the needle.
+	Stores [2][]cluster.Endpoint
 }
 
 // New returns a writer, which opens volumes on first use while Run runs.
@@ -142,7 +142,7 @@ func (w *Writer) GetQueueDelay(contentLength int) time.Duration {
 	return w.getPool(contentLength).getQueueDelay(time.Now())
 }
 
-// Append returns once the needle is durable on all four replicas of one volume. It waits for as long as the uploads
+// Append returns once the needle is durable on two replicas in each site. It waits for as long as the uploads
 // before it make progress. Every error is retryable, and means that no ID may be issued. The caller still owns record builder.
 func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Receipt, error) {
 	if err := w.options.Link.CheckLink(); err != nil {

@@ -2,14 +2,49 @@ package jobs
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
+
+// peerCountTimeout bounds a call that needs no disk.
+const peerCountTimeout = 2 * time.Second
+
+// findAcknowledgedEnd returns a bound on the volume's acknowledged needles so far, or nil. If this store's write replica
+// is one of three, the first other holder in this site that knows its count completes the read quorum.
+func (r *Runner) findAcknowledgedEnd(ctx context.Context, volume *cluster.Volume, holders []cluster.Endpoint) *cluster.Sequence {
+	writeReplicas := volume.ListWriteReplicas(r.endpoint.Site)
+	ownEnd := r.store.FindAcknowledgedEnd(volume.ID, writeReplicas)
+	if ownEnd == nil || volume.GetReadQuorum(r.endpoint.Site) == 1 {
+		return ownEnd
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerCountTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(holders), func(holder cluster.Endpoint) bool { return holder.Site != r.endpoint.Site || holder == r.endpoint })
+	otherReplicas := slices.DeleteFunc(writeReplicas, func(replica cluster.WriteReplica) bool { return r.store.FindDisk(replica.Disk) != nil })
+	request := protocol.ScanPartsRequest{Volume: volume.ID, WriteReplicas: otherReplicas, Needles: metadata.EncodeBitmap(roaring.New())}
+	ends := make(chan *cluster.Sequence, len(peers))
+	for _, peer := range peers {
+		go func() {
+			response, _ := rpc.Call(ctx, r.client, peer, protocol.ScanParts, request) // a failure leaves no count
+			ends <- response.AcknowledgedEnd
+		}()
+	}
+	for range peers {
+		if end := <-ends; end != nil {
+			return new(max(*ownEnd, *end))
+		}
+	}
+	return nil
+}
 
 // readHeaders serves protocol.ReadHeaders. Its reads wait for their turn on the disks.
 func (r *Runner) readHeaders(ctx context.Context, request protocol.ReadHeadersRequest) (response protocol.ReadHeadersResponse, err error) {
@@ -21,9 +56,9 @@ func (r *Runner) readHeaders(ctx context.Context, request protocol.ReadHeadersRe
 	sources := r.sources.OpenSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: metadata.PriorityRewrite, Holders: request.Holders})
 	end := request.Volume.FinalLength
 	if !request.Volume.IsLengthConfirmed() {
-		acknowledgedEnd := r.store.FindAcknowledgedEnd(volume.ID, volume.WriteReplicas[r.endpoint.Site][:])
+		acknowledgedEnd := r.findAcknowledgedEnd(ctx, &volume, request.Holders)
 		if acknowledgedEnd == nil {
-			return response, errcode.Errorf(errcode.Conflict, "its length is unconfirmed, and this store may have an old copy")
+			return response, errcode.Errorf(errcode.Conflict, "its length is unconfirmed, and this store may have an old or lagging copy")
 		}
 		end = max(end, request.Volume.MinLength, *acknowledgedEnd)
 	}

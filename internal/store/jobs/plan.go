@@ -130,7 +130,7 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set, scannedByte
 	if job.MayOmit {
 		lengths, missing, err := scanNeedles(ctx, job, kept, sources, scannedBytes)
 		if err == nil {
-			p.missingCount, p.suspectedTail = uint32(missing.GetCardinality()), listSuspectedTail(ctx, missing, sources)
+			p.missingCount, p.suspectedTail = uint32(missing.GetCardinality()), listSuspectedTail(ctx, missing, sources, job.ReadQuorums)
 		}
 		return lengths, err
 	}

@@ -34,12 +34,12 @@ func scanNeedles(
 	return lengths, missing, nil
 }
 
-// listSuspectedTail returns the missing needles that lie beyond every write replica that answers, if any does.
-func listSuspectedTail(ctx context.Context, missing *roaring.Bitmap, sources *source.Set) metadata.NeedleSet {
+// listSuspectedTail returns the missing needles that lie beyond every write replica that answers, if a read quorum does.
+func listSuspectedTail(ctx context.Context, missing *roaring.Bitmap, sources *source.Set, readQuorums [2]int) metadata.NeedleSet {
 	if missing.IsEmpty() {
 		return metadata.NeedleSet{}
 	}
-	end, isFound := sources.FindWriteReplicaEnd(ctx)
+	end, isFound := sources.FindWriteReplicaEnd(ctx, readQuorums)
 	if !isFound {
 		return metadata.NeedleSet{}
 	}

@@ -40,12 +40,15 @@ func (s *Set) VisitIntactNeedles(ctx context.Context, needles *roaring.Bitmap, v
 	return context.Cause(ctx)
 }
 
-// FindWriteReplicaEnd returns the greatest needle count among the write replicas whose holders answer.
-func (s *Set) FindWriteReplicaEnd(ctx context.Context) (end cluster.Sequence, isFound bool) {
+// FindWriteReplicaEnd returns the greatest needle count among the write replicas whose holders answer. isFound requires at
+// least one, and as many as readQuorums has for one of the sites.
+func (s *Set) FindWriteReplicaEnd(ctx context.Context, readQuorums [2]int) (end cluster.Sequence, isFound bool) {
+	answered := [2]map[cluster.ShardID]bool{{}, {}}
 	for distance := range OtherSite + 1 {
 		for _, shard := range s.loadTier(ctx, distance).shards {
-			if shard.report.Info.WriteReplica {
-				end, isFound = max(end, shard.report.End), true
+			if site := shard.holder.endpoint.Site; shard.report.Info.WriteReplica {
+				answered[site][shard.report.Info.Shard] = true
+				end, isFound = max(end, shard.report.End), isFound || len(answered[site]) >= readQuorums[site]
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -13,8 +14,8 @@ import (
 
 // Route says how a Log's records reach its stores.
 type Route struct {
-	// Endpoints parallels cluster.Volume.WriteReplicas.
-	Endpoints  [2][cluster.ReplicasPerSite]cluster.Endpoint
+	// Endpoints parallels cluster.Volume.ListWriteReplicas.
+	Endpoints  [2][]cluster.Endpoint
 	Class      sitelink.Class
 	RelayIndex int
 }
@@ -27,30 +28,32 @@ type Connector struct {
 
 // connectedReplicas implements Replicas.
 type connectedReplicas struct {
-	local  [cluster.ReplicasPerSite]*sender
+	local  []*sender
 	remote *sitelink.Stream
 }
 
-// OpenReplicas starts to create the four replicas of log, which can take records at once.
+// OpenReplicas starts to create the replicas of log, which can take records at once.
 func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	getTarget := func(site cluster.Site, position int) target {
 		volume := log.Volume
 		return target{route.Endpoints[site][position], protocol.OpenAppendRequest{
-			Volume: volume.ID, Salt: volume.Salt, WriteReplica: volume.WriteReplicas[site][position], ExpiresUnix: volume.ExpiresUnix, StoredWriter: volume.StoredWriter,
+			Volume: volume.ID, Salt: volume.Salt, WriteReplica: volume.ListWriteReplicas(site)[position], ExpiresUnix: volume.ExpiresUnix, StoredWriter: volume.StoredWriter,
 		}}
 	}
 	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}
 	var request relayRequest
-	for position := range cluster.ReplicasPerSite {
+	for position := range route.Endpoints[site] {
 		local := getTarget(site, position)
 		open := newStreamOpener(c.Client, local.Endpoint, openRequest{Replica: local.Request})
 		if c.Store != nil && local.Request.WriteReplica.Process == c.Node.Process {
 			open = newSinkOpener(c.Store, local.Request)
 		}
-		replicas.local[position] = startSender(open, func(durableCount cluster.Sequence, err error) {
+		replicas.local = append(replicas.local, startSender(open, func(durableCount cluster.Sequence, err error) {
 			log.RecordProgress(site, position, durableCount, err)
-		})
-		request.Targets[position] = getTarget(site.GetPeer(), position)
+		}))
+	}
+	for position := range route.Endpoints[site.GetPeer()] {
+		request.Targets = append(request.Targets, getTarget(site.GetPeer(), position))
 	}
 	header, _ := cbor.Marshal(request) // its types are all encodable
 	replicas.remote = c.Link.OpenStream(sitelink.StreamOptions{
@@ -60,13 +63,16 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	return replicas
 }
 
-// recordRelayStatus returns the number of records that both stores have confirmed.
+// recordRelayStatus returns the number of records that all stores have confirmed. Another relay needs the others.
 func recordRelayStatus(log *Log, site cluster.Site, status []byte) (confirmedCount int) {
-	if expected := cluster.ReplicasPerSite * progressSize; len(status) != expected {
+	if expected := log.Volume.CountWriteReplicas(site) * progressSize; len(status) != expected {
 		log.RecordProgress(site, 0, 0, fmt.Errorf("relay status has %d bytes, expected %d", len(status), expected))
 		return 0
 	}
-	reports := [...]progress{decodeProgress(status), decodeProgress(status[progressSize:])}
+	reports := make([]progress, 0, cluster.MaxWriteReplicasPerSite)
+	for frame := range slices.Chunk(status, progressSize) {
+		reports = append(reports, decodeProgress(frame))
+	}
 	for position, reported := range reports {
 		switch reported.state {
 		case stateOpening:
@@ -76,7 +82,7 @@ func recordRelayStatus(log *Log, site cluster.Site, status []byte) (confirmedCou
 			log.RecordProgress(site, position, 0, errReplicaFailed)
 		}
 	}
-	return int(min(reports[0].durableCount, reports[1].durableCount))
+	return int(getLeastCount(reports))
 }
 
 func (r *connectedReplicas) SendRecord(record buffer.Ref) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -16,38 +17,69 @@ import (
 // maxPendingBytes leaves room below the stores' limit for the record that crosses it.
 const maxPendingBytes = protocol.MaxAppendBacklog / 2
 
-// Replicas carries a Log's records to the four stores. No method blocks or calls the Log.
+// maxLagBytes bounds the committed records that stay in memory for a replica that has yet to confirm them.
+const maxLagBytes = 32 << 20
+
+// Replicas carries a Log's records to its stores. No method blocks or calls the Log.
 type Replicas interface {
 	// SendRecord takes over the reference.
 	SendRecord(record buffer.Ref)
 	Close()
 }
 
-// ReplicaSet marks replicas, indexed as cluster.Volume.WriteReplicas is.
-type ReplicaSet [2][cluster.ReplicasPerSite]bool
+// ReplicaSet marks replicas, indexed by site and as cluster.Volume.ListWriteReplicas is.
+type ReplicaSet [2][cluster.MaxWriteReplicasPerSite]bool
+
+// CountInSite returns the number of marked replicas in site.
+func (s ReplicaSet) CountInSite(site cluster.Site) (count int) {
+	for _, isMarked := range s[site] {
+		if isMarked {
+			count++
+		}
+	}
+	return count
+}
+
+// BlocksCommits reports whether one of the sites has fewer than two write replicas of volume outside the set.
+func (s ReplicaSet) BlocksCommits(volume *cluster.Volume) bool {
+	return s.CountInSite(cluster.SiteA) >= volume.GetReadQuorum(cluster.SiteA) || s.CountInSite(cluster.SiteB) >= volume.GetReadQuorum(cluster.SiteB)
+}
 
 // Log is the writer's end of one volume. It decides which appends are committed, and so the volume's exact length. It
 // has no timeouts: what to do about a slow replica is up to its owner.
+//
+// The failure of any replica ends the log, even if the others could go on. A reset connection may be the first sign that the
+// writer has resumed from a snapshot, and is about to reuse sequence numbers.
 type Log struct {
 	Volume   cluster.Volume
 	maxBytes int64
-	changed  wakeup.Signal
+	// LagMemory, unless nil, is charged for the lagging records. It is set before the first append.
+	LagMemory *memory.Pool
+	changed   wakeup.Signal
 
 	// appendMutex orders the appends. It is acquired before mutex, and held while a record is bound, which may copy it.
 	appendMutex sync.Mutex
 	replicas    Replicas
 
 	mutex    sync.Mutex
-	progress [2][cluster.ReplicasPerSite]progress
+	progress [2][]progress
 	// pending holds the entries from committedCount on.
 	pending        []*Entry
 	committedCount cluster.Sequence
 	pendingBytes   int
 	sizeBytes      int64
 	lastCommitted  EntryStatus
+	// lagging has the committed entries that a replica has yet to confirm. It ends at committedCount.
+	lagging  []laggingEntry
+	lagBytes int
 	// failure is final. No entry is committed afterwards, so committedCount covers every ID.
 	failure error
 	failed  ReplicaSet
+}
+
+type laggingEntry struct {
+	*Entry
+	grant memory.Grant
 }
 
 // Entry is one needle in a Log.
@@ -65,7 +97,7 @@ type EntryStatus struct {
 	AppendedAt  time.Time
 	// DeliveredAt is when a relay in the other site was known to have the record.
 	DeliveredAt time.Time
-	// DurableAt is, by site, when both of its stores had confirmed the record. CommittedAt is the later of the two.
+	// DurableAt is, by site, when two of its stores had confirmed the record. CommittedAt is the later of the two.
 	DurableAt   [2]time.Time
 	CommittedAt time.Time
 	// Unconfirmed marks the replicas that have yet to confirm the record.
@@ -78,11 +110,13 @@ type EntryStatus struct {
 type LogStatus struct {
 	// Oldest is the oldest entry that is not committed. Each is zero if there is none.
 	Oldest, LastCommitted EntryStatus
+	// OldestLagging is the oldest committed entry that a replica has yet to confirm, or zero.
+	OldestLagging EntryStatus
 	// EntryCount includes the entries that are not committed.
 	EntryCount, CommittedCount cluster.Sequence
 	// Unopened marks the replicas whose creation is unconfirmed.
 	Unopened ReplicaSet
-	// IsNearlyFull tells when to open the successor. HasRoom is false, too, while too many bytes are pending.
+	// IsNearlyFull tells when to open the successor. HasRoom is false, too, while too many bytes are pending or lag.
 	IsNearlyFull, IsFull, HasRoom bool
 	// Failure is why the log has ended, and Failed marks the replica that caused it.
 	Failure error
@@ -93,6 +127,9 @@ type LogStatus struct {
 // about appends and commits while the volume is nearly full.
 func NewLog(volume cluster.Volume, maxBytes int64, changed wakeup.Signal, open func(*Log) Replicas) *Log {
 	l := &Log{Volume: volume, maxBytes: maxBytes, changed: changed}
+	for site := range cluster.Site(2) {
+		l.progress[site] = make([]progress, volume.CountWriteReplicas(site))
+	}
 	l.replicas = open(l)
 	return l
 }
@@ -140,7 +177,7 @@ func (l *Log) isNearlyFullLocked() bool {
 }
 
 func (l *Log) hasRoomLocked() bool {
-	return l.failure == nil && !l.isFullLocked() && l.pendingBytes < maxPendingBytes
+	return l.failure == nil && !l.isFullLocked() && l.pendingBytes < maxPendingBytes && l.lagBytes < maxLagBytes
 }
 
 // listPendingLocked returns the pending entries whose sequence numbers are below end.
@@ -161,7 +198,7 @@ func (l *Log) RecordDelivery(entryCount int) {
 	}
 }
 
-// RecordProgress takes a store's own report of its replica, and commits the entries that all four have made durable.
+// RecordProgress takes a store's own report of its replica, and commits the entries that two in each site have made durable.
 func (l *Log) RecordProgress(site cluster.Site, position int, durableCount cluster.Sequence, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -188,20 +225,44 @@ func (l *Log) RecordProgress(site cluster.Site, position int, durableCount clust
 		}
 	}
 	l.commitEntriesLocked(min(l.getDurableCountLocked(cluster.SiteA), l.getDurableCountLocked(cluster.SiteB)), now)
+	l.releaseLaggingLocked(l.getReplicatedCountLocked())
 }
 
 func (l *Log) getDurableCountLocked(site cluster.Site) cluster.Sequence {
-	return min(l.progress[site][0].durableCount, l.progress[site][1].durableCount)
+	return getQuorumCount(l.progress[site])
+}
+
+// getReplicatedCountLocked returns the number of entries that every replica has confirmed.
+func (l *Log) getReplicatedCountLocked() cluster.Sequence {
+	return min(getLeastCount(l.progress[cluster.SiteA]), getLeastCount(l.progress[cluster.SiteB]))
+}
+
+func (l *Log) releaseLaggingLocked(end cluster.Sequence) {
+	for ; len(l.lagging) > 0 && l.lagging[0].Key.Sequence < end; l.lagging = l.lagging[1:] {
+		l.lagBytes -= l.lagging[0].status.RecordBytes
+		l.lagging[0].grant.Release()
+		l.lagging[0] = laggingEntry{}
+	}
+}
+
+func (l *Log) addLaggingLocked(entry *Entry) {
+	added := laggingEntry{Entry: entry}
+	if l.LagMemory != nil {
+		added.grant = l.LagMemory.ForceAcquire(entry.status.RecordBytes)
+	}
+	l.lagging, l.lagBytes = append(l.lagging, added), l.lagBytes+entry.status.RecordBytes
 }
 
 func (l *Log) commitEntriesLocked(end cluster.Sequence, now time.Time) {
-	committed := l.listPendingLocked(end)
+	committed, replicatedCount := l.listPendingLocked(end), l.getReplicatedCountLocked()
 	for _, entry := range committed {
 		if entry.status.CommittedAt = now; entry.status.DeliveredAt.IsZero() {
 			entry.status.DeliveredAt = now
 		}
 		l.committedCount, l.pendingBytes, l.lastCommitted = l.committedCount+1, l.pendingBytes-entry.status.RecordBytes, entry.status
-		entry.changed.Notify()
+		if entry.changed.Notify(); entry.Key.Sequence >= replicatedCount {
+			l.addLaggingLocked(entry)
+		}
 	}
 	if l.pending = slices.Delete(l.pending, 0, len(committed)); l.isFullLocked() {
 		l.changed.Notify()
@@ -224,6 +285,7 @@ func (l *Log) Close() (needleCount cluster.Sequence) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.failLocked(errFinished)
+	l.releaseLaggingLocked(l.committedCount)
 	return l.committedCount
 }
 
@@ -238,6 +300,9 @@ func (l *Log) GetStatus() LogStatus {
 	}
 	if len(l.pending) > 0 {
 		status.Oldest = l.pending[0].getStatusLocked()
+	}
+	if len(l.lagging) > 0 {
+		status.OldestLagging = l.lagging[0].getStatusLocked()
 	}
 	return status
 }

@@ -1,7 +1,7 @@
-// Package replication makes a volume's appends durable on its four write replicas.
+// Package replication makes a volume's appends durable on two of its two or three write replicas in each site.
 //
-// A Log sends each record to the two stores of its own site, and once across the link to a relay, which forwards it to
-// the two stores there. Each store verifies and confirms the records for itself, and a relay only passes that on.
+// A Log sends each record to the stores of its own site, and once across the link to a relay, which forwards it to
+// the stores there. Each store verifies and confirms the records for itself, and a relay only passes that on.
 //
 // Within a site, a stream is one connection to one store. The sender writes frameRecord and a padded needle record for
 // each append, and finally frameFinish. The store answers with progress frames, in little-endian:
@@ -9,11 +9,13 @@
 //	state (1) | durable count (4)
 //
 // Across the link, a stream's header is a relayRequest, each message is a record, and a status is the progress frames of
-// both stores. When a Log changes its relay, the new one opens the same replicas, which skip the records that they have.
+// its stores. When a Log changes its relay, the new one opens the same replicas, which skip the records that they have.
 package replication
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
@@ -26,7 +28,7 @@ type target struct {
 }
 
 type relayRequest struct {
-	Targets [cluster.ReplicasPerSite]target `cbor:"Targets"`
+	Targets []target `cbor:"Targets"`
 }
 
 type openRequest struct {
@@ -69,6 +71,20 @@ func newProgress(durableCount cluster.Sequence, err error) progress {
 // merge makes the order and the repetition of reports irrelevant.
 func (p progress) merge(other progress) progress {
 	return progress{max(p.state, other.state), max(p.durableCount, other.durableCount)}
+}
+
+// getLeastCount returns the number of records that all replicas have confirmed.
+func getLeastCount(replicas []progress) cluster.Sequence {
+	return slices.MinFunc(replicas, func(left, right progress) int { return cmp.Compare(left.durableCount, right.durableCount) }).durableCount
+}
+
+// getQuorumCount returns the number of records that two of the replicas have confirmed.
+func getQuorumCount(replicas []progress) cluster.Sequence {
+	var greatest, secondGreatest cluster.Sequence
+	for _, replica := range replicas {
+		greatest, secondGreatest = max(greatest, replica.durableCount), max(secondGreatest, min(greatest, replica.durableCount))
+	}
+	return secondGreatest
 }
 
 func (p progress) appendFrame(encoded []byte) []byte {

@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
-// relay forwards the records of one volume from the link to this site's two replicas.
+// relay forwards the records of one volume from the link to this site's write replicas.
 type relay struct {
 	reservation
 	server     *server
@@ -22,7 +22,7 @@ type relay struct {
 	senders []*sender
 
 	mutex    sync.Mutex
-	progress [cluster.ReplicasPerSite]progress
+	progress []progress
 	isClosed bool
 }
 
@@ -45,7 +45,14 @@ func (r *relay) HandleMessage(message buffer.Ref) {
 func (r *relay) openReplicas(header buffer.Ref) error {
 	s := r.server
 	r.request = &relayRequest{}
-	if err := cbor.Unmarshal(header.Bytes, r.request); err != nil {
+	err := cbor.Unmarshal(header.Bytes, r.request)
+	if count := len(r.request.Targets); err == nil && (count < cluster.ReplicasPerSite || count > cluster.MaxWriteReplicasPerSite) {
+		err = fmt.Errorf("it has %d targets, expected 2 or 3", count)
+	}
+	if err != nil {
+		r.request.Targets = make([]target, cluster.ReplicasPerSite)
+	}
+	if r.progress = make([]progress, len(r.request.Targets)); err != nil {
 		return fmt.Errorf("decode relay request: %w", err)
 	}
 	for position, target := range r.request.Targets {
@@ -76,17 +83,19 @@ func (r *relay) forwardRecord(record buffer.Ref) error {
 func (r *relay) reportProgress(position int, durableCount cluster.Sequence, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previous := r.progress
-	r.progress[position] = previous[position].merge(newProgress(durableCount, err))
-	current := r.progress
-	if current == previous || r.isClosed {
+	previous := r.progress[position]
+	if r.progress[position] = previous.merge(newProgress(durableCount, err)); r.progress[position] == previous || r.isClosed {
 		return
 	}
 	if target := r.request.Targets[position].Request; err != nil {
 		r.server.Logger.Info("replica stopped taking appends", "volume", target.Volume, "node", target.WriteReplica.Node, "error", err)
 	}
-	r.releaseBefore(min(current[0].durableCount, current[1].durableCount))
-	r.sendStatus(current[1].appendFrame(current[0].appendFrame(nil)))
+	r.releaseBefore(getLeastCount(r.progress))
+	status := make([]byte, 0, len(r.progress)*progressSize)
+	for _, replica := range r.progress {
+		status = replica.appendFrame(status)
+	}
+	r.sendStatus(status)
 }
 
 // Close implements sitelink.Handler.

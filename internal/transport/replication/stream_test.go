@@ -111,7 +111,7 @@ func (f *fixture) openLog(relays ...*fakeStore) {
 	f.t.Cleanup(running.Wait)
 	volume, route := cluster.Volume{ID: 1, Salt: testSalt}, Route{}
 	for index, store := range f.nodes[:4] {
-		volume.WriteReplicas[index/2][index%2].Process, route.Endpoints[index/2][index%2] = store.node.Process, store.node.Endpoint
+		volume.WriteReplicas[index/2][index%2].Process, route.Endpoints[index/2] = store.node.Process, append(route.Endpoints[index/2], store.node.Endpoint)
 	}
 	connector := Connector{Options{Node: f.nodes[0].node, Store: f.nodes[0], Client: f.client}, sender}
 	f.openReplicas = func(log *Log) Replicas { return connector.OpenReplicas(log, route) }
