@@ -93,7 +93,7 @@ func (c *call) pickGateway() gateway {
 }
 
 func (c *call) markUsed(picked gateway) gateway {
-	c.usedURLs = append(c.usedURLs, picked.url)
+	c.usedURLs, picked.queue = append(c.usedURLs, picked.url), c.queue
 	if c.fallbackStreak++; picked.site == nearestSite {
 		c.fallbackStreak = 0
 	}
@@ -142,7 +142,14 @@ func (c *call) retry(ctx context.Context, attempt func(context.Context, gateway)
 		c.queue = c.writeHedges.queue
 	}
 	defer c.releaseSlot()
-	return c.retryAfterFailure(ctx, c.acquireSlot(ctx), func(gateway gateway) error { return c.runMonitored(ctx, gateway, attempt) })
+	var err error
+	if c.isWrite && !c.mayBeComplete { // a resumable upload that has begun is not refused
+		err = c.waitAmongReads(ctx)
+	}
+	if err == nil {
+		err = c.acquireSlot(ctx)
+	}
+	return c.retryAfterFailure(ctx, err, func(gateway gateway) error { return c.runMonitored(ctx, gateway, attempt) })
 }
 
 // retryAfterFailure is retry without a monitor, for a call whose previous attempt ended with err, if that is not nil.

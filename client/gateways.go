@@ -25,6 +25,8 @@ type gateway struct {
 	isForWrites bool
 	// state is the gateway's health when it was picked.
 	state healthState
+	// queue is that of the call which picked the gateway, or nil.
+	queue *callQueue
 }
 
 func (g gateway) getHealthKey() healthKey { return healthKey{g.url, g.isForWrites} }

@@ -3,17 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const (
-	defaultMaxRequestsInFlight = 1024
-	// With queuedCallsPerSlot waiting for each slot, a call whose deadline is within maxRefusedTimeout fails at once.
-	queuedCallsPerSlot = 16
-	maxRefusedTimeout  = time.Minute
 	// One gateway gets initialGatewayLimit reads of up to maxPacedReadBytes at once, so that a burst, such as the backlog
 	// of a failover, does not open a connection for each. See journal/decisions/gateway/dark-site.md.
 	maxPacedReadBytes   = 1 << 20
@@ -23,10 +17,7 @@ const (
 	shrinkSlowdown  = 16
 )
 
-var (
-	errQueueTimeout = errors.New("the call waited for StallTimeout behind the client's other calls")
-	errQueueFull    = finalError{fmt.Errorf("%w: the client has queued %d times MaxRequestsInFlight calls", ErrUnavailable, queuedCallsPerSlot)}
-)
+var errQueueTimeout = errors.New("the call waited for StallTimeout behind the client's other calls")
 
 // semaphore has an element for each slot that is taken. Waiters are served in their order.
 type semaphore chan struct{}
@@ -41,15 +32,6 @@ func (s semaphore) tryAcquire() bool {
 }
 
 func (s semaphore) release() { <-s }
-
-// callQueue bounds the calls of one kind that wait for a response's header. A queued call has no timer, goroutine or
-// connection, so a backlog costs no CPU time. See journal/decisions/tools/client-read-cost.md.
-type callQueue struct {
-	slots       semaphore
-	queuedCount atomic.Int64
-}
-
-func newCallQueue(slotCount int) *callQueue { return &callQueue{slots: make(semaphore, slotCount)} }
 
 func (c *Client) getGatewayLimit(url string) *gatewayLimit {
 	found, isKnown := c.gatewayLimits.Load(url)
@@ -105,51 +87,16 @@ func (g *gatewayLimit) adjustLimit() {
 	}
 }
 
-// waitForSlot acquires one of slots for a call that has been queued since queuedAt. It refuses a call that is about to
-// expire: in a lasting overload every call would, and each would cost its request and its connection.
-func (c *call) waitForSlot(ctx context.Context, slots semaphore, queuedAt time.Time) error {
-	select {
-	case slots <- struct{}{}:
-	case <-ctx.Done():
-		return finalError{ctx.Err()}
-	}
+// checkWaitTime refuses a call that has been queued since queuedAt and is about to expire. It would cost its request and its connection.
+func (c *call) checkWaitTime(ctx context.Context, queuedAt time.Time) error {
 	waitTime := time.Since(queuedAt)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < min(waitTime, c.getExpectedLatency()) {
-		slots.release()
 		return finalError{context.DeadlineExceeded}
 	}
 	if waitTime > c.client.options.StallTimeout {
-		slots.release()
 		return errQueueTimeout
 	}
 	return nil
-}
-
-// acquireSlot takes a slot of the call's queue, unless it has one or needs none. Its hedges and redirects share that slot.
-func (c *call) acquireSlot(ctx context.Context) error {
-	if c.hasSlot || c.queue == nil {
-		return nil
-	}
-	if c.queuedAt = time.Now(); !c.queue.slots.tryAcquire() {
-		// A retry is not refused, because an upload that may be stored needs it to learn the ID.
-		isRefusable := c.queue.queuedCount.Add(1) > int64(queuedCallsPerSlot*cap(c.queue.slots)) && len(c.usedURLs) == 0 && !hasBatchPriority(ctx)
-		defer c.queue.queuedCount.Add(-1)
-		if deadline, hasDeadline := ctx.Deadline(); isRefusable && hasDeadline && time.Until(deadline) <= maxRefusedTimeout {
-			return errQueueFull
-		}
-		if err := c.waitForSlot(ctx, c.queue.slots, c.queuedAt); err != nil {
-			return err
-		}
-	}
-	c.hasSlot = true
-	return nil
-}
-
-func (c *call) releaseSlot() {
-	if c.hasSlot {
-		c.hasSlot = false
-		c.queue.slots.release()
-	}
 }
 
 // getExpectedLatency returns a time within which nearly all calls of this kind are answered.
@@ -167,5 +114,14 @@ func (c *call) acquireGatewaySlot(ctx context.Context, limit *gatewayLimit, queu
 	}
 	limit.addWaiters(1)
 	defer limit.addWaiters(-1)
-	return true, c.waitForSlot(ctx, limit.slots, queuedAt)
+	select {
+	case limit.slots <- struct{}{}:
+	case <-ctx.Done():
+		return true, finalError{ctx.Err()}
+	}
+	err := c.checkWaitTime(ctx, queuedAt)
+	if err != nil {
+		limit.slots.release()
+	}
+	return true, err
 }

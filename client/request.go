@@ -79,6 +79,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 			httpRequest.Header.Set("Expect", "100-continue")
 		}
 	}
+	sentAt := time.Now()
 	response, err := c.http.Do(httpRequest)
 	if gateway.isHint && !errors.Is(err, context.Canceled) {
 		c.direct.recordHintOutcome(err == nil)
@@ -93,6 +94,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		cancel(nil)
 		return nil, fmt.Errorf("%s %s: %w", r.method, gateway.url, err)
 	}
+	gateway.queue.recordResponse(response.Header, sentAt)
 	body := &responseBody{source: response.Body, timer: timer, cancel: cancel}
 	if response.Body = body; r.method == http.MethodGet && gateway.site == nearestSite && !r.isAnonymous {
 		body.stopWatchingSite = c.sites[nearestSite].callWhenDown(func() { cancel(errSiteDown) })

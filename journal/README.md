@@ -75,6 +75,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [upload-gateways](decisions/gateway/upload-gateways.md) | How does a large site keep few volumes open? |
 | [register-restarts](decisions/gateway/register-restarts.md) | What is the vote of a restarted holder worth? |
 | [overload](decisions/gateway/overload.md) | When should a request be refused at once, and when should it wait? |
+| [early-refusal](decisions/gateway/early-refusal.md) | Where should the backlog of an overload wait, and for how long? |
 | [admission-scheduler](decisions/gateway/admission-scheduler.md) | How does a node keep serving when clients retry at once and without end? |
 | [batch-pacing](decisions/gateway/batch-pacing.md) | Why did bursts and backfills with production sizes still hurt ordinary requests? |
 | [overload-profiles](decisions/gateway/overload-profiles.md) | Where does the CPU go after a restart under load, and beside batch traffic? |

@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/latency/admission"
+	"github.com/mipic/haystore/internal/latency/backlog"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/sys/socket"
 )
@@ -40,7 +41,12 @@ func (c *Conn) AdmitRequest(class admission.Class, cost admission.Cost, abort <-
 		return ErrClientGone
 	}
 	c.Trace.IsBatch.Store(class == admission.Batch)
-	if c.Ticket, err = c.listener.options.Scheduler.AdmitUnless(class, cost, state.InputAge, abort); c.Ticket.WaitTime < minAbandonedWait {
+	start := time.Now()
+	c.Ticket, err = c.listener.options.Scheduler.AdmitUnless(class, cost, state.InputAge, abort)
+	if delay := state.InputAge + time.Since(start); delay >= backlog.MinReportedDelay && class != admission.Batch {
+		c.AddField(backlog.HeaderServerTiming, backlog.AppendQueueDelay(nil, delay))
+	}
+	if c.Ticket.WaitTime < minAbandonedWait {
 		return err
 	}
 	requesttrace.RecordStage(&c.Trace, time.Now().Add(-c.Ticket.WaitTime), func() string { return "wait for cpu" })
