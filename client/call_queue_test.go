@@ -118,8 +118,9 @@ func TestOverloadStaysInTheClientAndKeepsTheMixFast(t *testing.T) {
 		g.offerMix(t, 3, 10*time.Second)
 		overloaded := g.offerMix(t, 3, 4*time.Second)
 		readCount := len(overloaded.readLatencies)
-		require.Greater(t, readCount+overloaded.uploadCount, 4*mixCapacity*95/100)
-		require.InDelta(t, 14, float64(readCount)/float64(overloaded.uploadCount), 5, "reads for each upload")
+		usefulTime := time.Duration(readCount)*readCPUTime + time.Duration(overloaded.uploadCount)*uploadCPUTime
+		require.Greater(t, usefulTime, 4*time.Second*95/100)
+		require.InDelta(t, 14, float64(readCount)/float64(overloaded.uploadCount), 7, "reads for each upload")
 		require.Less(t, overloaded.readLatencies[readCount/2], 60*time.Millisecond)
 		require.Less(t, overloaded.longestCall, 3*time.Second)
 

@@ -121,8 +121,8 @@ func TestOpenReadersHoldNoSlot(t *testing.T) {
 }
 
 func TestGoodputStaysConstantBeyondSaturation(t *testing.T) {
-	// The capacity is 400 reads/s, and the queue holds 160 ms of them.
-	for timeout, expected := range map[time.Duration]error{100 * time.Millisecond: context.DeadlineExceeded, time.Second: client.ErrUnavailable} {
+	// The capacity is 400 reads/s, and the queue holds the arrivals of 80 ms.
+	for timeout, expected := range map[time.Duration]error{75 * time.Millisecond: context.DeadlineExceeded, time.Second: client.ErrUnavailable} {
 		runOnCountingGateway(t, 10*time.Millisecond, client.Options{MaxRequestsInFlight: 4}, func(t *testing.T, store *client.Client, gateway *countingGateway) {
 			var reads sync.WaitGroup
 			var successCount atomic.Int64
