@@ -51,7 +51,7 @@ func newAdminCommand() *cobra.Command {
 		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newConfirmDestroyedCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags), newConfirmDisksCommand(flags), newConfirmTimeCommand(flags),
 		newAcceptNameLossCommand(flags), newConfirmNewClusterCommand(flags), newTenantCommand(flags), newKeyCommand(flags), newLimitResyncCommand(flags),
-		newSubstituteSiteCommand(flags), newConfirmUnreachableCommand(flags),
+		newSourceCommand(flags), newSubstituteSiteCommand(flags), newConfirmUnreachableCommand(flags),
 	)
 	return command
 }

@@ -2,9 +2,24 @@ package gateway
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/migration"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
+
+// NewMigratingService is NewNamedService with a table that also sees the sources of buckets.
+func (s *Service) NewMigratingService() (*namedobjects.Service, migration.Table) {
+	named, table := s.NewNamedService(), s.Migration.NewTable(s.newNameClient())
+	named.Table = table
+	return named, table
+}
+
+func (s *Service) newMigration() *migration.Service {
+	return migration.New(migration.Options{
+		Client: s.newNameClient(), Named: s.NewNamedService(), Routes: s.Routes, Tenants: s.Tenants, Scheduler: s.Scheduler,
+		MaxPartSize: int64(s.Config.MaxObjectSize), Logger: s.Logger,
+	})
+}
 
 // NewNamedService connects the gateway to the name table. Requests for IDs do not depend on it.
 func (s *Service) NewNamedService() *namedobjects.Service {
@@ -20,5 +35,5 @@ func (s *Service) newNameClient() *names.Client {
 
 // NewNamedTrash returns Trash with takedowns of names.
 func (s *Service) NewNamedTrash() namedobjects.Trash {
-	return namedobjects.Trash{Service: s.Trash, Names: s.NewNamedService()}
+	return namedobjects.Trash{Service: s.Trash, Names: s.NewNamedService(), Sources: s.Migration.NewTable(s.newNameClient())}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/direct"
+	"github.com/mipic/haystore/internal/gateway/migration"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
@@ -81,6 +82,8 @@ type Service struct {
 	Objects *objects.Service
 	// Trash is behind deletes, and behind the admin API's requests about deleted objects.
 	Trash *trash.Service
+	// Migration runs the backfills, and is behind the admin API's requests about sources.
+	Migration *migration.Service
 
 	reader        *reader.Reader
 	writer        NeedleWriter
@@ -151,6 +154,7 @@ func New(options Options) (*Service, error) {
 	s.collector.IsDiscarded = s.isNeedleDiscarded
 	s.nameResolver = namedobjects.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.nameResolver.LoadQueue(options.FS, options.DataDirectory, options.Client.GetIdentity().Cluster)
+	s.Migration = s.newMigration()
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()
 	s.deleteLog.Site = options.Node.Endpoint.Site.String()
@@ -196,6 +200,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.Tenants.Run(ctx) })
 	loops.Go(func() { s.collector.Run(ctx) })
 	loops.Go(func() { s.nameResolver.Run(ctx) })
+	loops.Go(func() { s.Migration.Run(ctx) })
 	loops.Go(func() { s.fetchPeerTime(ctx) })
 	loops.Go(func() { s.logReplayer.Run(ctx) })
 	loops.Go(func() { s.deleteLog.RunNameLogPruning(ctx) })

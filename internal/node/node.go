@@ -125,7 +125,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 			return err
 		}
 		adminOptions.CheckLink = n.gateway.CheckLinkReadiness
-		adminOptions.Trash = n.gateway.NewNamedTrash()
+		adminOptions.Trash, adminOptions.Sources = n.gateway.NewNamedTrash(), n.gateway.Migration
 	} else {
 		deleteLog := restorelog.New(n.FS, filepath.Join(config.DataDirectory, gatewayDirectoryName), n.logger)
 		go deleteLog.RunNameLogPruning(ctx)

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/gateway/migration"
 	"github.com/mipic/haystore/internal/gateway/names"
 	_ "github.com/mipic/haystore/internal/node" // imports every package that declares a method
 	"github.com/mipic/haystore/internal/protocol"
@@ -27,7 +28,7 @@ func listCBORTypes() map[string]reflect.Type {
 	}
 	for prefix, group := range map[string]map[string]reflect.Type{
 		"command/": state.CommandTypes, "state/": state.RecordTypes, "consensus/": consensus.RecordTypes,
-		"table/": tablestate.RecordTypes, "names/": names.RecordTypes,
+		"table/": tablestate.RecordTypes, "names/": names.RecordTypes, "migration/": migration.RecordTypes,
 	} {
 		for name, serialized := range group {
 			types[prefix+name] = serialized

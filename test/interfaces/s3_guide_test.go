@@ -180,13 +180,13 @@ func TestS3ExportCopiesTheStoredBytesOfEveryLiveObject(t *testing.T) {
 
 func TestS3MigrationKeepsBothUnicodeSpellingsOfAKey(t *testing.T) {
 	_, _, runScript := startS3Guide(t)
-	commands := regexp.MustCompile("rclone (sync|check) [^`\n]*old:photos haystore:photos").FindAllString(string(harness.ReadFileContent(t, "../../docs/use/s3-api.md")), -1)
+	commands := regexp.MustCompile("rclone (sync|check) [^`\n]*haystore:photos old:old-photos").FindAllString(string(harness.ReadFileContent(t, "../../docs/operate/migration.md")), -1)
 	require.Len(t, commands, 2)
 	keys := []string{"caf\u00e9", "cafe\u0301"}
 	runScript("rclone mkdir s3:source --retries 30 --retries-sleep 1s")
 	for _, key := range keys {
 		runScript(fmt.Sprintf("printf %s | rclone rcat s3:source/%[1]s", key))
 	}
-	runScript(strings.NewReplacer("old:photos", "s3:source", "haystore:photos", "s3:target").Replace(strings.Join(commands, "\n")))
+	runScript(strings.NewReplacer("haystore:photos", "s3:source", "old:old-photos", "s3:target").Replace(strings.Join(commands, "\n")))
 	require.ElementsMatch(t, keys, strings.Fields(runScript("rclone lsf s3:target")))
 }

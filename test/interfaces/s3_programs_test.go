@@ -14,7 +14,7 @@ import (
 
 // checkS3Programs runs the script of each installed client. They get only the cluster's endpoints and credentials.
 func checkS3Programs(t *testing.T, f *s3Fixture) {
-	guidePath, err := filepath.Abs("../../docs/use/s3-api.md")
+	guidePath, err := filepath.Abs("../../docs/operate/migration.md")
 	require.NoError(t, err)
 	for name, probe := range map[string]string{
 		"aws": "aws --version", "boto3": "python3 -c 'import boto3'", "rclone": "rclone version", "restic": "restic version", "s3fs": "s3fs --version",

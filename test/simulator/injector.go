@@ -63,6 +63,7 @@ var faultKinds = map[string]func(*fault){
 	"lost-directory":       loseDirectory,
 	substitutionKind:       substituteSite,
 	namesKind:              rollBackNames,
+	migrationKind:          rollBackNames,
 	returningDisksKind:     returnCurrentDisks,
 
 	"remove-node":    removeNode,
@@ -145,7 +146,7 @@ func drawKinds(list string) []string {
 		return kinds
 	}
 	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
-		return kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == returningDisksKind || kind == eraseKind || kind == substitutionKind
+		return kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == substitutionKind
 	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))

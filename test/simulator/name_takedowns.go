@@ -11,18 +11,19 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
+const takenDownPrefix = "taken-down/"
+
 // runNameTakedowns takes empty objects down and keeps their rows, until isStopped. No listing may have one whose
 // takedown both sites have confirmed.
 func (s *simulation) runNameTakedowns(load *nameLoad, isStopped *bool) {
-	const prefix = "taken-down/"
 	confirmedAt := map[string]time.Time{}
 	for number := 0; !*isStopped; number++ {
-		if name := fmt.Sprint(prefix, number); load.takeDownEmptyObject(name) {
+		if name := fmt.Sprint(takenDownPrefix, number); load.takeDownEmptyObject(name) {
 			confirmedAt[name] = time.Now()
 		}
 		time.Sleep(drawDuration(time.Millisecond, 5*time.Second))
 		site, startedAt := pickElement(bothSites), time.Now()
-		page, _ := load.Tables[site].ListObjects(context.Background(), load.Bucket, names.ListQuery{Prefix: prefix, Limit: names.MaxPageSize}) // empty after an error
+		page, _ := load.Tables[site].ListObjects(context.Background(), load.Bucket, names.ListQuery{Prefix: takenDownPrefix, Limit: names.MaxPageSize}) // empty after an error
 		for _, object := range page.Items {
 			if at, isConfirmed := confirmedAt[object.Name]; isConfirmed {
 				s.failf("site %s lists %s %s after its takedown", site, object.Name, startedAt.Sub(at))

@@ -46,10 +46,11 @@ func (s *simulation) newNodeClient(site cluster.Site) *rpc.Client {
 }
 
 func (s *simulation) startNameLoad() (stop func()) {
-	if !slices.Contains(s.kinds, namesKind) && !slices.Contains(s.kinds, returningDisksKind) {
+	source := s.newNameSource()
+	if source == nil && !slices.Contains(s.kinds, namesKind) && !slices.Contains(s.kinds, returningDisksKind) {
 		return func() {}
 	}
-	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt}}
+	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt, Source: source}}
 	for _, site := range bothSites {
 		s.connectNameLoad(load, site)
 	}
@@ -59,6 +60,11 @@ func (s *simulation) startNameLoad() (stop func()) {
 		}
 		return err
 	})
+	requestKinds := []func(context.Context, cluster.Site) error{load.WriteName, load.ReadName}
+	if source != nil {
+		s.attachSource(load)
+		requestKinds = append(requestKinds, load.copyName)
+	}
 	s.names = load
 	isStopped := false
 	var requests sync.WaitGroup
@@ -66,7 +72,7 @@ func (s *simulation) startNameLoad() (stop func()) {
 	requests.Go(func() { s.runBucketChanges(load, &isStopped) })
 	requests.Go(func() {
 		for ; !isStopped; time.Sleep(drawDuration(time.Millisecond, 400*time.Millisecond)) {
-			runRequest := pickElement([]func(context.Context, cluster.Site) error{load.WriteName, load.ReadName})
+			runRequest := pickElement(requestKinds)
 			requests.Go(func() { _ = runRequest(context.Background(), pickElement(bothSites)) }) // the history has the outcome
 		}
 	})
@@ -89,7 +95,7 @@ func (s *simulation) connectNameLoad(load *nameLoad, site cluster.Site) {
 	}
 	leaseClock := clock.Clock{ReadInstant: func() clock.Instant { return clock.Instant(time.Since(s.startedAt)) }}
 	load.directories[site] = newDirectory(site)
-	load.Tables[site] = names.NewClient(names.Options{Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer()), Clock: &leaseClock})
+	load.Tables[site] = load.newTable(names.NewClient(names.Options{Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer()), Clock: &leaseClock}))
 }
 
 // getNameSession exempts a read that may have gone to the other site, or to a group that loses an unacknowledged write.

@@ -134,6 +134,8 @@ var bugSearches = map[string]struct {
 	"name-write-repeats":            {nameFaultKinds, wrongName, true},
 	"name-update-ignores-version":   {namesKind, wrongName, true},
 	"name-update-queues-its-id":     {namesKind, wrongName, true},
+	"copy-ignores-deletion":         {migrationKind, wrongName, true},
+	"listing-shows-written-key":     {migrationKind, wrongName + "|after its takedown", true},
 	"bucket-change-ignores-lease":   {namesKind, "outdated bucket", true},
 	"bucket-cache-ignores-fence":    {namesKind, "outdated bucket", true},
 	"subscriber-skips-history":      {namesKind, "after its takedown", true},

@@ -39,10 +39,11 @@ type Options struct {
 	// GetLatestTime and GetRemainingLifetime are those of objects.ExpiryClock.
 	GetLatestTime        func() time.Time
 	GetRemainingLifetime func(objectid.ID) (time.Duration, error)
-	// Trash is nil without a gateway.
-	Trash  Trash
-	Tokens *auth.Tokens
-	Logger *slog.Logger
+	// Trash and Sources are nil without a gateway.
+	Trash   Trash
+	Sources Sources
+	Tokens  *auth.Tokens
+	Logger  *slog.Logger
 }
 
 type server struct {
@@ -70,6 +71,10 @@ var endpoints = []endpoint{
 	{"POST " + apiPath + "/recoveries", recoverTimeout, bindTrash(Trash.RecoverObjects)},
 	{"POST " + sitePath + "/delete-searches", callTimeout, bindSite(searchDeleteHistory)},
 	{"POST " + sitePath + "/nodes/{name}/delete-searches", callTimeout, bindSite(listDeletes)},
+	{"PUT " + apiPath + sourcePath, sourceTimeout, (*server).setSource},
+	{"GET " + apiPath + sourcePath, callTimeout, bindSources(Sources.GetSourceStatus)},
+	{"DELETE " + apiPath + sourcePath, sourceTimeout, bindSources(Sources.ClearSource)},
+	{"PUT " + apiPath + sourcePath + "/backfill", sourceTimeout, bindSources(Sources.StartBackfill)},
 	{"GET " + apiPath + "/volumes", listTimeout, (*server).serveVolumes},
 	{"GET " + apiPath + "/volumes/{volume}/objects", listTimeout, (*server).serveObjects},
 	{"PUT " + sitePath + "/operations/{id}", callTimeout, bindSite(startOperation)},

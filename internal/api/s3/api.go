@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/gateway/migration"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/latency/memory"
@@ -26,6 +27,8 @@ type API struct {
 	// domains are those of virtual-hosted requests.
 	domains []string
 	named   *namedobjects.Service
+	// table is that of named.
+	table migration.Table
 	// fallback answers the unsigned requests whose path names no bucket, which may not be meant for S3.
 	fallback frontend.API
 	// The pools are separate, so that anonymous listings cannot block writes.
@@ -41,8 +44,9 @@ func New(server *frontend.Server, fallback frontend.API) *API {
 	addPool := func(name string, limit int64) *memory.Pool {
 		return server.Memory.AddPool(memory.Options{Name: name, Limit: limit, Registerer: server.Registerer})
 	}
+	named, table := server.NewMigratingService()
 	return &API{
-		server: server, domains: server.Config.S3Domains, named: server.NewNamedService(), fallback: fallback, corsLookups: semaphore.NewWeighted(maxCORSLookups),
+		server: server, domains: server.Config.S3Domains, named: named, table: table, fallback: fallback, corsLookups: semaphore.NewWeighted(maxCORSLookups),
 		readMemory: addPool("s3_read_memory", int64(server.Config.ReadMemory/2)), writeMemory: addPool("s3_write_memory", int64(server.Config.UploadMemory/2)),
 		bodyMemory: addPool("s3_body_memory", int64(server.Config.UploadMemory/4)),
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/mipic/haystore/internal/gateway/names"
 )
 
 const (
@@ -108,7 +110,7 @@ func (r *request) parseMetadata() (metadata attributes, _ error) {
 		}
 		if suffix, isUserMetadata := strings.CutPrefix(name, metadataPrefix); isUserMetadata {
 			userBytes += len(suffix) + len(value)
-		} else if !isMetadata(name) || value == "" || name == headerCacheControl && value == copyableDefaultCacheControl {
+		} else if !isMetadata(name) || value == "" || name == headerCacheControl && value == names.CopyableDefaultCacheControl {
 			continue
 		}
 		if err := checkField(field{name, value}); err != nil {

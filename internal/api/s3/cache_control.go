@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/gateway/names"
 )
-
-// copyableDefaultCacheControl is the default for tools that copy metadata. Its last directive, which caches ignore, keeps a write from storing it.
-const copyableDefaultCacheControl = "private, no-cache, haystore-default"
 
 // selectCacheControl returns the Cache-Control of a read. requested is the stored or overriding value, or empty.
 func (r *request) selectCacheControl(requested string) (string, error) {
@@ -21,7 +19,7 @@ func (r *request) selectCacheControl(requested string) (string, error) {
 	case requested == "" && r.isAnonymous():
 		return string(frontend.FormatCacheControl(r.server.GetMaxAge(r.owner))), nil
 	case requested == "" && isHeaderSigned:
-		return copyableDefaultCacheControl, nil
+		return names.CopyableDefaultCacheControl, nil
 	case requested == "":
 		return "private, no-cache", nil
 	}

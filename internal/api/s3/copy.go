@@ -161,7 +161,10 @@ func (r *request) copyContent(parsed objectCopy) error {
 	if err != nil {
 		return r.explainWriteError(err)
 	}
-	reader := r.server.Objects.NewContentReader(r.ctx, source.IDs...)
+	reader, err := r.openCopySource(source, objects.Range{End: source.Size})
+	if err != nil {
+		return err
+	}
 	defer reader.Close()
 	content := newPayload(reader, source.Size, checksum{algorithm: cmp.Or(parsed.algorithm, attributes(source.Attributes).getChecksum().algorithm)})
 	if err := r.prepareObject(content, write); err != nil {
@@ -223,7 +226,10 @@ func (r *request) copyPart() error {
 	if err != nil {
 		return err
 	}
-	reader := r.server.Objects.NewRangeReader(r.ctx, source.IDs, selected)
+	reader, err := r.openCopySource(source, selected)
+	if err != nil {
+		return err
+	}
 	defer reader.Close()
 	if err := r.preparePart(newPayload(reader, selected.End-selected.Start, checksum{})); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/gateway/s3source"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -79,6 +80,9 @@ func (a *API) classifyError(op gateway.Operation, err error) *apiError {
 	}
 	if errors.Is(err, names.ErrInvalidArgument) {
 		return newError(fasthttp.StatusBadRequest, "InvalidArgument", "%v", err)
+	}
+	if _, isSourceErr := errors.AsType[*s3source.Error](err); isSourceErr { // its text may name the source's host
+		return newError(fasthttp.StatusServiceUnavailable, codeUnavailable, "the bucket is being migrated, and its source has not answered correctly")
 	}
 	common := a.server.ClassifyError(op, err)
 	status, code := fasthttp.StatusServiceUnavailable, codeUnavailable

@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
@@ -20,13 +21,22 @@ import (
 const overridePrefix = "response-"
 
 // loadObject looks up the request's key and its bucket.
-func (r *request) loadObject() (names.Object, error) {
-	bucket, object, err := r.named.GetObject(r.ctx, r.bucketName, r.key)
+func (r *request) loadObject() (names.Object, error) { return r.findObject(false) }
+
+// findObject is loadObject with the argument of readSourceObject.
+func (r *request) findObject(opensContent bool) (names.Object, error) {
+	bucket, object, err := r.table.FindObject(r.ctx, r.bucketName, r.key, func(bucket names.Bucket) (names.Object, error) {
+		return r.readSourceObject(bucket, opensContent)
+	})
 	if err != nil && !errors.Is(err, names.ErrObjectNotFound) {
 		return object, err
 	}
 	r.loggedIDs = object.IDs
-	return object, cmp.Or(r.authorizeBucket(bucket, func() bool { return r.route.mayBePublic && r.settings.isObjectPublic(r.key, object.ACL) }), err)
+	return object, cmp.Or(r.authorizeObject(bucket, object.ACL), err)
+}
+
+func (r *request) authorizeObject(bucket names.Bucket, acl names.ACL) error {
+	return r.authorizeBucket(bucket, func() bool { return r.route.mayBePublic && r.settings.isObjectPublic(r.key, acl) })
 }
 
 // loadLiveObject is loadObject for a request that reads no content, which would reveal a takedown.
@@ -49,7 +59,8 @@ func (r *request) getObject() error {
 }
 
 func (r *request) sendCurrentObject(startedAt clock.Instant) error {
-	object, err := r.loadObject()
+	defer r.closeSourceContent()
+	object, err := r.findObject(r.readsWholeObject())
 	if err != nil {
 		return err
 	}
@@ -80,12 +91,15 @@ func (r *request) sendCurrentObject(startedAt clock.Instant) error {
 	} else if err := r.server.ReadmitRead(r.http, r.credential.Grant, object.Size); err != nil {
 		return err
 	}
-	download, err := r.named.OpenContent(r.ctx, r.bucketName, object, read)
-	if err != nil {
-		return err
+	var download httpserver.Body
+	if object.Source != nil {
+		download, err = r.openSourceDownload(object, read)
+	} else {
+		download, err = r.openStoredDownload(object, read, func(download frontend.Preloader) error {
+			return r.server.PreloadContent(download, startedAt, status, selected, object.Size)
+		})
 	}
-	if err := r.server.PreloadContent(download, startedAt, status, selected, object.Size); err != nil {
-		download.Close()
+	if err != nil {
 		return err
 	}
 	r.setObjectHeader(status, object, metadata)
@@ -98,6 +112,18 @@ func (r *request) sendCurrentObject(startedAt clock.Instant) error {
 	}
 	r.server.SendContent(r.http, download, selected, object.Size)
 	return nil
+}
+
+func (r *request) openStoredDownload(object names.Object, read objects.Range, preload func(frontend.Preloader) error) (httpserver.Body, error) {
+	download, err := r.named.OpenContent(r.ctx, r.bucketName, object, read)
+	if err != nil {
+		return nil, err
+	}
+	if err := preload(download); err != nil {
+		download.Close()
+		return nil, err
+	}
+	return download, nil
 }
 
 // selectResponseMetadata combines the defaults, the stored fields and the request's overrides.
@@ -177,8 +203,8 @@ func (r *request) selectPart(object names.Object) (status int, selected objects.
 
 // listPartRanges omits an empty last part, which Content-Range cannot express.
 func listPartRanges(object names.Object) (ranges []objects.Range) {
-	if object.Size == 0 {
-		return []objects.Range{{}}
+	if len(object.IDs) == 0 { // it is empty, or not copied yet
+		return []objects.Range{{End: object.Size}}
 	}
 	offset := int64(0)
 	for _, id := range object.IDs {

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -39,7 +40,8 @@ func parseStorageClass(class string) (string, error) {
 	switch class {
 	case "", defaultStorageClass, "GLACIER", "DEEP_ARCHIVE": // clients would skip an archived object until it is restored
 		return "", nil
-	case "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR":
+	}
+	if slices.Contains(names.StorageClasses, class) {
 		return class, nil
 	}
 	return "", newBadRequest("InvalidStorageClass", "%s is %q, expected a class such as STANDARD or STANDARD_IA", headerStorageClass, class)
@@ -108,6 +110,13 @@ func (r *request) updateObject(edit func(*names.Object) error) (names.Object, er
 		}
 		if err := edit(&object); err != nil {
 			return object, err
+		}
+		if object.Source != nil { // it needs a row first
+			if err := r.server.Migration.CopyObject(r.ctx, r.bucket, r.key); err != nil {
+				return object, err
+			}
+			start = time.Now()
+			continue
 		}
 		if err := r.named.UpdateObject(r.ctx, r.bucket, object); !errors.Is(err, names.ErrPreconditionFailed) {
 			return object, err

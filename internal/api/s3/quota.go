@@ -20,7 +20,7 @@ func (r *request) checkQuota(size int64) error {
 	replaced, err := r.loadObject()
 	_, isDenied := errors.AsType[*apiError](err)
 	switch {
-	case isDenied, errors.Is(err, names.ErrObjectNotFound), errors.Is(err, names.ErrBucketNotFound):
+	case isDenied, replaced.Source != nil, errors.Is(err, names.ErrObjectNotFound), errors.Is(err, names.ErrBucketNotFound):
 		return refusal
 	case err != nil:
 		return err

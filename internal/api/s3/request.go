@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/gateway/s3source"
 	"github.com/mipic/haystore/internal/latency/memory"
 )
 
@@ -51,6 +52,9 @@ type request struct {
 	settings bucketSettings
 	// owner is set if the request is not of the bucket's tenant.
 	owner metadata.Tenant
+
+	// sourceContent is the open content of an uncopied object, until a download takes it.
+	sourceContent *s3source.Content
 
 	upload         preparedUpload
 	documentMemory memory.Grant

@@ -30,7 +30,9 @@ const (
 // Trash is a trash.Service whose takedowns accept names too.
 type Trash struct {
 	*trash.Service
-	Names *Service
+	// Names sees only rows, so a takedown does not depend on a bucket's source.
+	Names   *Service
+	Sources SourceKeys
 }
 
 // TakeDownObjects takes IDs, and names of the form s3://BUCKET/KEY. The outcome of a name also has the IDs of its earlier
@@ -104,6 +106,12 @@ func (t Trash) takeDownContent(ctx context.Context, row *takenDownRow) (isDelete
 		return false, errcode.Errorf(errcode.Invalid, "name is %q, expected %sBUCKET/KEY", row.outcome.ID, protocol.ObjectNamePrefix)
 	}
 	row.bucket, row.object, err = t.Names.GetObject(ctx, bucketName, name)
+	if errors.Is(err, names.ErrObjectNotFound) && row.bucket.Source.IsConsulted() {
+		if row.outcome.Detail = t.hideSourceKey(ctx, row.bucket, name); row.outcome.Detail != "" {
+			return false, nil
+		}
+		row.bucket, row.object, err = t.Names.GetObject(ctx, bucketName, name) // a copy may have preceded the marker
+	}
 	if errors.Is(err, names.ErrBucketNotFound) || errors.Is(err, names.ErrObjectNotFound) {
 		row.object.Name, row.absence = name, err
 	} else if err != nil {
@@ -226,7 +234,7 @@ func (t Trash) abortUploads(ctx context.Context, row *takenDownRow) error {
 
 // deleteRow is the last step of advanceRows. It reports an error only in the outcome.
 func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bool, _ error) {
-	if row.absence != nil && !row.hasEarlierTakedown && len(row.uploadIDs) == 0 {
+	if row.absence != nil && row.bucket.Source == nil && !row.hasEarlierTakedown && len(row.uploadIDs) == 0 {
 		row.outcome.State, row.outcome.Detail = protocol.ObjectNeverIssued, row.absence.Error()
 		return false, nil
 	}

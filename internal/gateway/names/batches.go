@@ -47,7 +47,7 @@ func (c *Client) commitWithOneLeader(ctx context.Context, bucket Bucket, batch [
 	for len(batch) > 1 {
 		joined := &transaction{TableWrite: protocol.TableWrite{Hash: batch[0].Hash}, ignoresFence: batch[0].ignoresFence}
 		for _, t := range batch {
-			joined.batch = append(joined.batch, t.TableWrite)
+			joined.batch, joined.dependsOnSource = append(joined.batch, t.TableWrite), joined.dependsOnSource || t.dependsOnSource
 		}
 		outcome, err := c.sendTransaction(ctx, bucket, joined)
 		if err != nil {

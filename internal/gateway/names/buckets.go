@@ -18,6 +18,7 @@ import (
 func encodeBucket(bucket Bucket) protocol.TableRow {
 	return protocol.TableRow{Key: makeBucketKey(bucket.Name), Tag: cryptorand.Text(), Value: encodeValue(rowValue{
 		UnixMilli: bucket.CreatedAt.UnixMilli(), Attributes: bucket.Settings, BucketID: bucket.ID, Generation: bucket.Generation, Tenant: bucket.Tenant,
+		Source: bucket.Source,
 	})}
 }
 
@@ -28,6 +29,7 @@ func decodeBucket(name string, row protocol.TableRow) (Bucket, error) {
 	value, err := decodeValue(row)
 	return Bucket{
 		Name: name, Tenant: value.Tenant, Settings: value.Attributes, ID: value.BucketID, Generation: value.Generation, CreatedAt: time.UnixMilli(value.UnixMilli),
+		Source: value.Source,
 	}, err
 }
 

@@ -47,6 +47,8 @@ type Bucket struct {
 	Tenant string
 	// Settings are opaque to the table.
 	Settings []byte
+	// Source is nil unless the bucket is being migrated.
+	Source *Source
 	// The table sets the remaining fields. ID is never reused, and Generation rises when a write interrupts DeleteBucket.
 	ID, Generation uint64
 	CreatedAt      time.Time
@@ -62,6 +64,12 @@ const (
 	PrivateACL
 	PublicACL
 )
+
+// StorageClasses has the values of Properties.StorageClass besides the default.
+var StorageClasses = []string{"REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
+
+// CopyableDefaultCacheControl is the default for tools that copy metadata. Its last directive, which caches ignore, keeps a write from storing it.
+const CopyableDefaultCacheControl = "private, no-cache, haystore-default"
 
 // Tag is a key and a value that classify an object.
 type Tag struct {
@@ -104,6 +112,10 @@ type Object struct {
 	Version uint64
 	// GetObject sets EmptyID, a protocol.NewEmptyObjectID, if there are no IDs.
 	EmptyID objectid.ID
+	// IsCopy is set in an unchanged copy of an object of the bucket's Source.
+	IsCopy bool
+	// Source is set if the object has not been copied from there. It then has no row, IDs or Version.
+	Source *Source
 }
 
 // Condition restricts a write. The zero value always holds.
@@ -118,6 +130,8 @@ type Condition struct {
 	IfID objectid.ID
 	// IfVersion, unless zero, implies IfPresent, and gives ErrPreconditionFailed if Object.Version differs.
 	IfVersion uint64
+	// IfState, unless zero, gives ErrKeyStateChanged if the name has another state. It precedes the other fields.
+	IfState KeyState
 }
 
 // Deletion is an entry of DeleteObjects.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
@@ -12,6 +13,10 @@ import (
 // transaction is a write of the rows of one name.
 type transaction struct {
 	protocol.TableWrite
+	bucket Bucket
+	name   string
+	// dependsOnSource is set if a condition is about an object, which the bucket's source may have.
+	dependsOnSource bool
 	// batch has the protocol.TableBatch.Transactions, if it stands for those of several names.
 	batch []protocol.TableWrite
 	// ignoresFence is set for a write that may follow the deletion of its bucket.
@@ -22,7 +27,7 @@ type transaction struct {
 }
 
 func newTransaction(bucket Bucket, name string, rows ...protocol.TableRow) *transaction {
-	return &transaction{TableWrite: protocol.TableWrite{Hash: hashName(bucket.Name, name), Rows: rows}}
+	return &transaction{TableWrite: protocol.TableWrite{Hash: hashName(bucket.Name, name), Rows: rows}, bucket: bucket, name: name}
 }
 
 // recordResult takes a one-based index into t.Conditions, or zero.
@@ -39,7 +44,9 @@ func (t *transaction) addCondition(condition protocol.TableCondition, failure er
 // NewUnchangedCondition holds while the name has the content of object. An overwrite with equal bytes has its ETag, but
 // other IDs. An empty object has only its Version.
 func NewUnchangedCondition(object Object) Condition {
-	if len(object.IDs) > 0 {
+	if object.Source != nil {
+		return Condition{IfState: Unwritten}
+	} else if len(object.IDs) > 0 {
 		return Condition{IfETag: object.ETag, IfID: object.IDs[0]}
 	}
 	return Condition{IfETag: object.ETag, IfVersion: object.Version}
@@ -49,6 +56,9 @@ func NewUnchangedCondition(object Object) Condition {
 func (c Condition) RequiresObject() bool { return c.IfPresent || c.IfETag != "" || c.IfVersion != 0 }
 
 func (t *transaction) addObjectCondition(key []byte, condition Condition) {
+	if t.dependsOnSource = condition != (Condition{}); condition.IfState != 0 {
+		t.addStateCondition(condition.IfState)
+	}
 	if condition.RequiresObject() {
 		t.addCondition(protocol.TableCondition{Kind: protocol.RowExists, Key: key}, ErrObjectNotFound)
 	}
@@ -80,9 +90,16 @@ func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transact
 	}
 	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
 	defer cancel()
-	for write := t.TableWrite; ; {
+	for source := bucket.Source; ; {
+		if t.dependsOnSource && bucket.Source.invalidatesConditions(source) {
+			return protocol.WriteOutcome{}, ErrKeyStateChanged
+		}
+		write, batch := addDeletionMarkers(bucket, t.TableWrite), slices.Clone(t.batch)
+		for index := range batch {
+			batch[index] = addDeletionMarkers(bucket, batch[index])
+		}
 		write.Conditions = append([]protocol.TableCondition{newFenceCondition(bucket, t.Hash)}, t.Conditions...)
-		outcome, err := c.writeLinkedRows(ctx, write, t.batch)
+		outcome, err := c.writeLinkedRows(ctx, write, batch)
 		if err != nil || outcome.FailedCondition != 1 {
 			t.recordResult(outcome.FailedCondition - 1)
 			return outcome, err
@@ -116,9 +133,11 @@ func (c *Client) UpdateObject(ctx context.Context, bucket Bucket, object Object)
 	// The version alone would not do, because it may be issued again after a loss in both sites.
 	condition := NewUnchangedCondition(object)
 	condition.IfVersion = object.Version
+	object.IsCopy = false
 	row := encodeObject(bucket, object)
 	t := newTransaction(bucket, object.Name, row)
 	t.addObjectCondition(row.Key, condition)
+	t.dependsOnSource = false // it needs the row
 	return c.commitTransaction(ctx, bucket, t)
 }
 

@@ -22,6 +22,9 @@ const (
 	prefixObject = protocol.ObjectRowPrefix // bucket name, 0, name; the tag is the ETag
 	prefixPart   = 'p'                      // upload ID, part number; the tag is the object ID
 	prefixUpload = 'u'                      // bucket ID, name, 0, upload ID
+	// These exist only while a bucket has a Source. A backup scans the markers after the objects that they replace.
+	prefixBackfill = 'j' // Source.BackfillID; the tag is a random revision
+	prefixMarker   = 'x' // bucket name, 0, Source.ID, name; it has the hash of its object's key
 )
 
 // uploadIDLength is that of 16 bytes in hexadecimal.
@@ -45,6 +48,9 @@ type rowValue struct {
 	ACL          ACL    `cbor:"8,keyasint,omitempty" since:"6"`
 	StorageClass string `cbor:"9,keyasint,omitempty" since:"6"`
 	Tags         []Tag  `cbor:"10,keyasint,omitempty" since:"6"`
+	// Source is set only in a bucket, and IsCopy only in an object.
+	Source *Source `cbor:"20,keyasint,omitempty" since:"6"`
+	IsCopy bool    `cbor:"21,keyasint,omitempty" since:"6"`
 }
 
 // newRowValue returns the fields that an object and an upload share.
@@ -128,7 +134,7 @@ func checkTags(tags []Tag) error {
 
 func encodeObject(bucket Bucket, object Object) protocol.TableRow {
 	value := newRowValue(object.ModifiedAt, object.Attributes, object.Properties)
-	value.Size, value.BucketID = object.Size, bucket.ID
+	value.Size, value.BucketID, value.IsCopy = object.Size, bucket.ID, object.IsCopy
 	row := protocol.TableRow{Key: makeObjectKey(bucket.Name, object.Name), Tag: object.ETag, Value: encodeValue(value)}
 	for _, id := range object.IDs {
 		row.ObjectIDs = append(row.ObjectIDs, id.String())
@@ -144,6 +150,7 @@ func decodeObject(name string, row protocol.TableRow) (_ Object, bucketID uint64
 	ids, err := parseObjectIDs(row)
 	return Object{
 		Name: name, IDs: ids, Size: value.Size, ETag: row.Tag, Attributes: value.Attributes, Properties: value.getProperties(), ModifiedAt: time.UnixMilli(value.UnixMilli),
+		IsCopy: value.IsCopy,
 	}, value.BucketID, err
 }
 

@@ -12,9 +12,9 @@ diff -r source restored
 test "$(date -r restored/large.bin +%F)" = 2020-01-01
 rclone purge siteb:rclone
 
-# The guide's migration, with keys that rclone's default encoding skips.
+# The commands of a migration's way back, with keys that rclone's default encoding skips.
 export RCLONE_CONFIG_OLD_TYPE=s3 RCLONE_CONFIG_OLD_ENDPOINT=$URL_A RCLONE_CONFIG_HAYSTORE_TYPE=s3 RCLONE_CONFIG_HAYSTORE_ENDPOINT=$URL_B
-grep -oE 'rclone (sync|check) [^`]*old:photos haystore:photos' "$GUIDE" | sed 's/old:photos/old:migration-source/; s/haystore:photos/haystore:migration-target/' > migrate.sh
+grep -oE 'rclone (sync|check) [^`]*haystore:photos old:old-photos' "$GUIDE" | sed 's/haystore:photos/old:migration-source/; s/old:old-photos/haystore:migration-target/' > migrate.sh
 test "$(wc -l < migrate.sh)" = 2
 for key in ．/dog a/．/bird a/．．/fish; do # the default encoding stores a fullwidth dot as "."
   printf photo | rclone rcat "old:migration-source/$key"

@@ -1,0 +1,22 @@
+package namedobjects
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/mipic/haystore/internal/gateway/names"
+)
+
+// SourceKeys hides keys of a bucket's source, so that no read or copy gets them afterwards.
+type SourceKeys interface {
+	WriteMarkers(ctx context.Context, bucket names.Bucket, names []string) error
+	HidePrefix(ctx context.Context, bucket names.Bucket, prefix string) error
+}
+
+// hideSourceKey returns the detail of a pending takedown, or "" once both sites have the marker.
+func (t Trash) hideSourceKey(ctx context.Context, bucket names.Bucket, name string) string {
+	if err := t.Names.RunWrite(ctx, func(ctx context.Context) error { return t.Sources.WriteMarkers(ctx, bucket, []string{name}) }); err != nil {
+		return fmt.Sprintf("the key is not copied, and stays readable from the bucket's source until both sites record its delete, so try again: %v", err)
+	}
+	return ""
+}
