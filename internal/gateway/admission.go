@@ -58,6 +58,9 @@ func (s *Service) ScheduleRequest(conn Connection, request Request) error {
 	if err := s.Link.GetOutage(); err != nil && request.IsWholeUpload {
 		return err
 	}
+	if err := s.Routes.AwaitReady(); err != nil {
+		return err
+	}
 	class, cost := classifyRequest(request)
 	if request.Grant.IsBatch || request.IsBatch {
 		class = admission.Batch

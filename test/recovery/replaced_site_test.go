@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -33,5 +32,5 @@ func TestRebuiltSiteReadsNothingFromAReplacedSiteThatItsSettingsName(t *testing.
 		response, err := http.Get(url + "/v1/objects/" + deleted.ID) //nolint:noctx // the gateway bounds its read
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}
-	knownbug.ExpectFailure(t, "rebuilt-survivor-imports-replaced-site", func(t require.TestingT) { require.Never(t, isServed, time.Minute, 100*time.Millisecond) })
+	require.Never(t, isServed, time.Minute, 100*time.Millisecond)
 }

@@ -42,6 +42,8 @@ const (
 	saveRetryInterval = 30 * time.Second
 	lookupTimeout     = time.Second
 	keySaveTimeout    = 500 * time.Millisecond
+	// firstPageTimeout covers a retryInterval and a call.
+	firstPageTimeout = time.Second
 	// applyBatch bounds how many routes are applied while readers wait.
 	applyBatch = 1024
 )
@@ -62,6 +64,8 @@ type Map struct {
 	lookups singleflight.Group
 	// hasAllNodes is set once the feed of the current incarnation has been read to its end.
 	hasAllNodes atomic.Bool
+	// hasFirstPage is closed once the file or the site's directory has given a page with keys.
+	hasFirstPage chan struct{}
 
 	// Only Run's goroutine modifies table, so it reads it without the mutex.
 	mutex sync.RWMutex
@@ -82,7 +86,7 @@ type Map struct {
 // Open returns a map with whatever the file holds.
 func Open(options Options) *Map {
 	owner := options.Directory.Client.GetIdentity().String()
-	m := &Map{options: options, table: newTable(), file: newLogFile(options.FS, options.DataDirectory, owner)}
+	m := &Map{options: options, table: newTable(), hasFirstPage: make(chan struct{}), file: newLogFile(options.FS, options.DataDirectory, owner)}
 	if err := m.file.loadPages(m.applyPage); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("fetching the rest of the volume map again", "error", err)
 	}
@@ -91,7 +95,28 @@ func Open(options Options) *Map {
 }
 
 // IsReady reports whether the map has ever applied a response of the directory.
-func (m *Map) IsReady() bool { return len(m.keyring.listKeys()) > 0 }
+func (m *Map) IsReady() bool {
+	select {
+	case <-m.hasFirstPage:
+		return true
+	default:
+		return false
+	}
+}
+
+// AwaitReady returns an error unless IsReady holds within firstPageTimeout. Until then only the settings name the other
+// site, which a substitute may have replaced, so no answer may rest on that site.
+func (m *Map) AwaitReady() error {
+	if m.IsReady() {
+		return nil
+	}
+	select {
+	case <-m.hasFirstPage:
+		return nil
+	case <-time.After(firstPageTimeout):
+		return errcode.Errorf(errcode.Unavailable, "the gateway has not reached its directory yet")
+	}
+}
 
 // HasAllNodes reports whether ListNodes is complete. A saved map may be old, so only the directory can show that.
 func (m *Map) HasAllNodes() bool { return m.hasAllNodes.Load() }
@@ -215,7 +240,9 @@ func (m *Map) applyPage(page protocol.FollowRoutesResponse) {
 		m.mutex.Unlock()
 	}
 	m.keyring.addKeys(page.Keys)
-	m.cursor = page.Cursor
+	if m.cursor = page.Cursor; len(page.Keys) > 0 && !m.IsReady() {
+		close(m.hasFirstPage)
+	}
 }
 
 // savePage records a page that has been applied. A failure costs only a longer fetch after a restart.

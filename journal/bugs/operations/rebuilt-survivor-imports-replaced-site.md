@@ -1,6 +1,6 @@
 # A rebuilt survivor takes its state from the replaced site
 
-Status: narrowed
+Status: fixed
 
 - **Found by:** a model testing the operator's tools. Site b was switched off and substituted. Site a then lost all its disks, and was rebuilt while the old site b ran again and the substitute was unreachable. In 3 of 3 runs, deleted objects and keys were served, and new ones answered 404.
 - **Cause:** only a `data_dir` holds the accepted generation, so an empty site accepts the first. The unfenced old site called it, announced its addresses and sent its state, whatever `peer_directory_members` said.
@@ -10,8 +10,8 @@ Status: narrowed
   and imports only if all deny a substitution. While one is silent, the operator starts it or unlists it. The file is read at each attempt, and never raises the accepted generation.
 - **Rejected, from reading only:** a required `--peer-generation` at the bootstrap, which breaks every rebuild that follows the earlier manual, also in clusters without a standby. An optional one is omitted by the operator who omitted the runbook's step.
   Refusing a peer that has restarted without a witness misses a replaced site that was only cut off.
-- **What remains:** only the import waits. The rebuilt site's gateways fall back to the replaced site's directory, and serve deleted objects from its stores, until the substitute answers. They fail `/readyz` meanwhile. `TestRebuiltSiteReadsNothingFromAReplacedSiteThatItsSettingsName` is expected to fail.
-  Not tried: a gateway with an empty `data_dir` could use the other site's directory only once its own has imported.
+- **Third fix:** only the import waited. The rebuilt site's gateways fell back to the replaced site's directory, and served deleted objects from its stores. A gateway now admits no request before it has had a page of routes from its own directory.
+  So one with an empty `data_dir` answers 503 while that directory is down, where it used to read from the other site. It failed `/readyz` then anyway.
 - **Not covered:** a bundle from before `init standby`, or a standby that an earlier release created and nobody listed. Neither has the file.
 - **Cost:** one call before a new directory's first push. A site that is rebuilt after all members of the other have moved needs their current addresses, and the other site's log says so.
-- **Tests:** `TestNewDirectoryImportsNothingFromASiteThatItsSettingsDoNotName`, `TestNewDirectoryIgnoresAnnouncements`, `TestNewDirectoryImportsNothingFromAReplacedSiteThatItsSettingsName`, `TestUnusedStandbyDelaysARebuildOnlyWhileItIsListedAndSilent`.
+- **Tests:** `TestNewDirectoryImportsNothingFromASiteThatItsSettingsDoNotName`, `TestNewDirectoryIgnoresAnnouncements`, `TestNewDirectoryImportsNothingFromAReplacedSiteThatItsSettingsName`, `TestUnusedStandbyDelaysARebuildOnlyWhileItIsListedAndSilent`, `TestRebuiltSiteReadsNothingFromAReplacedSiteThatItsSettingsName`.
