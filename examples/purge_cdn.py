@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Purges deleted objects from a CDN, by following the feed of deletes.
+"""Purges deleted objects and changed S3 keys from a CDN, by following the feed of deletes.
 
     HAYSTORE_URL=https://gateway-1,https://gateway-2 HAYSTORE_TOKEN=... purge_cdn.py http://127.0.0.1:8081 /var/lib/purge-cdn/cursor
 
@@ -19,6 +19,7 @@ import multiprocessing.pool
 import os
 import pathlib
 import queue
+import re
 import sys
 import threading
 import time
@@ -34,6 +35,8 @@ REQUEST_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.5
 # A gateway that is cut off can refill the cache for this long after a delete.
 REFILL_SECONDS = 45
+# nginx caches no key with an empty segment, a dot segment or a control character, and cannot purge one.
+UNCACHED_NAME = re.compile(r"/\.{0,2}/|/\.{1,2}\Z|[\x00-\x1f]")
 
 thread_state = threading.local()
 
@@ -44,7 +47,9 @@ class PurgeError(Exception):
 
 @dataclasses.dataclass
 class Page:
-    ids: list[str]
+    # These are paths of the purge port.
+    id_paths: list[str]
+    name_paths: list[str]
     cursor: str
     has_more: bool
     # Both times are of time.monotonic().
@@ -67,7 +72,9 @@ def fetch_page(gateway_url: str, cursor: str) -> Page:
         if is_retryable(error.code):
             raise
         raise PurgeError("the feed has a gap" if error.code == 410 else f"the feed answered {error.code}: {error.read().decode()}") from error
-    return Page([delete["id"] for delete in body["deletes"]], body["cursor"], body["has_more"], request_time, time.monotonic())
+    names = {(entry.get("name") or entry["prefix"]).removeprefix("s3:/") for entry in body.get("names", [])}
+    name_paths = ["/names" + urllib.parse.quote(name) for name in names if not UNCACHED_NAME.search(name)]
+    return Page(["/v1/objects/" + delete["id"] for delete in body["deletes"]], name_paths, body["cursor"], body["has_more"], request_time, time.monotonic())
 
 
 def try_fetch_page(gateway_url: str, cursor: str) -> tuple[str, Page] | None:
@@ -99,8 +106,8 @@ def read_feed(cursor: str, pages: queue.Queue[Page | Exception]) -> None:
         pages.put(error)
 
 
-def purge_object(purge_url: urllib.parse.SplitResult, object_id: str) -> None:
-    """Calls the purge port of deploy/cdn-nginx.conf, which also keeps the ID out of the cache from then on.
+def purge_object(purge_url: urllib.parse.SplitResult, path: str) -> None:
+    """Calls the purge port of deploy/cdn-nginx.conf, which also keeps an ID out of the cache from then on.
 
     Replace this for another CDN. Unless that blocks the ID too, run the script with --repeat-delay 45.
     """
@@ -109,7 +116,7 @@ def purge_object(purge_url: urllib.parse.SplitResult, object_id: str) -> None:
         thread_state.connection = connection_class(purge_url.netloc, timeout=REQUEST_TIMEOUT_SECONDS)
     for attempt in itertools.count():
         try:
-            thread_state.connection.request("GET", f"{purge_url.path}/v1/objects/{object_id}")
+            thread_state.connection.request("GET", purge_url.path + path)
             response = thread_state.connection.getresponse()
             response.read()
             if response.status == 404:
@@ -140,21 +147,25 @@ def follow_feed(purge_url: urllib.parse.SplitResult, cursor_path: pathlib.Path, 
     threading.Thread(target=read_feed, args=(cursor, pages), daemon=True).start()
     pool = multiprocessing.pool.ThreadPool(CONNECTION_COUNT)  # its threads are daemons, so no retry delays the exit
 
-    def purge_page(page: Page, deadline: float) -> None:
+    def purge_paths(paths: list[str], deadline: float) -> None:
         try:
-            pool.starmap_async(purge_object, [(purge_url, object_id) for object_id in page.ids]).get(deadline - time.monotonic())
+            pool.starmap_async(purge_object, [(purge_url, path) for path in paths]).get(deadline - time.monotonic())
         except multiprocessing.TimeoutError:
             raise PurgeError(f"purges lag over {max_lag:g} s behind the deletes") from None
+
+    def get_repeat_delay(page: Page) -> float:
+        """A name cannot be blocked, so it is always purged twice."""
+        return max(repeat_delay, REFILL_SECONDS) if page.name_paths else repeat_delay
 
     # Each unread delete was acknowledged after the last request that reached the feed's end, so no wall clock is needed.
     deadline = time.monotonic() + max_lag
     repeats: collections.deque[tuple[Page, float]] = collections.deque()
     while time.monotonic() < deadline:
         # The cursor is saved only after the last purge of a page, so that a restart omits none.
-        if repeats and repeats[0][0].response_time + repeat_delay <= time.monotonic():
+        if repeats and repeats[0][0].response_time + get_repeat_delay(repeats[0][0]) <= time.monotonic():
             due_page, repeat_deadline = repeats.popleft()
-            if repeat_delay > 0:
-                purge_page(due_page, min(repeat_deadline, deadline))
+            if paths := due_page.name_paths + (due_page.id_paths if repeat_delay > 0 else []):
+                purge_paths(paths, min(repeat_deadline, deadline))
             save_cursor(cursor_path, due_page.cursor)
             continue
         try:
@@ -163,8 +174,8 @@ def follow_feed(purge_url: urllib.parse.SplitResult, cursor_path: pathlib.Path, 
             continue
         if isinstance(page, Exception):
             raise page
-        purge_page(page, deadline)
-        repeats.append((page, deadline + max(0, repeat_delay - REFILL_SECONDS)))
+        purge_paths(page.id_paths + page.name_paths, deadline)
+        repeats.append((page, deadline + max(0, get_repeat_delay(page) - REFILL_SECONDS)))
         if not page.has_more:
             deadline = page.request_time + max_lag
     raise PurgeError(f"the end of the feed was not reached for {max_lag:g} s")
@@ -174,7 +185,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("purge_url", type=lambda url: urllib.parse.urlsplit(url.rstrip("/")))
     parser.add_argument("cursor_path", type=pathlib.Path)
-    parser.add_argument("--repeat-delay", type=float, default=0, help=f"seconds until a second purge: {REFILL_SECONDS} unless a purge blocks the ID (default: none)")
+    parser.add_argument("--repeat-delay", type=float, default=0, help=f"seconds until a second purge of an ID: {REFILL_SECONDS} unless a purge blocks the ID (default: none)")
     parser.add_argument("--max-lag", type=float, default=60, help="seconds from a delete to its last purge, beyond which the script exits (default: 60)")
     arguments = parser.parse_args()
     if arguments.purge_url.scheme not in ("http", "https"):

@@ -154,6 +154,8 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [deleted-objects](decisions/directory/deleted-objects.md) | How are deleted objects recovered, taken down and proved erased? |
 | [delete-feed](decisions/directory/delete-feed.md) | How does a consumer follow deletes without missing one? |
 | [delete-history](decisions/directory/delete-history.md) | Where does `recover --since` find the deletes? |
+| [key-history](decisions/directory/key-history.md) | How do S3 keys get a feed, recovery and erasure? |
+| [upload-feed](decisions/directory/upload-feed.md) | How does a feed have every upload, without work for each? |
 | [history-archives](decisions/directory/history-archives.md) | Where do 30 days of deletes fit? |
 | [delete-priority](decisions/directory/delete-priority.md) | Why did a mass delete of batch priority delay other deletes by seconds? |
 | [dropped-volumes](decisions/directory/dropped-volumes.md) | What do restarts and expiry leave behind? |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,19 +23,25 @@ const (
 
 func newEraseCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "erase" + idListUsage,
-		Short: "Erase the bytes of deleted objects now",
+		Use:   "erase" + keyListUsage,
+		Short: "Erase the bytes of deleted objects, or of S3 keys, now",
 		Long: `Take deleted objects out of the trash, and erase their bytes in both sites now. It cannot be undone. The erasure
-continues after the command has ended. A live object stays as it is, and makes the exit code 1.`,
+continues after the command has ended. A live ID stays as it is, and makes the exit code 1.
+
+An S3 key, or with --recursive every key under a prefix, is taken down first, with its earlier versions and open uploads.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	shouldWait := command.Flags().Bool("wait", false, `wait until "erasure-status" would say erased`)
+	isRecursive := addRecursiveFlag(command)
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {
 		ids, err := readIDs(command, arguments)
+		if err = cmp.Or(err, checkKeyArguments(ids, *isRecursive, false)); err == nil {
+			err = session.deleteKeys(ctx, ids, *isRecursive)
+		}
 		if err != nil {
 			return err
 		}
-		outcomes, err := session.eraseObjects(ctx, ids, *shouldWait)
+		outcomes, err := session.eraseObjects(ctx, erasureCall{session.client.EraseObjects, session.client.EraseKeys, *isRecursive}, ids, *shouldWait)
 		if err != nil {
 			return err
 		}
@@ -48,13 +55,13 @@ continues after the command has ended. A live object stays as it is, and makes t
 }
 
 // eraseObjects repeats the request for the pending objects if shouldWait is set, until none is left.
-func (s *adminSession) eraseObjects(ctx context.Context, ids []string, shouldWait bool) ([]protocol.ObjectOutcome, error) {
+func (s *adminSession) eraseObjects(ctx context.Context, call erasureCall, ids []string, shouldWait bool) ([]protocol.ObjectOutcome, error) {
 	outcomes, pending := make([]protocol.ObjectOutcome, len(ids)), make([]*protocol.ObjectOutcome, len(ids))
 	for index, id := range ids {
 		outcomes[index], pending[index] = protocol.ObjectOutcome{ID: id, State: protocol.ObjectPending}, &outcomes[index]
 	}
 	for isFirstPass, reportedAt := true, time.Now(); len(pending) > 0; isFirstPass = false {
-		err := s.runErasePass(ctx, pending, len(ids), isFirstPass)
+		err := s.runErasePass(ctx, call, pending, len(ids), isFirstPass)
 		if err != nil && (isFirstPass || !admin.IsTransient(err)) {
 			return nil, err
 		}
@@ -80,7 +87,7 @@ func (s *adminSession) eraseObjects(ctx context.Context, ids []string, shouldWai
 }
 
 // runErasePass updates pending. Its bar counts the requested objects in the first pass, and the finished ones afterwards.
-func (s *adminSession) runErasePass(ctx context.Context, pending []*protocol.ObjectOutcome, totalCount int, isFirstPass bool) error {
+func (s *adminSession) runErasePass(ctx context.Context, call erasureCall, pending []*protocol.ObjectOutcome, totalCount int, isFirstPass bool) error {
 	description := "erased   "
 	if isFirstPass {
 		description = "requested"
@@ -93,11 +100,11 @@ func (s *adminSession) runErasePass(ctx context.Context, pending []*protocol.Obj
 		for _, outcome := range batch {
 			ids = append(ids, outcome.ID)
 		}
-		outcomes, err := s.client.EraseObjects(ctx, ids)
+		outcomes, err := call.sendRequests(ctx, ids)
 		if err != nil {
 			return err
 		}
-		for index, outcome := range outcomes[:min(len(outcomes), len(batch))] {
+		for index, outcome := range outcomes {
 			if *batch[index] = outcome; isFirstPass || outcome.State != protocol.ObjectPending {
 				_ = bar.Add(1)
 			}

@@ -68,6 +68,7 @@ func newRecoveryFixture(t *testing.T, version cluster.Version) *recoveryFixture 
 	mux.HandleFunc("/v1/admin/sites/{site}/tenants", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, `[{"name": "default"}, {"name": "chat", "id": 7}]`)
 	})
+	mux.HandleFunc("/v1/admin/version-searches", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"versions": []}`) })
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		const format = `{"name": %q, "cluster_version": {"committed": %d}, "rebuilt_unix": %d, "nodes": [{"name": "%[1]s-0", "url": "url"}]}`
 		metaA, metaB := f.directories[0].MustGetMeta(), f.directories[1].MustGetMeta()

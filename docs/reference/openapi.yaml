@@ -231,9 +231,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [deletes, cursor, has_more]
+                required: [deletes, names, cursor, has_more]
                 properties:
                   deletes: {type: array, items: {type: object, properties: {id: {type: string}, deleted_at: {type: integer, format: int64}}}}
+                  names: &names {type: array, items: {type: object, properties: {name: {type: string}, prefix: {type: string}, changed_at: {type: integer, format: int64}}}}
                   cursor: {type: string}
                   has_more: {type: boolean}
         "400": *error
@@ -298,6 +299,31 @@ paths:
         "429": *retryable
         "503": *retryable
   /v1/uploads:
+    get:
+      operationId: listUploads
+      summary: Follow the tenant's uploads
+      security: [token: []]
+      parameters:
+        - {name: cursor, in: query, description: "From the previous page, or now. Without it, the feed starts at the oldest retained upload.", schema: {type: string}}
+      responses:
+        "200":
+          description: The next uploads.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [uploads, names, cursor, has_more]
+                properties:
+                  uploads: {type: array, items: {type: object, properties: {id: {type: string}, size: {type: integer, format: int64}, uploaded_at: {type: integer, format: int64}}}}
+                  names: *names
+                  cursor: {type: string}
+                  has_more: {type: boolean}
+        "400": *error
+        "401": *error
+        "403": *error
+        "410": *error
+        "429": *retryable
+        "503": *retryable
     post:
       operationId: createUpload
       summary: Create a tus upload or, on a signed path without Tus-Resumable, store the body as POST /v1/objects does

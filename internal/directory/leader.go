@@ -146,6 +146,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 	l.deleteBacklog = deletebacklog.NewWorker(d.state, options.Logger)
 	l.deleteHistory = deletehistory.Service{
 		State: d.state, MaxBytes: int64(config.DeleteHistorySize), Logger: options.Logger,
+		Index:    &deletehistory.FeedIndex{},
 		Archives: &deletehistory.Archives{Store: &deletehistory.GatewayStore{Client: options.Client, ListGateways: d.listGateways}},
 	}
 	l.countReportLimiter = rate.NewLimiter(maxCountReportRate, maxCountReportRate)

@@ -26,6 +26,7 @@ func registerTenancyHandlers(d *Directory, server *rpc.Server) {
 	rpc.Handle(server, protocol.SyncTenancy, records.SyncTenancy)
 	rpc.Handle(server, protocol.ListTenants, records.ListTenants)
 	rpc.Handle(server, protocol.GetUsage, records.GetUsage)
+	handleAsLeader(d, server, protocol.RecordNameChanges, bindEditor(records, tenancy.Editor.RecordNameChanges))
 	handleAsLeader(d, server, protocol.BeginRecount, bindEditor(records, tenancy.Editor.BeginRecount))
 	handleAsLeader(d, server, protocol.MergeTenancy, bindEditor(records, tenancy.Editor.MergeRecords))
 	handleAsLeader(d, server, protocol.CreateTenant, bindOperatorChange(records, tenancy.Editor.CreateTenant))

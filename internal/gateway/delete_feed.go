@@ -14,10 +14,20 @@ const deleteFeedTimeout = 5 * time.Second
 
 // ReadDeleteFeed returns the deletes after cursor of the objects that grant may access.
 func (s *Service) ReadDeleteFeed(ctx context.Context, grant auth.Grant, cursor string) (protocol.DeleteFeedPage, error) {
+	page, err := s.readFeed(ctx, newFeedRequest(grant, cursor))
+	page.Names = append([]protocol.FeedName{}, page.Names...) // a directory of cluster version 5 sends none
+	return page, err
+}
+
+func newFeedRequest(grant auth.Grant, cursor string) protocol.DeleteFeedRequest {
 	request := protocol.DeleteFeedRequest{Cursor: cursor}
 	if !grant.Permits(auth.ScopeAdmin) {
 		request.Tenant = &grant.TenantID
 	}
+	return request
+}
+
+func (s *Service) readFeed(ctx context.Context, request protocol.DeleteFeedRequest) (protocol.DeleteFeedPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, deleteFeedTimeout)
 	defer cancel()
 	page, err := rpc.CallDirectory(ctx, s.Directory, protocol.ReadDeleteFeed, request)

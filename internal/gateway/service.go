@@ -151,7 +151,7 @@ func New(options Options) (*Service, error) {
 		FindOpenUploads: s.newNameClient().FindOpenUploads,
 	}
 	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
-	s.collector.IsDiscarded = s.isNeedleDiscarded
+	s.collector.IsDiscarded, s.collector.SelectPurged = s.isNeedleDiscarded, s.Trash.SelectPurged
 	s.nameResolver = namedobjects.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.nameResolver.LoadQueue(options.FS, options.DataDirectory, options.Client.GetIdentity().Cluster)
 	s.Migration = s.newMigration()

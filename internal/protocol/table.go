@@ -212,6 +212,8 @@ type TableWrite struct {
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 	// UploadGroup is set if the write binds an object, or starts or ends a multipart upload.
 	UploadGroup UploadGroup `cbor:"UploadGroup,omitzero"`
+	// Change of a TableBatch.Write applies to its transactions.
+	Change KeyChange `cbor:"Change,omitzero"`
 }
 
 // TableBatch commits up to MaxTableBatch Transactions of one group and home site under the ID of Write, if its conditions

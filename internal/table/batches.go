@@ -56,7 +56,7 @@ func (l *leader) planBatch(view state.View, request protocol.TableBatch) (state.
 	}
 	for index, itemCount := 0, 0; index < len(request.Transactions) && itemCount < maxBatchItems; index++ {
 		transaction := request.Transactions[index]
-		transaction.ID = request.Write.ID
+		transaction.ID, transaction.Change = request.Write.ID, request.Write.Change
 		binary.BigEndian.PutUint16(transaction.ID.Nonce[:], uint16(index)) // each row of the garbage queue needs its own key
 		write, err := l.planWrite(view, transaction)
 		if err != nil || write.Outcome.IsTableFull {

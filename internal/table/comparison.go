@@ -43,8 +43,8 @@ func (l *leader) comparePage(start []byte) (next []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	// A finished row of the garbage queue has no tombstone, and would be copied back.
-	rows = slices.DeleteFunc(rows, func(row protocol.TableRow) bool { return row.Key[0] == protocol.GarbageKeyPrefix })
+	// A removed version or row of a queue has no tombstone, and would be copied back.
+	rows = slices.DeleteFunc(rows, func(row protocol.TableRow) bool { return protocol.IsWrittenOnce(row.Key) })
 	var differingRows []protocol.TableRow
 	err = l.visitVersions(rows, func(row, ownRow, peerRow protocol.TableRow) {
 		if row.Version = max(ownRow.Version, peerRow.Version); ownRow.Version != peerRow.Version {

@@ -196,10 +196,10 @@ func (l *leader) finishGarbage(ctx context.Context, keys [][]byte) (none protoco
 	return none, err
 }
 
-// removeFinishedGarbage is a step of a merge. It removes the rows of the peer's queue that the peer has finished, since
+// removeFinishedGarbage is a step of a merge. It removes the rows of one of the peer's queues that the peer has finished, since
 // they leave no tombstones. They are the oldest, so it ends at the first page without one.
-func (l *leader) removeFinishedGarbage() error {
-	scan := protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix, byte(l.options.Endpoint.Site.GetPeer())}, Limit: maxGarbageBatchRows, OmitObjectIDs: true}
+func (l *leader) removeFinishedGarbage(prefix []byte) error {
+	scan := protocol.TableScan{Prefix: prefix, Limit: maxGarbageBatchRows, OmitObjectIDs: true}
 	meta := l.machine.GetMeta()
 	for {
 		var rows []protocol.TableRow
@@ -215,10 +215,11 @@ func (l *leader) removeFinishedGarbage() error {
 		for index, peerRow := range response.Rows {
 			if row := rows[index]; peerRow.IsDeleted {
 				command.Rows = append(command.Rows, protocol.TableRow{Key: row.Key, Version: row.Version, IsDeleted: true})
+				command.AddedRowCount += countAddedRows(row, command.Rows[len(command.Rows)-1])
 			}
 			scan.Start = rows[index].GetNextStart()
 		}
-		if command.AddedRowCount = -int64(len(command.Rows)); err != nil || len(command.Rows) == 0 {
+		if err != nil || len(command.Rows) == 0 {
 			return err
 		}
 		if _, err := l.commitCommand(state.Command{Import: &command}); err != nil {

@@ -132,8 +132,11 @@ func (l *leader) finishMerge() error {
 	if err := l.revertAbandonedWrites(); err != nil {
 		return err
 	}
-	if err := l.removeFinishedGarbage(); err != nil && errcode.GetCode(err) != errcode.NamesLost {
-		return err
+	peer := l.options.Endpoint.Site.GetPeer()
+	for _, prefix := range [][]byte{{protocol.GarbageKeyPrefix, byte(peer)}, makeChangePrefix(peer)} {
+		if err := l.removeFinishedGarbage(prefix); err != nil && errcode.GetCode(err) != errcode.NamesLost {
+			return err
+		}
 	}
 	for position := []byte{}; position != nil && l.lifetime.Err() == nil; {
 		command := state.Import{Sender: l.machine.GetMeta().PeerMark}

@@ -187,11 +187,18 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 	if replacedIDs = slices.DeleteFunc(replacedIDs, func(id string) bool { return isBound[id] }); len(replacedIDs) > 0 || request.GarbageTag != "" {
 		replaceRow(protocol.TableRow{}, l.newGarbageRow(request, replacedIDs))
 	}
-	return write, nil
+	history, err := l.planKeyHistory(view, request, replacedIDs)
+	for _, row := range history {
+		replaceRow(protocol.TableRow{}, row)
+	}
+	return write, err
 }
 
 // countAddedRows returns -1, 0 or 1.
 func countAddedRows(previous, next protocol.TableRow) (count int64) {
+	if protocol.IsHistoryKey(next.Key) {
+		return 0
+	}
 	if previous.Version != 0 {
 		count--
 	}

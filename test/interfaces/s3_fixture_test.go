@@ -41,16 +41,9 @@ const (
 
 func TestS3API(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Settings: []string{fmt.Sprintf("gateway.max_object_size=%dMiB", s3MaxObjectSize>>20), "gateway.s3_domains=" + s3Domain}})
-	base := s3Fixture{cluster: c, key: aws.Credentials{AccessKeyID: c.GetDescription().S3AccessKey, SecretAccessKey: c.GetDescription().S3SecretKey}}
+	base := newS3Fixture(c)
 	base.tokenByScopes = addScopedTokens(t, c)
-	for site := range base.sites {
-		base.urls[site] = c.Sites[site].Nodes[0].URL
-		base.sites[site] = base.newClient(base.urls[site], &http.Client{Transport: &http.Transport{}})
-	}
-	for _, subtest := range []struct {
-		name  string
-		check func(*testing.T, *s3Fixture)
-	}{
+	base.runSubtests(t, []s3Subtest{
 		{"keys", checkS3Keys}, {"headers", checkS3Headers}, {"conditions", checkS3Conditions}, {"listings", checkS3Listings},
 		{"checksums", checkS3Checksums}, {"multipart", checkS3Multipart}, {"refusals", checkS3Refusals}, {"presigned", checkS3PresignedURLs},
 		{"public", checkS3PublicReads}, {"cors", checkS3CORS}, {"scopes", checkS3Scopes}, {"programs", checkS3Programs}, {"hls", checkS3Playlist},
@@ -60,9 +53,28 @@ func TestS3API(t *testing.T) {
 		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"deleted-content", checkS3DeletedContent},
 		{"taken-down-bucket", checkS3TakenDownBucket}, {"takedown-batch", checkS3TakedownBatch}, {"takedown-uploads", checkS3TakedownOfOpenUploads},
 		{"large-copy", checkS3LargeCopy}, {"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
-	} {
+	})
+}
+
+func newS3Fixture(c *harness.Cluster) *s3Fixture {
+	base := s3Fixture{cluster: c, key: aws.Credentials{AccessKeyID: c.GetDescription().S3AccessKey, SecretAccessKey: c.GetDescription().S3SecretKey}}
+	for site := range base.sites {
+		base.urls[site] = c.Sites[site].Nodes[0].URL
+		base.sites[site] = base.newClient(base.urls[site], &http.Client{Transport: &http.Transport{}})
+	}
+	return &base
+}
+
+// s3Subtest has a bucket of its name.
+type s3Subtest struct {
+	name  string
+	check func(*testing.T, *s3Fixture)
+}
+
+func (f *s3Fixture) runSubtests(t *testing.T, subtests []s3Subtest) {
+	for _, subtest := range subtests {
 		t.Run(subtest.name, func(t *testing.T) {
-			f := base
+			f := *f
 			f.t, f.bucket = t, &subtest.name
 			harness.WaitUntil(t, "the bucket is created", func() error {
 				_, err := f.sites[0].CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/headers"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -28,7 +29,6 @@ const (
 	// A page ends after pageDuration, however few objects it has.
 	pageDuration   = 3 * time.Second
 	listTimeout    = 30 * time.Second
-	pingTimeout    = time.Second
 	volumesPerCall = 16
 	// maxClockSkew is how far the clocks of gateways and directories may disagree before a time filter skips a
 	// volume that has matching objects.
@@ -65,14 +65,13 @@ type lister struct {
 	// isSingleVolume ends the listing with the volume at which it starts.
 	isSingleVolume bool
 	signers        map[cluster.Incarnation]*objectid.Signer
-	// isLive remembers which holders answered, so that a dead one delays a page only once.
-	isLive      map[cluster.Endpoint]bool
-	objects     []Object
-	tenantNames map[cluster.TenantID]string
+	headers        *headers.Reader
+	objects        []Object
+	tenantNames    map[cluster.TenantID]string
 }
 
 func (s *server) serveObjects(r *http.Request) (any, error) {
-	l := &lister{server: s, limit: maxPageObjects, isLive: map[cluster.Endpoint]bool{}, objects: []Object{}}
+	l := &lister{server: s, limit: maxPageObjects, headers: &headers.Reader{PeerDirectory: s.PeerDirectory}, objects: []Object{}}
 	position, err := l.parseQuery(r.URL.Query())
 	if err != nil {
 		return nil, err
@@ -208,7 +207,7 @@ func (l *lister) addObjects(ctx context.Context, volume protocol.VolumeStatus, s
 			return 0, false, err
 		}
 	}
-	response, err := l.readHeaders(ctx, volume, start, l.limit-len(l.objects))
+	response, err := l.headers.ReadHeaders(ctx, volume, protocol.ReadHeadersRequest{Start: start, Limit: l.limit - len(l.objects)})
 	for _, header := range response.Headers {
 		uploadedAt := time.UnixMilli(header.UploadUnixMilli).UTC()
 		isExpired, clockErr := l.isExpired(header.ExpiresUnix)
@@ -276,7 +275,7 @@ func (l *lister) mayMatchVolume(ctx context.Context, volume protocol.VolumeStatu
 	if live.AndNot(tombstones); live.IsEmpty() || !createdAt.Before(l.Since) {
 		return !live.IsEmpty(), nil
 	}
-	last, err := l.readHeaders(ctx, volume, cluster.Sequence(live.Maximum()), 1)
+	last, err := l.headers.ReadHeaders(ctx, volume, protocol.ReadHeadersRequest{Start: cluster.Sequence(live.Maximum()), Limit: 1})
 	if err != nil || len(last.Headers) == 0 {
 		return err == nil, err
 	}

@@ -40,6 +40,11 @@ type Trash interface {
 	EraseObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
 	ConfirmInUse(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
 	RecoverObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	DeletePrefix(context.Context, protocol.KeySelection) (protocol.KeyErasurePage, error)
+	EraseKeys(context.Context, protocol.KeySelection) (protocol.KeyErasurePage, error)
+	CheckKeyErasure(context.Context, protocol.KeySelection) (protocol.KeyErasurePage, error)
+	SearchVersions(context.Context, protocol.VersionSearch) (protocol.VersionPage, error)
+	RecoverKey(context.Context, protocol.KeyRecovery) (protocol.ObjectOutcome, error)
 }
 
 type idList struct {
@@ -47,16 +52,23 @@ type idList struct {
 }
 
 func bindTrash(serve func(Trash, context.Context, []string) ([]protocol.ObjectOutcome, error)) func(*server, *http.Request) (any, error) {
+	return bindTrashRequest(func(trash Trash, ctx context.Context, list idList) ([]protocol.ObjectOutcome, error) {
+		if len(list.IDs) > MaxTrashBatch {
+			return nil, errcode.Errorf(errcode.Invalid, "request has %d IDs, the limit is %d", len(list.IDs), MaxTrashBatch)
+		}
+		return serve(trash, ctx, list.IDs)
+	})
+}
+
+func bindTrashRequest[Request, Response any](serve func(Trash, context.Context, Request) (Response, error)) func(*server, *http.Request) (any, error) {
 	return func(s *server, r *http.Request) (any, error) {
-		switch list, err := decodeBody[idList](r); {
+		switch request, err := decodeBody[Request](r); {
 		case err != nil:
 			return nil, err
-		case len(list.IDs) > MaxTrashBatch:
-			return nil, errcode.Errorf(errcode.Invalid, "request has %d IDs, the limit is %d", len(list.IDs), MaxTrashBatch)
 		case s.Trash == nil:
 			return nil, fmt.Errorf("node %s has %w", s.NodeName, errNoGateway)
 		default:
-			return serve(s.Trash, r.Context(), list.IDs)
+			return serve(s.Trash, r.Context(), request)
 		}
 	}
 }

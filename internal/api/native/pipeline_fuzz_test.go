@@ -25,6 +25,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -195,7 +196,7 @@ func FuzzPipelinedRequests(fuzz *testing.F) {
 	f := newFixture(fuzz, fixtureOptions{holders: []int{0}, configure: func(config *gateway.Config) { config.CORSOrigins, config.WithdrawDelay = []string{"*"}, 0 }})
 	directories := startRefusingDirectories(fuzz)
 	admin.RegisterHandlers(f.fallbackMux, admin.Options{
-		Directory: directories[0], PeerDirectory: directories[1], CheckLink: f.CheckLink, Trash: f.Trash, Tokens: f.Tokens, Logger: f.Logger,
+		Directory: directories[0], PeerDirectory: directories[1], CheckLink: f.CheckLink, Trash: namedobjects.Trash{Service: f.Trash}, Tokens: f.Tokens, Logger: f.Logger,
 	})
 	dialHTTPS, targets := f.startHTTPS(), fuzzTargets
 	deletable, readable := f.uploadObject(2).id.String(), []string{f.uploadObject(1).id.String(), f.uploadObject(200_000).id.String()}

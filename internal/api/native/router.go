@@ -42,6 +42,7 @@ var endpoints = []endpoint{
 	{fasthttp.MethodDelete, objectsPath + "/{id}", gateway.OperationDelete, auth.ScopeDelete, (*Gateway).serveDelete},
 	{fasthttp.MethodPost, "/v1/deletes", gateway.OperationDelete, auth.ScopeDelete, (*Gateway).serveBatchDelete},
 	{fasthttp.MethodGet, "/v1/deletes", gateway.OperationOther, auth.ScopeRead, (*Gateway).serveDeleteFeed},
+	{fasthttp.MethodGet, signedurl.UploadsPath, gateway.OperationOther, auth.ScopeRead, (*Gateway).serveUploadFeed},
 	{fasthttp.MethodGet, objectsPath + "/{id}/locations", gateway.OperationOther, 0, (*Gateway).serveLocations},
 	{fasthttp.MethodGet, gatewayLookupPath, gateway.OperationOther, 0, (*Gateway).serveGatewayLookup},
 	{fasthttp.MethodPost, objectsPath + "/{id}/signed-url", gateway.OperationOther, auth.ScopeSign, (*Gateway).serveSignedURL},

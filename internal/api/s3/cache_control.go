@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/api/frontend"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/names"
 )
 
@@ -17,7 +19,7 @@ func (r *request) selectCacheControl(requested string) (string, error) {
 	// Without Cache-Control, caches derive a lifetime from Last-Modified, and would outlast a delete.
 	switch {
 	case requested == "" && r.isAnonymous():
-		return string(frontend.FormatCacheControl(r.server.GetMaxAge(r.owner))), nil
+		return string(frontend.FormatPublicCacheControl(r.server.GetMaxAge(r.owner), r.getPurgedMaxAge())), nil
 	case requested == "" && isHeaderSigned:
 		return names.CopyableDefaultCacheControl, nil
 	case requested == "":
@@ -25,7 +27,7 @@ func (r *request) selectCacheControl(requested string) (string, error) {
 	}
 	owner, err := r.server.Tenants.FindTenant(r.bucket.Tenant)
 	if !isHeaderSigned {
-		requested = limitCacheLifetime(requested, r.server.GetMaxAge(owner))
+		requested = limitCacheLifetime(requested, r.server.GetMaxAge(owner), r.getPurgedMaxAge())
 	}
 	if r.server.IsPrivate(owner) {
 		requested = excludeSharedCaches(requested)
@@ -33,26 +35,50 @@ func (r *request) selectCacheControl(requested string) (string, error) {
 	return requested, err
 }
 
-// limitCacheLifetime permits no cache to serve a response for longer than maxAge. It keeps stricter directives. The
-// result always has max-age, which overrides Expires and heuristic lifetimes.
-func limitCacheLifetime(cacheControl string, maxAge time.Duration) string {
+// getPurgedMaxAge returns the lifetime in a cache that follows the feed of deletes, or zero if the response must have none.
+func (r *request) getPurgedMaxAge() time.Duration {
+	if !r.isAnonymous() || r.server.Objects.GetClusterVersion() < cluster.Version6 { // the feed has had no names
+		return 0
+	}
+	return r.server.Config.PurgedCacheMaxAge.Get()
+}
+
+// limitCacheLifetime permits no cache to serve a response for longer than maxAge, or if it is shared than a nonzero
+// purgedMaxAge. It keeps stricter directives. The result always has max-age, which overrides Expires and heuristic lifetimes.
+func limitCacheLifetime(cacheControl string, maxAge, purgedMaxAge time.Duration) string {
 	var directives []string
-	maxSeconds := uint64(maxAge / time.Second)
-	lifetimeSeconds := maxSeconds
+	lifetimes := map[string]uint64{}
 	// A quote could hide the appended directives in a string. Without its argument, a directive is stricter.
 	for directive := range strings.SplitSeq(cacheControl, ",") {
 		name, argument, _ := strings.Cut(strings.ToLower(directive), "=")
 		seconds, _ := strconv.ParseUint(strings.Trim(argument, "\" \t"), 10, 64) // zero if invalid, and the maximum if too large
 		switch name = strings.TrimSpace(name); name {
-		case "max-age":
-			lifetimeSeconds = min(lifetimeSeconds, seconds)
-		case "s-maxage":
-			directives = append(directives, fmt.Sprintf("s-maxage=%d", min(seconds, maxSeconds)))
-		case "public", "private", "no-cache", "no-store", "no-transform":
+		case "max-age", "s-maxage":
+			if known, isRepeated := lifetimes[name]; !isRepeated || seconds < known {
+				lifetimes[name] = seconds
+			}
+		case "private", "no-cache", "no-store":
+			directives, purgedMaxAge = append(directives, name), 0
+		case "public", "no-transform":
 			directives = append(directives, name)
 		}
 	}
-	return strings.Join(append(directives, string(frontend.FormatCacheControl(time.Duration(lifetimeSeconds)*time.Second))), ", ")
+	limitLifetime := func(limit time.Duration, names ...string) time.Duration {
+		for _, name := range names {
+			if seconds, exists := lifetimes[name]; exists {
+				return time.Duration(min(seconds, uint64(limit/time.Second))) * time.Second
+			}
+		}
+		return limit
+	}
+	sharedMaxAge := limitLifetime(cmp.Or(purgedMaxAge, maxAge), "s-maxage", "max-age")
+	if _, hasShared := lifetimes["s-maxage"]; hasShared && (purgedMaxAge == 0 || sharedMaxAge == 0) {
+		directives = append(directives, fmt.Sprintf("s-maxage=%d", sharedMaxAge/time.Second))
+	}
+	if purgedMaxAge == 0 {
+		sharedMaxAge = 0
+	}
+	return strings.Join(append(directives, string(frontend.FormatPublicCacheControl(limitLifetime(maxAge, "max-age"), sharedMaxAge))), ", ")
 }
 
 // excludeSharedCaches makes cacheControl private, since a shared cache's key may omit the signature.

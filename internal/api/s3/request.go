@@ -190,7 +190,7 @@ func (r *request) runHandler(handle func(*request) error) error {
 		return handle(r)
 	}
 	return r.named.RunWrite(r.ctx, func(ctx context.Context) error {
-		r.ctx = ctx
+		r.ctx = names.WithTokenName(ctx, r.credential.Name)
 		return handle(r)
 	})
 }

@@ -80,10 +80,10 @@ func copyNames(output io.Writer, readPage func(start []byte) (protocol.TableBack
 	return rowCount, cmp.Or(compressor.Close(), readErr, incompleteErr)
 }
 
-// countLiveRows omits tombstones.
+// countLiveRows omits tombstones, and what protocol.TableStatus.RowCount omits.
 func countLiveRows(rows []protocol.TableRow) (rowCount int) {
 	for _, row := range rows {
-		if !row.IsDeleted {
+		if !row.IsDeleted && !protocol.IsHistoryKey(row.Key) {
 			rowCount++
 		}
 	}

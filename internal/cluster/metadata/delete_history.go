@@ -14,6 +14,19 @@ type DeleteRequest struct {
 	IsTakedown bool   `cbor:"k,omitempty" json:"IsTakedown,omitempty"`
 	// IDs is in the format of objectid.AppendUnsigned.
 	IDs []byte `cbor:"i" json:"IDs"`
+	// Names and Uploads are only for the feeds, which share the history's positions and archives.
+	Names   []NameChange  `cbor:"n,omitempty" json:"Names,omitempty" since:"6"`
+	Uploads []UploadRange `cbor:"w,omitempty" json:"Uploads,omitempty" since:"6"`
+}
+
+// EstimateByteCount returns about the encoded size of the request's entries. It is zero without any.
+func (r DeleteRequest) EstimateByteCount() int {
+	const nameOverheadBytes, rangeBytes = 8, 24
+	byteCount := len(r.IDs) + rangeBytes*len(r.Uploads)
+	for _, change := range r.Names {
+		byteCount += nameOverheadBytes + len(change.Name)
+	}
+	return byteCount
 }
 
 // MergeDeleteRequests returns merged with one element for each token and kind. It copies the IDs of added.
@@ -26,6 +39,7 @@ func MergeDeleteRequests(merged []DeleteRequest, added ...DeleteRequest) []Delet
 			index, merged = len(merged), append(merged, DeleteRequest{TokenName: request.TokenName, IsTakedown: request.IsTakedown})
 		}
 		merged[index].IDs = append(merged[index].IDs, request.IDs...)
+		merged[index].Names = append(merged[index].Names, request.Names...)
 	}
 	return merged
 }

@@ -15,11 +15,11 @@ type HistoryArchive struct {
 	// EarliestUnixMilli and LatestUnixMilli bound the times of the deletes.
 	EarliestUnixMilli int64 `cbor:"EarliestUnixMilli" json:"EarliestUnixMilli"`
 	LatestUnixMilli   int64 `cbor:"LatestUnixMilli" json:"LatestUnixMilli"`
-	// Tenants has the owners of the deleted objects, in the format of EncodeBitmap.
+	// Tenants has a number for each feed of a tenant, or of all tenants, with an entry, in the format of EncodeBitmap.
 	Tenants []byte `cbor:"Tenants" json:"Tenants"`
 }
 
-// ArchivedHistory is the content of an archive, in CBOR. Readers skip unknown fields, so it can gain indexes, and its records names.
+// ArchivedHistory is the content of an archive, in CBOR. Readers skip unknown fields, so it can gain indexes.
 type ArchivedHistory struct {
 	Records []DeleteRecord `cbor:"Records"`
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// maxArchiveBytes is the size of the IDs after which an archive takes no further record. The object stays one needle.
+	// maxArchiveBytes is the size of the entries after which an archive takes no further record. The object stays one needle.
 	maxArchiveBytes = 4 << 20
 	// archiveTTL outlasts the archive's pointer.
 	archiveTTL = state.MaxTrashRetention + 24*time.Hour
@@ -73,7 +73,7 @@ func readRecordRun(view state.View, site cluster.Site, maxBytes int) (run []meta
 		if len(run) > 0 && position != (metadata.FeedPosition{Sequence: run[0].Position.Sequence + uint64(len(run)), Epoch: run[0].Position.Epoch}) {
 			return false, nil
 		}
-		run, maxBytes = append(run, *record), maxBytes-len(record.Request.IDs)
+		run, maxBytes = append(run, *record), maxBytes-record.Request.EstimateByteCount()
 		return maxBytes > 0 && len(run) < state.MaxArchiveRecords, nil
 	})
 	return run, err
@@ -82,7 +82,7 @@ func readRecordRun(view state.View, site cluster.Site, maxBytes int) (run []meta
 func isArchiveFull(records []metadata.DeleteRecord) bool {
 	byteCount := 0
 	for _, record := range records {
-		byteCount += len(record.Request.IDs)
+		byteCount += record.Request.EstimateByteCount()
 	}
 	return byteCount >= maxArchiveBytes || len(records) == state.MaxArchiveRecords
 }
@@ -97,13 +97,11 @@ func (a *Archives) storeRecords(ctx context.Context, records []metadata.DeleteRe
 	for _, record := range records {
 		archive.EarliestUnixMilli = min(archive.EarliestUnixMilli, record.LatestUnixMilli-record.UncertaintyMillis)
 		archive.LatestUnixMilli = max(archive.LatestUnixMilli, record.LatestUnixMilli)
-		ids, err := objectid.ParseUnsignedList(record.Request.IDs)
+		streams, err := listStreams(record)
 		if err != nil {
 			return command, err
 		}
-		for _, id := range ids {
-			tenants.Add(uint32(id.Tenant))
-		}
+		tenants.Or(streams)
 	}
 	archive.Tenants = metadata.EncodeBitmap(tenants)
 	content, err := cbor.Marshal(metadata.ArchivedHistory{Records: records})

@@ -189,7 +189,7 @@ func TestFeedReadsOnlyTheArchivesOfItsTenant(t *testing.T) {
 	}
 	expected := f.deleteObjects(0, 1, 7)
 	f.archiveAll(0)
-	page, err := ReadFeedPage(t.Context(), f.sites[0].View, f.archives, f.request)
+	page, err := ReadFeedPage(t.Context(), f.sites[0].View, f.archives, &FeedIndex{}, f.request)
 	require.NoError(t, err)
 	require.Equal(t, []protocol.FeedDelete{{ID: expected[0], DeletedUnix: f.sites[0].Now.Unix()}}, page.Deletes)
 	require.Equal(t, 1, f.objects.readCount)
@@ -201,7 +201,7 @@ func TestUnreadableArchiveIsNeverTakenForAnEmptyOne(t *testing.T) {
 	f.deleteObjects(0, 1, 0)
 	f.archiveAll(0)
 	f.objects.readErr = errcode.Errorf(errcode.LinkDown, "injected failure")
-	_, err := ReadFeedPage(t.Context(), f.sites[0].View, f.archives, f.request)
+	_, err := ReadFeedPage(t.Context(), f.sites[0].View, f.archives, &FeedIndex{}, f.request)
 	require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
 	_, err = SearchPage(t.Context(), f.sites[0].View, f.archives, searchOfAll, f.sites[0].Now)
 	require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
@@ -241,7 +241,7 @@ func TestAcceptedLossOfAnArchiveIsReportedAsAGap(t *testing.T) {
 	}
 	f.objects.readErr = errcode.Errorf(errcode.Unavailable, "injected failure")
 	acceptLoss(0)
-	_, err := ReadFeedPage(t.Context(), f.sites[0].View, f.archives, f.request)
+	_, err := ReadFeedPage(t.Context(), f.sites[0].View, f.archives, &FeedIndex{}, f.request)
 	require.Equal(t, errcode.Unavailable, errcode.GetCode(err), "the loss of another needle")
 
 	acceptLoss(1)

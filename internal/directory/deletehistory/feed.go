@@ -1,10 +1,12 @@
 package deletehistory
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -14,7 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// feedPageIDCount bounds the IDs that a page takes from each site.
+// feedPageIDCount bounds the entries that a page takes from each site.
 const feedPageIDCount = 2000
 
 // An archive that a page reads or skips counts as that many of its IDs.
@@ -22,6 +24,9 @@ const (
 	readArchiveIDCount    = feedPageIDCount / 4
 	skippedArchiveIDCount = 4
 )
+
+// minRangeIDCount is the least that a metadata.UploadRange counts as, since the gateway makes calls for each.
+const minRangeIDCount = 16
 
 var errFeedGap = errcode.Errorf(errcode.Conflict, "deletes after the cursor may be missing, because of a restore, a rollback, a rebuild or the limits of the delete history; "+
 	"get a new cursor with cursor="+protocol.LatestFeedCursor+", then purge everything")
@@ -34,7 +39,7 @@ func (s Service) ReadFeed(ctx context.Context, request protocol.DeleteFeedReques
 		return page, err
 	}
 	err = s.State.View(func(view state.View) (err error) {
-		page, err = ReadFeedPage(ctx, view, s.Archives, request)
+		page, err = ReadFeedPage(ctx, view, s.Archives, s.Index, request)
 		return err
 	})
 	return page, err
@@ -45,7 +50,8 @@ type feedReader struct {
 	ctx      context.Context
 	view     state.View
 	archives *Archives
-	tenant   *cluster.TenantID
+	index    *FeedIndex
+	request  protocol.DeleteFeedRequest
 	signers  signerSet
 	page     protocol.DeleteFeedPage
 	// freeIDCount is the rest of feedPageIDCount for the current site.
@@ -53,13 +59,14 @@ type feedReader struct {
 }
 
 // ReadFeedPage answers protocol.ReadDeleteFeed.
-func ReadFeedPage(ctx context.Context, view state.View, archives *Archives, request protocol.DeleteFeedRequest) (protocol.DeleteFeedPage, error) {
+func ReadFeedPage(ctx context.Context, view state.View, archives *Archives, index *FeedIndex, request protocol.DeleteFeedRequest) (protocol.DeleteFeedPage, error) {
 	meta, metaErr := view.GetMeta()
 	summary, err := view.GetHistorySummary()
 	if err = errors.Join(metaErr, err); err != nil {
 		return protocol.DeleteFeedPage{}, err
 	}
-	r := feedReader{ctx: ctx, view: view, archives: archives, tenant: request.Tenant, signers: newSignerSet(meta), page: protocol.DeleteFeedPage{Deletes: []protocol.FeedDelete{}}}
+	r := feedReader{ctx: ctx, view: view, archives: archives, index: index, request: request, signers: newSignerSet(meta)}
+	r.page.Deletes, r.page.Names = []protocol.FeedDelete{}, []protocol.FeedName{}
 	cursor := feedCursor{Sites: [2]siteCursor{{Last: summary.FeedHeads[0]}, {Last: summary.FeedHeads[1]}}, LossUnixMilli: summary.LossUnixMilli}
 	switch {
 	case request.Cursor == "":
@@ -144,7 +151,9 @@ func (r *feedReader) readSite(site cluster.Site, cursor *siteCursor, head metada
 		case entry.record == nil && entry.archive == nil, !isOnBranch && entry.epoch != cursor.Last.Epoch:
 			err = errFeedGap
 		case entry.record != nil:
-			err = r.addRecord(cursor, *entry.record)
+			if err = r.addRecord(cursor, *entry.record); err == nil && cursor.RemainingIDCount == 0 {
+				err = r.skipOtherStreams(site, cursor, head)
+			}
 		default:
 			err = r.addArchive(cursor, *entry.archive)
 		}
@@ -166,22 +175,50 @@ func (c *siteCursor) advanceTo(position metadata.FeedPosition, remainingIDCount 
 	c.Last, c.RemainingIDCount = position, uint32(remainingIDCount)
 }
 
-// addRecord takes the record at the cursor's next position.
-func (r *feedReader) addRecord(cursor *siteCursor, record metadata.DeleteRecord) error {
-	ids, err := objectid.ParseUnsignedList(record.Request.IDs)
-	if cursor.RemainingIDCount > 0 {
-		ids = ids[max(len(ids)-int(cursor.RemainingIDCount), 0):]
+// skipOtherStreams advances cursor over the next records that have no entry for the consumer.
+func (r *feedReader) skipOtherStreams(site cluster.Site, cursor *siteCursor, head metadata.FeedPosition) (err error) {
+	if r.freeIDCount--; cursor.Last.Sequence < head.Sequence {
+		var indexedBytes int
+		cursor.Last.Sequence, indexedBytes, err = r.index.findSkipEnd(r.view, site, cursor.Last.Sequence, head.Sequence, r.getStream())
+		r.freeIDCount -= indexedBytes / indexedBytesPerID
 	}
-	takenCount := min(len(ids), r.freeIDCount)
-	r.freeIDCount -= takenCount
-	cursor.advanceTo(record.Position, len(ids)-takenCount)
-	return errors.Join(err, r.addDeletes(ids[:takenCount], record.LatestUnixMilli/1000))
+	return err
 }
 
-// addArchive takes the archive with the cursor's next position. It does not read one without deletes of the consumer's tenant.
+func (r *feedReader) getStream() stream {
+	return newStream(r.request.Tenant, r.request.SelectsUploads)
+}
+
+func (r *feedReader) selectsTenant(tenant cluster.TenantID) bool {
+	return r.request.Tenant == nil || *r.request.Tenant == tenant
+}
+
+// addRecord takes the record at the cursor's next position. Its entries are its IDs, then its names, then its ranges.
+func (r *feedReader) addRecord(cursor *siteCursor, record metadata.DeleteRecord) error {
+	ids, err := objectid.ParseUnsignedList(record.Request.IDs)
+	names, ranges, unix := record.Request.Names, record.Request.Uploads, record.LatestUnixMilli/1000
+	index, entryCount := 0, len(ids)+len(names)+len(ranges)
+	if cursor.RemainingIDCount > 0 {
+		index = max(entryCount-int(cursor.RemainingIDCount), 0)
+	}
+	for ; err == nil && index < entryCount && r.freeIDCount > 0; index++ {
+		switch nameIndex := index - len(ids); {
+		case nameIndex < 0:
+			err = r.addDelete(ids[index], unix)
+		case nameIndex < len(names):
+			r.addName(names[nameIndex], unix)
+		default:
+			r.addRange(ranges[nameIndex-len(names)])
+		}
+	}
+	cursor.advanceTo(record.Position, entryCount-index)
+	return err
+}
+
+// addArchive takes the archive with the cursor's next position. It does not read one without an entry for the consumer.
 func (r *feedReader) addArchive(cursor *siteCursor, archive metadata.HistoryArchive) error {
 	tenants, err := metadata.DecodeBitmap(archive.Tenants)
-	if err == nil && r.tenant != nil && !tenants.Contains(uint32(*r.tenant)) {
+	if err == nil && !tenants.Contains(uint32(r.getStream())) {
 		r.freeIDCount -= skippedArchiveIDCount
 		cursor.advanceTo(metadata.FeedPosition{Sequence: archive.EndSequence - 1, Epoch: archive.Epoch}, 0)
 		return nil
@@ -205,13 +242,33 @@ func (c siteCursor) coversHead(head metadata.FeedPosition) bool {
 	return head.Sequence == 0 || covers(c.Last) || covers(c.PreviousEpochEnd)
 }
 
-// addDeletes omits the objects of S3 keys, whose IDs no application has.
-func (r *feedReader) addDeletes(ids []objectid.ID, deletedUnix int64) (err error) {
-	for _, id := range ids {
-		if err == nil && !id.IsNamed() && (r.tenant == nil || *r.tenant == id.Tenant) {
-			id, err = r.signers.signID(id)
-			r.page.Deletes = append(r.page.Deletes, protocol.FeedDelete{ID: id.String(), DeletedUnix: deletedUnix})
-		}
+// addDelete omits the objects of S3 keys, whose IDs no application has.
+func (r *feedReader) addDelete(id objectid.ID, deletedUnix int64) (err error) {
+	if !r.request.SelectsUploads && !id.IsNamed() && r.selectsTenant(id.Tenant) {
+		id, err = r.signers.signID(id)
+		r.page.Deletes = append(r.page.Deletes, protocol.FeedDelete{ID: id.String(), DeletedUnix: deletedUnix})
+		r.freeIDCount--
 	}
 	return err
+}
+
+func (r *feedReader) addName(change metadata.NameChange, changedUnix int64) {
+	if change.Kinds&getChangeKind(r.request.SelectsUploads) == 0 || !r.selectsTenant(change.Tenant) {
+		return
+	}
+	entry := protocol.FeedName{ChangedUnix: changedUnix}
+	if _, key, _ := bytes.Cut(change.Name, []byte("/")); len(key) > 0 {
+		entry.Name = protocol.ObjectNamePrefix + string(change.Name)
+	} else {
+		entry.Prefix = protocol.ObjectNamePrefix + string(change.Name)
+	}
+	r.page.Names = append(r.page.Names, entry)
+	r.freeIDCount--
+}
+
+func (r *feedReader) addRange(uploads metadata.UploadRange) {
+	if r.request.SelectsUploads && slices.ContainsFunc(uploads.Tenants, r.selectsTenant) {
+		r.page.Uploads = append(r.page.Uploads, uploads)
+		r.freeIDCount -= max(int(uploads.End-uploads.Start), minRangeIDCount)
+	}
 }

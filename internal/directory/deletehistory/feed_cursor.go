@@ -26,7 +26,7 @@ type feedCursor struct {
 type siteCursor struct {
 	// Last is the last delivered record. Its Epoch is zero before the first.
 	Last metadata.FeedPosition
-	// RemainingIDCount is the number of IDs at the end of that record for which its page had no room.
+	// RemainingIDCount is the number of entries at the end of that record for which its page had no room.
 	RemainingIDCount uint32
 	// PreviousEpochEnd is the last delivered record of the epoch before that.
 	PreviousEpochEnd metadata.FeedPosition

@@ -71,9 +71,9 @@ func (f *feedFixture) rebuildSite(site int) {
 // readFeed returns the IDs up to the end of the feed, or up to a gap.
 func (f *feedFixture) readFeed(site int) (ids []string, hasGap bool) {
 	for {
-		page, err := ReadFeedPage(f.t.Context(), f.sites[site].View, f.archives, f.request)
+		page, err := ReadFeedPage(f.t.Context(), f.sites[site].View, f.archives, &FeedIndex{}, f.request)
 		if errcode.GetCode(err) == errcode.LinkDown { // as a gateway does
-			page, err = ReadFeedPage(f.t.Context(), f.sites[1-site].View, f.archives, f.request)
+			page, err = ReadFeedPage(f.t.Context(), f.sites[1-site].View, f.archives, &FeedIndex{}, f.request)
 			f.forwardCount++
 		}
 		if errcode.GetCode(err) == errcode.Conflict {
@@ -134,7 +134,7 @@ func TestFeedReportsOnlyTrimsAndLossesAfterTheCursor(t *testing.T) {
 func TestFeedRefusesForeignCursors(t *testing.T) {
 	f := newFeedFixture(t)
 	for _, cursor := range []string{"?", "abcd", feedCursor{}.encodeCursor(cluster.Key{Secret: [32]byte{99}})} {
-		_, err := ReadFeedPage(f.t.Context(), f.sites[0].View, f.archives, protocol.DeleteFeedRequest{Cursor: cursor})
+		_, err := ReadFeedPage(f.t.Context(), f.sites[0].View, f.archives, &FeedIndex{}, protocol.DeleteFeedRequest{Cursor: cursor})
 		require.Equal(t, errcode.Invalid, errcode.GetCode(err), cursor)
 	}
 }
@@ -202,7 +202,7 @@ func TestLateSiteReportsNoGapAfterAnElection(t *testing.T) {
 	f.deleteObjects(0, 1, 0)
 	f.request.Cursor = protocol.LatestFeedCursor
 	f.requireFeed(0)
-	_, err := ReadFeedPage(f.t.Context(), f.sites[1].View, f.archives, f.request)
+	_, err := ReadFeedPage(f.t.Context(), f.sites[1].View, f.archives, &FeedIndex{}, f.request)
 	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
 	f.sites[0].SendOutbox(f.sites[1])
 	f.requireFeed(1, f.deleteObjects(1, 1, 0)...)

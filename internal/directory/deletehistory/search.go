@@ -134,7 +134,7 @@ func (s *pageSearch) readArchivePage(start []byte, index int) error {
 	var selected []metadata.DeleteRecord
 	for byteCount := 0; index < len(records) && byteCount < pageBytes; index++ {
 		if record := records[index]; record.LatestUnixMilli >= s.startUnixMilli {
-			selected, byteCount = append(selected, record), byteCount+len(record.Request.IDs)
+			selected, byteCount = append(selected, record), byteCount+record.Request.EstimateByteCount()
 		}
 	}
 	if index < len(records) {

@@ -28,6 +28,7 @@ const (
 type Service struct {
 	State    *replicated.State
 	Archives *Archives
+	Index    *FeedIndex
 	// MaxBytes is the size beyond which records leave the state.
 	MaxBytes int64
 	Logger   *slog.Logger

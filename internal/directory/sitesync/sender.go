@@ -115,7 +115,7 @@ func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch
 		byteCount += approximateSetBytes + len(set.Bitmap)
 	}
 	for _, record := range request.SyncRecords.DeleteRecords {
-		byteCount += approximateRecordBytes + len(record.Request.IDs)
+		byteCount += approximateRecordBytes + record.Request.EstimateByteCount()
 	}
 	ctx, cancel := context.WithTimeout(ctx, pair.GetPushTimeout(byteCount))
 	defer cancel()

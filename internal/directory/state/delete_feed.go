@@ -38,7 +38,7 @@ func (t *transaction) numberHistoryRecords(added *metadata.SyncRecords) {
 // those, so it gets no number and is not stored. It still travels with its tombstones, to lower the usage.
 func isGarbageOfNames(record metadata.DeleteRecord) bool {
 	ids, _ := objectid.ParseUnsignedList(record.Request.IDs) // the proposer has validated them
-	return !record.Request.IsTakedown && !slices.ContainsFunc(ids, func(id objectid.ID) bool { return !id.IsNamed() })
+	return !record.Request.IsTakedown && len(record.Request.Names)+len(record.Request.Uploads) == 0 && !slices.ContainsFunc(ids, func(id objectid.ID) bool { return !id.IsNamed() })
 }
 
 // indexHistoryRecord takes a new record. One that lands behind the head outside a full scan comes from another branch of

@@ -55,7 +55,7 @@ func (t *transaction) newHistoryRecords(c DeleteNeedles) (records []metadata.Del
 		record.LatestUnixMilli = lowerBound + record.UncertaintyMillis
 	}
 	for _, record.Request = range c.Requests {
-		if len(record.Request.IDs) > 0 {
+		if record.Request.EstimateByteCount() > 0 {
 			records = append(records, record)
 		}
 	}

@@ -1,10 +1,12 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/format/objectid"
@@ -23,6 +25,7 @@ func TestGarbageOfNamesLowersTheUsageAndStaysOutOfTheHistory(t *testing.T) {
 	requireObjectCount(t, siteA, 2)
 	for _, machine := range []*statetest.Machine{siteA, siteB} {
 		records, summary := readHistory(t, machine)
+		records = slices.DeleteFunc(records, func(record metadata.DeleteRecord) bool { return len(record.Request.Uploads) > 0 })
 		require.Len(t, records, 1)
 		require.EqualValues(t, 1, records[0].Position.Sequence)
 		require.Zero(t, summary.LossUnixMilli)

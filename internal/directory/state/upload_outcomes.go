@@ -76,12 +76,14 @@ func (c SettleNeedles) applyTo(t *transaction) error {
 	}
 	t.addUncertainty(c.Uncertainty)
 	t.addTenantUncertainty(c.TenantUncertainty)
+	uploads := listUnacknowledgedUploads(c.Needles)
 	for _, count := range c.Counts {
 		switch volume := t.getVolume(count.Volume); {
 		case volume == nil || volume.IsSummary || volume.Volume.WriterProcess != c.Writer:
 		case count.IsTail:
 			t.updateVolume(volume, func(volume *Volume) { volume.RecordedTailEnd = max(volume.RecordedTailEnd, count.NeedleCount) })
 		default:
+			uploads = appendSettledUploads(uploads, volume.SettledCount, count)
 			t.countUploads(volume, count.Usage)
 			t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) {
 				if volume.SettledCount = max(volume.SettledCount, count.NeedleCount); !count.IsFromHeaders {
@@ -90,6 +92,7 @@ func (c SettleNeedles) applyTo(t *transaction) error {
 			})
 		}
 	}
+	t.recordUploads(uploads)
 	return nil
 }
 

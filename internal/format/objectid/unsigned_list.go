@@ -31,3 +31,12 @@ func ParseUnsignedList(list []byte) (ids []ID, _ error) {
 	}
 	return ids, nil
 }
+
+// FormatIDs returns the String of each of ids.
+func FormatIDs(ids []ID) []string {
+	texts := make([]string, len(ids))
+	for index, id := range ids {
+		texts[index] = id.String()
+	}
+	return texts
+}

@@ -11,6 +11,8 @@ import (
 type SourceKeys interface {
 	WriteMarkers(ctx context.Context, bucket names.Bucket, names []string) error
 	HidePrefix(ctx context.Context, bucket names.Bucket, prefix string) error
+	// ListObjects includes the keys that are not copied yet. A page may be short.
+	ListObjects(ctx context.Context, bucket names.Bucket, query names.ListQuery) (names.Page[names.Object], error)
 }
 
 // hideSourceKey returns the detail of a pending takedown, or "" once both sites have the marker.

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/trash"
@@ -36,7 +35,7 @@ type Trash struct {
 }
 
 // TakeDownObjects takes IDs, and names of the form s3://BUCKET/KEY. The outcome of a name also has the IDs of its earlier
-// takedowns, because the key may have been replaced or deleted before any response had those.
+// versions and takedowns, because the key may have been replaced or deleted before any response had those.
 func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
 	rowCtx, cancel := context.WithTimeout(ctx, rowDeletionTimeout)
 	defer cancel()
@@ -61,6 +60,9 @@ func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.
 	if rows, err = t.takeDownEarlierContent(ctx, rows); err != nil {
 		return nil, err
 	}
+	if rows, err = advanceRows(ctx, rows, t.takeDownVersions); err != nil {
+		return nil, err
+	}
 	if rows, err = advanceRows(ctx, rows, t.takeDownUploads); err != nil {
 		return nil, err
 	}
@@ -71,6 +73,7 @@ func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.
 // takenDownRow is the progress of the takedown of the name in outcome.ID.
 type takenDownRow struct {
 	outcome *protocol.ObjectOutcome
+	query   names.VersionQuery
 	bucket  names.Bucket
 	// object has only its Name if absence is set, which is names.ErrBucketNotFound or names.ErrObjectNotFound.
 	object  names.Object
@@ -78,8 +81,9 @@ type takenDownRow struct {
 	// Both sites have deleted ids. They include the parts of uploadIDs, which are the name's open multipart uploads.
 	ids, uploadIDs []string
 	// hasMoreUploads keeps the name for a repeat. One page of uploads per request fits rowDeletionTimeout.
-	hasMoreUploads     bool
-	hasEarlierTakedown bool
+	hasMoreUploads bool
+	// hasHistory is set if the name has an earlier version or takedown.
+	hasHistory bool
 }
 
 // advanceRows calls runStep concurrently, and returns the rows for which it has returned true. The others have their outcomes.
@@ -101,10 +105,10 @@ func advanceRows(ctx context.Context, rows []*takenDownRow, runStep func(context
 
 // takeDownContent is takeDownParts for the current object of row's name.
 func (t Trash) takeDownContent(ctx context.Context, row *takenDownRow) (isDeleted bool, err error) {
-	bucketName, name, _ := strings.Cut(strings.TrimPrefix(row.outcome.ID, protocol.ObjectNamePrefix), "/")
-	if bucketName == "" || name == "" {
-		return false, errcode.Errorf(errcode.Invalid, "name is %q, expected %sBUCKET/KEY", row.outcome.ID, protocol.ObjectNamePrefix)
+	if row.query, err = parseKeySelection(protocol.KeySelection{Name: row.outcome.ID}); err != nil {
+		return false, err
 	}
+	bucketName, name := row.query.BucketName, row.query.Name
 	row.bucket, row.object, err = t.Names.GetObject(ctx, bucketName, name)
 	if errors.Is(err, names.ErrObjectNotFound) && row.bucket.Source.IsConsulted() {
 		if row.outcome.Detail = t.hideSourceKey(ctx, row.bucket, name); row.outcome.Detail != "" {
@@ -118,7 +122,7 @@ func (t Trash) takeDownContent(ctx context.Context, row *takenDownRow) (isDelete
 		return false, err
 	}
 	if row.object.EmptyID != (objectid.ID{}) {
-		row.outcome.Detail, err = t.TakeDownEmptyObject(ctx, row.outcome.ID, row.object.EmptyID)
+		row.outcome.Detail, err = t.TakeDownEmptyObject(ctx, row.bucket.Tenant, row.outcome.ID, row.object.EmptyID)
 		return err == nil && row.outcome.Detail == "", err
 	}
 	return t.takeDownParts(ctx, row, row.object.IDs)
@@ -137,9 +141,32 @@ func (t Trash) takeDownEarlierContent(ctx context.Context, rows []*takenDownRow)
 			return false, nil
 		}
 		ids, hasEarlierTakedown := idsByName[row.outcome.ID]
-		row.hasEarlierTakedown = hasEarlierTakedown
+		row.hasHistory = hasEarlierTakedown
 		return t.takeDownParts(ctx, row, ids)
 	})
+}
+
+// takeDownVersions is takeDownParts for what writes have removed from row's name. The versions record those IDs already.
+func (t Trash) takeDownVersions(ctx context.Context, row *takenDownRow) (isDeleted bool, _ error) {
+	isKnown := map[string]bool{}
+	for _, text := range row.ids {
+		isKnown[text] = true
+	}
+	for query, hasMore := row.query, true; hasMore; {
+		versions, isTruncated, err := t.Names.ListVersions(ctx, query)
+		if err != nil || len(versions) == 0 {
+			return err == nil, err
+		}
+		ids := slices.DeleteFunc(names.ListVersionIDs(versions), func(id objectid.ID) bool { return isKnown[id.String()] })
+		if row.outcome.Detail, err = t.TakeDownReplacedObjects(ctx, ids); err != nil || row.outcome.Detail != "" {
+			return false, err
+		}
+		for _, id := range ids {
+			row.ids = append(row.ids, id.String())
+		}
+		row.hasHistory, hasMore, query.After = true, isTruncated, versions[len(versions)-1].Position
+	}
+	return true, nil
 }
 
 // takeDownParts adds those of ids to row that it lacks. It sets outcome.Detail unless both sites have deleted them.
@@ -234,7 +261,7 @@ func (t Trash) abortUploads(ctx context.Context, row *takenDownRow) error {
 
 // deleteRow is the last step of advanceRows. It reports an error only in the outcome.
 func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bool, _ error) {
-	if row.absence != nil && row.bucket.Source == nil && !row.hasEarlierTakedown && len(row.uploadIDs) == 0 {
+	if row.absence != nil && row.bucket.Source == nil && !row.hasHistory && len(row.uploadIDs) == 0 {
 		row.outcome.State, row.outcome.Detail = protocol.ObjectNeverIssued, row.absence.Error()
 		return false, nil
 	}

@@ -62,6 +62,10 @@ func (s *slowTable) ListUploads(ctx context.Context, _ names.Bucket, query names
 	return page, err
 }
 
+func (s *slowTable) ListVersions(ctx context.Context, _ names.VersionQuery) ([]names.Version, bool, error) {
+	return nil, false, s.runCall(ctx, func() {})
+}
+
 func (s *slowTable) ListParts(ctx context.Context, _ names.Bucket, _, _ string, _, _ int) ([]names.Part, bool, error) {
 	return nil, false, s.runCall(ctx, func() {})
 }

@@ -149,7 +149,9 @@ func (c *Client) replaceBucketSettings(ctx context.Context, bucket Bucket, updat
 		if err = cmp.Or(err, checkSettings(current.Settings)); err != nil {
 			return err
 		}
-		if isReplaced, err := c.replaceBucketRow(ctx, revision, encodeBucket(current)); err != nil || isReplaced {
+		write := newBucketWrite(revision, encodeBucket(current))
+		write.Change = c.describeChange(ctx, current, write.Change)
+		if isReplaced, err := c.commitBucketWrite(ctx, write); err != nil || isReplaced {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -26,6 +27,8 @@ const (
 type Collector struct {
 	// IsDiscarded reports whether a needle has a cluster.DiscardMark. It is set before Run.
 	IsDiscarded func(context.Context, cluster.NeedleKey) (bool, error)
+	// SelectPurged returns those of ids whose needles have left every disk. It is set before Run.
+	SelectPurged func(ctx context.Context, ids []objectid.ID) map[objectid.ID]bool
 
 	table         *Client
 	directory     *rpc.DirectoryClient
@@ -84,7 +87,9 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 	defer cancelAborts()
 	var keys [][]byte
 	for index, row := range rows {
-		if failures[index] == nil && row.Tag != "" {
+		if start, isSweep := strings.CutPrefix(row.Tag, protocol.ExpiredVersionsTag); isSweep {
+			failures[index] = c.removeExpiredVersions(abortCtx, start)
+		} else if failures[index] == nil && row.Tag != "" {
 			failures[index] = c.table.abortOrphanedUploads(abortCtx, row.Tag)
 		}
 		if failures[index] == nil {

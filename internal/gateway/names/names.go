@@ -219,6 +219,10 @@ type Table interface {
 	// DeleteObjects returns the result of DeleteObject for each entry. Equal entries share one. After an error, any may have taken effect.
 	DeleteObjects(ctx context.Context, bucket Bucket, deletions []Deletion) (refusals []error, _ error)
 	ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (Page[Object], error)
+	// ListVersions returns a page of what writes have removed from keys, by bucket, name and time.
+	ListVersions(ctx context.Context, query VersionQuery) (versions []Version, hasMore bool, err error)
+	// RemoveVersions takes results of ListVersions.
+	RemoveVersions(ctx context.Context, versions []Version) error
 
 	CreateUpload(ctx context.Context, bucket Bucket, name string, attributes []byte, properties Properties) (Upload, error)
 	GetUpload(ctx context.Context, bucket Bucket, name, uploadID string) (Upload, error)
@@ -231,6 +235,8 @@ type Table interface {
 	// removes the upload. It derives object.IDs and object.Size from parts.
 	CompleteUpload(ctx context.Context, bucket Bucket, uploadID string, object Object, parts []Part, condition Condition) error
 	AbortUpload(ctx context.Context, bucket Bucket, name, uploadID string) error
+	// AbortUploads takes results of ListUploads, and ignores those that have ended.
+	AbortUploads(ctx context.Context, bucket Bucket, uploads []Upload) error
 	// RemoveUpload is AbortUpload, and returns the unsigned IDs of the parts that it has removed, also with some errors.
 	RemoveUpload(ctx context.Context, bucket Bucket, name, uploadID string) ([]objectid.ID, error)
 }

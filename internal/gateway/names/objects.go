@@ -83,6 +83,7 @@ func (c *Client) commitTransaction(ctx context.Context, bucket Bucket, t *transa
 
 // sendTransaction sets t.refusal. It puts the condition on the bucket's fence before those of t.
 func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transaction) (protocol.WriteOutcome, error) {
+	t.Change = c.describeChange(ctx, bucket, t.Change)
 	if t.ignoresFence {
 		outcome, err := c.writeLinkedRows(ctx, t.TableWrite, t.batch)
 		t.recordResult(outcome.FailedCondition)
@@ -94,6 +95,7 @@ func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transact
 		if t.dependsOnSource && bucket.Source.invalidatesConditions(source) {
 			return protocol.WriteOutcome{}, ErrKeyStateChanged
 		}
+		t.Change.IsForced = bucket.Source != nil && !t.Change.IsCopy
 		write, batch := addDeletionMarkers(bucket, t.TableWrite), slices.Clone(t.batch)
 		for index := range batch {
 			batch[index] = addDeletionMarkers(bucket, batch[index])
@@ -120,7 +122,9 @@ func (c *Client) PutObject(ctx context.Context, bucket Bucket, object Object, co
 	if err := checkObject(object); err != nil {
 		return err
 	}
-	return c.commitTransaction(ctx, bucket, newObjectWrite(bucket, object.Name, encodeObject(bucket, object), condition))
+	t := newObjectWrite(bucket, object.Name, encodeObject(bucket, object), condition)
+	t.Change.IsCopy = object.IsCopy
+	return c.commitTransaction(ctx, bucket, t)
 }
 
 // UpdateObject implements Table.
@@ -136,6 +140,7 @@ func (c *Client) UpdateObject(ctx context.Context, bucket Bucket, object Object)
 	object.IsCopy = false
 	row := encodeObject(bucket, object)
 	t := newTransaction(bucket, object.Name, row)
+	t.Change.IsUpdate = true
 	t.addObjectCondition(row.Key, condition)
 	t.dependsOnSource = false // it needs the row
 	return c.commitTransaction(ctx, bucket, t)

@@ -225,7 +225,8 @@ func (c *Client) FenceEarlierGenerations(ctx context.Context, bucket Bucket) err
 func (c *Client) WriteMarkers(ctx context.Context, bucket Bucket, names []string) error {
 	var writes []*transaction
 	for _, name := range names {
-		writes = append(writes, newTransaction(bucket, name, newMarkerRow(bucket, name)))
+		t := newTransaction(bucket, name, newMarkerRow(bucket, name))
+		t.GuardKey, writes = makeObjectKey(bucket.Name, name), append(writes, t) // the feed of deletes gets that key
 	}
 	return c.commitBatch(ctx, bucket, writes)
 }

@@ -166,10 +166,15 @@ func (c *Client) abortUploadPage(ctx context.Context, bucket Bucket, query ListQ
 	if err != nil {
 		return query, false, err
 	}
+	query.After, query.AfterUploadID = page.NextAfter, page.NextAfterUploadID
+	return query, page.IsTruncated, c.AbortUploads(ctx, bucket, page.Items)
+}
+
+// AbortUploads implements Table.
+func (c *Client) AbortUploads(ctx context.Context, bucket Bucket, uploads []Upload) error {
 	var aborts []*transaction
-	for _, upload := range page.Items {
+	for _, upload := range uploads {
 		aborts = append(aborts, newAbort(bucket, upload.Name, upload.ID))
 	}
-	query.After, query.AfterUploadID = page.NextAfter, page.NextAfterUploadID
-	return query, page.IsTruncated, c.commitBatch(ctx, bucket, aborts)
+	return c.commitBatch(ctx, bucket, aborts)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/format/storedheaders"
+	"github.com/mipic/haystore/internal/gateway/ledger"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/protocol"
@@ -30,6 +31,7 @@ const readTimeout = 20 * time.Second
 const namedMediaType = "application/octet-stream"
 
 var (
+	errLive           = errors.New("it is not deleted")
 	errErased         = errors.New("its bytes have been erased")
 	errEraseRequested = errors.New("an administrator has erased it")
 	errTakenDown      = errors.New("it was taken down")
@@ -48,55 +50,47 @@ func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protoco
 }
 
 func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
-	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.WithFlag(cluster.TakedownMark).Sequence)
-	eraseMark := uint32(id.Needle.WithFlag(cluster.EraseMark).Sequence)
-	isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id.ID)
-	located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark, eraseMark))
-	switch {
-	case err != nil:
-		return err
-	case located.Deleted.ToBitmap().Contains(mark):
-		return errTakenDown
-	case located.Deleted.ToBitmap().Contains(eraseMark):
-		return errEraseRequested
-	case clockErr != nil:
-		return clockErr
-	case isExpired:
-		return errors.New("it has expired")
-	case !located.Deleted.ToBitmap().Contains(sequence):
-		id.outcome.State = protocol.ObjectLive
-		return nil
-	case located.UnreplayedLog != "":
-		return errors.New(located.UnreplayedLog)
+	recovered, entry, err := s.CopyObject(ctx, id.ID, false)
+	if entry.RecordOutcome(err == nil); err == nil {
+		id.outcome.State, id.outcome.Detail = protocol.ObjectRecovered, recovered.String()
+	} else if errors.Is(err, errLive) {
+		id.outcome.State, err = protocol.ObjectLive, nil
 	}
-	copies, err := parseCopyIDs(located.CopyLinks)
+	return err
+}
+
+// CopyObject stores a deleted object again. If isForKey, the copy is named, and the original may await its delete in the
+// garbage queue. The caller must record the outcome of entry, which may be nil, also after an error.
+func (s *Service) CopyObject(ctx context.Context, id objectid.ID, isForKey bool) (recovered objectid.ID, entry *ledger.Entry, _ error) {
+	copies, err := s.checkRecoverable(ctx, id, isForKey)
 	if err != nil {
-		return err
+		return recovered, nil, err
 	}
 	grant, err := s.Objects.AcquireCopyMemory(ctx, int(min(id.Size, manifest.PartSize)))
 	if err != nil {
-		return err
+		return recovered, entry, err
 	}
 	defer grant.Release()
-	content, err := s.openDeleted(ctx, id.ID)
+	content, err := s.openDeleted(ctx, id)
 	if err != nil {
-		return err
+		return recovered, entry, err
 	}
 	upload, err := s.Objects.AdmitUpload(ctx, id.Size, 0)
 	if err != nil {
-		return err
+		return recovered, entry, err
 	}
 	defer upload.Close()
-	upload.Tenant = id.Tenant
-	recovered, err := upload.StoreObject(content)
-	if err != nil {
-		return err
+	if upload.Tenant = id.Tenant; isForKey {
+		content.IsNamed, content.MediaType = true, ""
 	}
-	entry := upload.DeferOutcome()
-	defer func() { entry.RecordOutcome(id.outcome.State == protocol.ObjectRecovered) }()
+	recovered, err = upload.StoreObject(content)
+	if err != nil {
+		return recovered, entry, err
+	}
+	entry = upload.DeferOutcome()
 	links := []metadata.CopyLink{{Object: id.Needle.WithFlag(cluster.RecoveryKey), CopyID: recovered.FormatUnsigned()}}
 	// A takedown follows only direct links, so the new object also gets those of the original.
-	for _, copied := range append(inheritCopies(copies, id.Needle, recovered.Needle), id.ID) {
+	for _, copied := range append(inheritCopies(copies, id.Needle, recovered.Needle), id) {
 		links = append(links, metadata.CopyLink{Object: recovered.Needle, CopyID: copied.FormatUnsigned()})
 	}
 	err = s.Objects.Deletion.CommitLinks(ctx, links)
@@ -106,10 +100,33 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	if err != nil {
 		ctx = context.WithoutCancel(ctx)
 		s.Objects.Deletion.DiscardNeedlesDurably(ctx, s.Objects.ListNeedles(ctx, []objectid.ID{recovered})...)
-		return err
 	}
-	id.outcome.State, id.outcome.Detail = protocol.ObjectRecovered, recovered.String()
-	return nil
+	return recovered, entry, err
+}
+
+// checkRecoverable returns the linked copies of id.
+func (s *Service) checkRecoverable(ctx context.Context, id objectid.ID, mayBeLive bool) ([]objectid.ID, error) {
+	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.WithFlag(cluster.TakedownMark).Sequence)
+	eraseMark := uint32(id.Needle.WithFlag(cluster.EraseMark).Sequence)
+	isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id)
+	located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark, eraseMark))
+	switch {
+	case err != nil:
+		return nil, err
+	case located.Deleted.ToBitmap().Contains(mark):
+		return nil, errTakenDown
+	case located.Deleted.ToBitmap().Contains(eraseMark):
+		return nil, errEraseRequested
+	case clockErr != nil:
+		return nil, clockErr
+	case isExpired:
+		return nil, errors.New("it has expired")
+	case !located.Deleted.ToBitmap().Contains(sequence) && !mayBeLive:
+		return nil, errLive
+	case located.UnreplayedLog != "":
+		return nil, errors.New(located.UnreplayedLog)
+	}
+	return parseCopyIDs(located.CopyLinks)
 }
 
 // checkTakedownMark fails unless both directories answer that key has no takedown mark and no erase mark.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -20,10 +21,19 @@ func getTakedownGroup(name string) cluster.NeedleKey {
 // getEmptyTakedownGroup has the empty objects of name. They have no ID that a gateway can sign.
 func getEmptyTakedownGroup(name string) cluster.NeedleKey { return getTakedownGroup("empty " + name) }
 
+func newOutdatedName(tenant cluster.TenantID, name string) metadata.NameChange {
+	return metadata.NameChange{Kinds: metadata.NameOutdated, Tenant: tenant, Name: []byte(strings.TrimPrefix(name, protocol.ObjectNamePrefix))}
+}
+
 // TakeDownEmptyObject hides the row of name that has id, a protocol.NewEmptyObjectID. pendingDetail is empty once both sites do.
-func (s *Service) TakeDownEmptyObject(ctx context.Context, name string, id objectid.ID) (pendingDetail string, _ error) {
+func (s *Service) TakeDownEmptyObject(ctx context.Context, tenantName, name string, id objectid.ID) (pendingDetail string, _ error) {
+	tenant, err := s.Tenants.FindTenant(tenantName)
+	if err != nil { // must not keep the object readable
+		tenant.ID = cluster.UnresolvedTenant
+	}
+	request := metadata.DeleteRequest{IsTakedown: true, Names: []metadata.NameChange{newOutdatedName(tenant.ID, name)}}
 	links := []metadata.CopyLink{{Object: id.Needle, CopyID: id.FormatUnsigned()}, {Object: getEmptyTakedownGroup(name), CopyID: id.FormatUnsigned()}}
-	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{CopyLinks: links})
+	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{CopyLinks: links, Requests: []metadata.DeleteRequest{request}})
 	if err != nil {
 		return "", err
 	}

@@ -78,22 +78,32 @@ func (s *Service) verifyIDs(ctx context.Context, texts []string, unverifiedState
 
 // TakeDownObjects deletes objects in this site whatever the state of the other, and bars their recovery.
 func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	return s.TakeDownBoundObjects(ctx, "", texts)
+	return s.takeDownObjects(ctx, "", false, texts)
 }
 
-// TakeDownBoundObjects is TakeDownObjects for up to protocol.MaxCopyLinkBatch IDs that name, unless empty, has. It records
-// them for ListTakenDownIDs.
+// TakeDownBoundObjects is TakeDownObjects for up to protocol.MaxCopyLinkBatch IDs that name has. It records them for
+// ListTakenDownIDs. name is empty for the earlier versions of keys.
 func (s *Service) TakeDownBoundObjects(ctx context.Context, name string, texts []string) ([]protocol.ObjectOutcome, error) {
+	return s.takeDownObjects(ctx, name, true, texts)
+}
+
+func (s *Service) takeDownObjects(ctx context.Context, name string, areBound bool, texts []string) ([]protocol.ObjectOutcome, error) {
 	outcomes, verified, err := s.verifyIDs(ctx, texts, protocol.ObjectPending)
 	if len(verified) == 0 {
 		return outcomes, err
 	}
 	var ids []objectid.ID
 	var links []metadata.CopyLink
-	copies, copiesErr := s.listLinkedCopies(ctx, verified, name != "") // a failure must not keep the objects readable
+	copies, copiesErr := s.listLinkedCopies(ctx, verified, areBound) // a failure must not keep the objects readable
 	for _, id := range verified {
 		if ids = append(ids, id.ID); name != "" {
 			links = append(links, metadata.CopyLink{Object: getTakedownGroup(name), CopyID: id.FormatUnsigned()})
+		}
+	}
+	request := metadata.DeleteRequest{IsTakedown: true, IDs: objectid.AppendUnsigned(nil, ids...)}
+	for _, id := range ids { // without a name, any key of the tenant may have the object
+		if id.IsNamed() && (name != "" || !areBound) && !slices.ContainsFunc(request.Names, func(change metadata.NameChange) bool { return change.Tenant == id.Tenant }) {
+			request.Names = append(request.Names, newOutdatedName(id.Tenant, name))
 		}
 	}
 	var marks []cluster.NeedleKey
@@ -101,8 +111,7 @@ func (s *Service) TakeDownBoundObjects(ctx context.Context, name string, texts [
 		marks = append(marks, id.Needle.WithFlag(cluster.TakedownMark))
 	}
 	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{
-		Needles: append(s.Objects.ListNeedles(ctx, ids), marks...), Requests: []metadata.DeleteRequest{{IsTakedown: true, IDs: objectid.AppendUnsigned(nil, ids...)}},
-		CopyLinks: links,
+		Needles: append(s.Objects.ListNeedles(ctx, ids), marks...), Requests: []metadata.DeleteRequest{request}, CopyLinks: links,
 	})
 	if err != nil {
 		return nil, err

@@ -149,8 +149,8 @@ func (t *transaction) storeRow(row protocol.TableRow) {
 	if len(row.Key) > 0 {
 		t.recordError(t.batch.Delete(key, nil))
 	}
-	// No key of the garbage queue is written twice, so its rows share one tombstone, which carries RowVersion to a merge.
-	if t.meta.HasCoverage() && bytes.HasPrefix(row.Key, []byte{protocol.GarbageKeyPrefix}) {
+	// Rows that are written once share one tombstone, which carries RowVersion to a merge.
+	if t.meta.HasCoverage() && protocol.IsWrittenOnce(row.Key) {
 		row.Key, row.Version = row.Key[:1], t.meta.RowVersion
 	}
 	t.setRecord(makeKey(prefixTombstone, GetKeyDigest(row)), protocol.TableRow{Version: row.Version, HashRange: row.HashRange})

@@ -14,6 +14,14 @@ import (
 var errInvalidCursor = frontend.NewBadRequest("invalid_cursor", "cursor is neither \"now\" nor one that this cluster has issued")
 
 func (g *Gateway) serveDeleteFeed(request *fasthttp.RequestCtx, _ []byte) error {
+	return serveFeed(g, request, g.ReadDeleteFeed)
+}
+
+func (g *Gateway) serveUploadFeed(request *fasthttp.RequestCtx, _ []byte) error {
+	return serveFeed(g, request, g.ReadUploadFeed)
+}
+
+func serveFeed[Page any](g *Gateway, request *fasthttp.RequestCtx, readPage func(ctx context.Context, grant auth.Grant, cursor string) (Page, error)) error {
 	grant, err := g.authorizeToken(request, auth.ScopeRead)
 	if err != nil {
 		return err
@@ -22,7 +30,7 @@ func (g *Gateway) serveDeleteFeed(request *fasthttp.RequestCtx, _ []byte) error 
 	if !utf8.Valid(cursor) {
 		return errInvalidCursor
 	}
-	page, err := g.ReadDeleteFeed(context.Background(), grant, string(cursor))
+	page, err := readPage(context.Background(), grant, string(cursor))
 	switch errcode.GetCode(err) {
 	case errcode.OK:
 		respondJSON(request, fasthttp.StatusOK, page)

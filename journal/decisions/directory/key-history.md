@@ -1,0 +1,36 @@
+# How do S3 keys get a feed, recovery and erasure?
+
+## Problem
+
+After 50 S3 deletes the feed was empty and `recover --since` found nothing. `erase` of a taken-down key's IDs said `erased` while its overwritten versions remained.
+The only record of a replaced object was its row in the garbage queue, which is ordered by time and gone after an hour. Its bytes stay for up to 30 days.
+
+## Decision
+
+A write commits a *version* and a *change* with its row. Both are in the key's range, so they need no second write, and survive whatever the row survives.
+
+**Versions** are ordered by key, so a prefix costs only its own rows. An erasure deletes the keys first, which makes versions of everything, and then erases and removes the versions. It has no state of its own.
+A version expires only on the evidence that an erasure needs. By time alone, a missing disk would make a later erasure report `erased` wrongly.
+An overwrite with the same content leaves none, since its repeat links already cover the erasure, and clients that rewrite unchanged files would otherwise fill the table.
+
+**Changes** are a queue that the home leader sends to its directory twice a second. It waits until both groups have the write: a cache that was purged earlier could refill from the other site with the old object.
+The other leader sends a row that has stayed for 5 s, so a site that goes dark just after its response hides nothing. A takedown names its key in the directory's own record, because it must work during a cut.
+
+| option (argued, none was built) | why not |
+|---|---|
+| names only in the delete history | An erasure would read 30 days of all tenants' records. |
+| a link in the directory for each prefix of a replaced key | One directory would grow with the depth of all names, for good. |
+| the gateway records a change before it responds | A second round trip for each overwrite, and a crash in between loses the entry. |
+| sending changes with the name log, in each push | It is synchronous, but each site would record every change, and with many ranges a push is about one write. The directory paces calls above 2,500 a second. |
+| publishing from the outbox, without rows | Reads of a key in the outbox go to the leader, and the other site has no copy to publish. |
+
+## The cache
+
+nginx blocks a purged ID with a file. A key can be written again, and is no valid file name. So its cache key has three random generations, which are cache entries themselves: of all keys, of its bucket and of itself.
+A purge replaces one and reads it back. A slow fill is stored under the old generation, and a lost generation only causes a miss.
+
+## Limits
+
+- `recover --since` without a prefix reads all versions. The feed's names are ordered by time, but lag the writes.
+- A delete frees the table's space only after 31 days.
+- A change of a tenant's settings, such as making it private, is not in the feed.
