@@ -24,6 +24,7 @@ func (s *Service) openWriter() *writer.LogHistory {
 	})
 	connector := replication.Connector{
 		Options: replication.Options{Node: options.Node, Store: options.Store, Client: options.Client, Logger: options.Logger}, Link: s.sender,
+		Resends: replication.NewResendPolicy(),
 	}
 	created := writer.New(writer.Options{
 		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},

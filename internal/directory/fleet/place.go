@@ -177,10 +177,11 @@ func (f *Fleet) getWriteReplicaCount(allowsThirdReplica bool, version cluster.Ve
 }
 
 // isUsefulThirdReplica is false for a disk that would lag from the start, or end the volume: one that is unhealthy, has failed
-// for the writer, or is a hard disk beside two flash disks.
+// for the writer, or is a hard disk beside two flash disks. Nor may it let one rack confirm an append that two would have had.
 func isUsefulThirdReplica(targets []Target, request placement.Request) bool {
 	third := targets[cluster.ReplicasPerSite]
-	return third.isHealthy && !request.IsFailing(third.Node) && (third.IsFlash || !targets[0].IsFlash || !targets[1].IsFlash)
+	weakensRackSpread := third.Rack != "" && (third.Rack == targets[0].Rack) != (third.Rack == targets[1].Rack)
+	return !weakensRackSpread && third.isHealthy && !request.IsFailing(third.Node) && (third.IsFlash || !targets[0].IsFlash || !targets[1].IsFlash)
 }
 
 func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol.PlaceWriteReplicasRequest, preferredNode string, now time.Time) ([]Target, error) {

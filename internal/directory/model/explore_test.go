@@ -168,7 +168,7 @@ func (w *world) mayStayOpen(from cluster.Site) bool {
 				answerCount++
 			}
 		}
-		if answerCount > 0 && answerCount+givenUpCount > w.replicaCounts[id]-cluster.ReplicasPerSite {
+		if (!w.isCut || cluster.Site(id) == from) && answerCount > 0 && answerCount+givenUpCount > w.replicaCounts[id]-cluster.ReplicasPerSite {
 			return false
 		}
 	}

@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/sitelink"
@@ -24,12 +26,16 @@ type Route struct {
 type Connector struct {
 	Options
 	Link *sitelink.Sender
+	// Resends, unless nil, is the result of NewResendPolicy.
+	Resends *hedge.Policy
 }
 
 // connectedReplicas implements Replicas.
 type connectedReplicas struct {
 	local  []*sender
 	remote *sitelink.Stream
+	// resender may be nil.
+	resender *resender
 }
 
 // OpenReplicas starts to create the replicas of log, which can take records at once.
@@ -56,36 +62,60 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 		request.Targets = append(request.Targets, getTarget(site.GetPeer(), position))
 	}
 	header, _ := cbor.Marshal(request) // its types are all encodable
-	replicas.remote = c.Link.OpenStream(sitelink.StreamOptions{
-		Class: route.Class, RelayIndex: route.RelayIndex, Header: header, OnDelivery: log.RecordDelivery,
-		OnStatus: func(status []byte) int { return recordRelayStatus(log, site.GetPeer(), status) },
+	resender := c.newResender(log, route, header)
+	replicas.resender, replicas.remote = resender, c.Link.OpenStream(sitelink.StreamOptions{
+		Class: route.Class, RelayIndex: route.RelayIndex, Header: header,
+		OnDelivery: func(recordCount int) {
+			if log.RecordDelivery(recordCount); resender != nil {
+				resender.recordDelivery(cluster.Sequence(recordCount))
+			}
+		},
+		OnStatus: func(status []byte) int {
+			confirmedCount := recordRelayStatus(log, site.GetPeer(), status)
+			if resender != nil {
+				resender.releaseBefore(confirmedCount)
+			}
+			return int(confirmedCount)
+		},
 	})
 	return replicas
 }
 
-// recordRelayStatus returns the number of records that all stores have confirmed. Another relay needs the others.
-func recordRelayStatus(log *Log, site cluster.Site, status []byte) (confirmedCount int) {
-	if expected := log.Volume.CountWriteReplicas(site) * progressSize; len(status) != expected {
-		log.RecordProgress(site, 0, 0, fmt.Errorf("relay status has %d bytes, expected %d", len(status), expected))
-		return 0
+// decodeStatus returns replicaCount elements, of which the first has failed after an error.
+func decodeStatus(status []byte, replicaCount int) ([]progress, error) {
+	replicas := make([]progress, replicaCount)
+	if expected := replicaCount * progressSize; len(status) != expected {
+		replicas[0].state = stateFailed
+		return replicas, fmt.Errorf("relay status has %d bytes, expected %d", len(status), expected)
 	}
-	reports := make([]progress, 0, cluster.MaxWriteReplicasPerSite)
-	for frame := range slices.Chunk(status, progressSize) {
-		reports = append(reports, decodeProgress(frame))
+	for position := range replicas {
+		replicas[position] = decodeProgress(status[position*progressSize:])
 	}
-	for position, reported := range reports {
-		switch reported.state {
-		case stateOpening:
-		case stateOpen:
-			log.RecordProgress(site, position, reported.durableCount, nil)
-		case stateFailed:
-			log.RecordProgress(site, position, 0, errReplicaFailed)
+	return replicas, nil
+}
+
+func recordConfirmations(log *Log, site cluster.Site, replicas []progress) {
+	for position, replica := range replicas {
+		if replica.state == stateOpen {
+			log.RecordProgress(site, position, replica.durableCount, nil)
 		}
 	}
-	return int(getLeastCount(reports))
+}
+
+// recordRelayStatus returns the number of records that all stores have confirmed. Another relay needs the others.
+func recordRelayStatus(log *Log, site cluster.Site, status []byte) (confirmedCount cluster.Sequence) {
+	replicas, err := decodeStatus(status, log.Volume.CountWriteReplicas(site))
+	recordConfirmations(log, site, replicas)
+	if position := slices.IndexFunc(replicas, progress.hasFailed); position >= 0 {
+		log.RecordProgress(site, position, 0, cmp.Or(err, errReplicaFailed))
+	}
+	return getLeastCount(replicas)
 }
 
 func (r *connectedReplicas) SendRecord(record buffer.Ref) {
+	if r.resender != nil { // before any reply can refer to the record
+		r.resender.addRecord(record.Retain())
+	}
 	r.remote.Send(record.Retain())
 	for _, s := range r.local {
 		s.queueRecord(record.Retain())
@@ -94,6 +124,9 @@ func (r *connectedReplicas) SendRecord(record buffer.Ref) {
 }
 
 func (r *connectedReplicas) Close() {
+	if r.resender != nil {
+		r.resender.close()
+	}
 	r.remote.Close()
 	for _, s := range r.local {
 		s.stop(errFinished)

@@ -68,6 +68,8 @@ func newProgress(durableCount cluster.Sequence, err error) progress {
 	return progress{stateOpen, durableCount}
 }
 
+func (p progress) hasFailed() bool { return p.state == stateFailed }
+
 // merge makes the order and the repetition of reports irrelevant.
 func (p progress) merge(other progress) progress {
 	return progress{max(p.state, other.state), max(p.durableCount, other.durableCount)}

@@ -104,6 +104,17 @@ func (s *Sender) GetProgressTime(class Class) time.Time {
 	return s.progressAt[class]
 }
 
+// GetClearRoundTrip returns the least round trip. isClear means that both relays work, and that the link is not full and has lost
+// no packet lately, so that a late reply is likely to be due to its relay.
+func (s *Sender) GetClearRoundTrip() (_ time.Duration, isClear bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.window.base.value == noRoundTrip {
+		return 0, false
+	}
+	return s.window.base.value, s.sessions[0].isUsable() && s.sessions[1].isUsable() && !s.window.isSaturated() && time.Since(s.lossAt) >= lossWindow
+}
+
 // needsRedundancyLocked is false on a full link, where parity would displace data.
 func (s *Sender) needsRedundancyLocked(now time.Time) bool {
 	return now.Sub(s.lossAt) < lossWindow && !s.window.isSaturated()

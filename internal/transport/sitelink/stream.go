@@ -107,7 +107,12 @@ func (t *Stream) Send(data buffer.Ref) {
 }
 
 // Close discards the unconfirmed messages, and finishes the stream at its relay. It may be repeated.
-func (t *Stream) Close() {
+func (t *Stream) Close() { t.endWithFrame(frameFinish) }
+
+// Detach is Close for a stream whose work another one continues.
+func (t *Stream) Detach() { t.endWithFrame(frameDetach) }
+
+func (t *Stream) endWithFrame(kind frameKind) {
 	s := t.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -117,7 +122,7 @@ func (t *Stream) Close() {
 	s.neededAt = time.Now()
 	s.needsRelayCheck.Notify()
 	t.confirmLocked(t.confirmedCount + len(t.unconfirmed))
-	t.leaveSessionLocked(frameFinish, time.Now())
+	t.leaveSessionLocked(kind, time.Now())
 	t.isClosed = true
 	s.streams = slices.DeleteFunc(s.streams, func(other *Stream) bool { return other == t })
 }
