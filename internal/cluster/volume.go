@@ -30,6 +30,8 @@ type Volume struct {
 	StoredWriter ProcessID `json:"StoredWriter,omitempty" since:"4"`
 	// ThirdReplicas has the zero value for a site with two write replicas.
 	ThirdReplicas [2]WriteReplica `json:"ThirdReplicas,omitzero" since:"6"`
+	// DefersOwnReplica is set if a write replica in the writer's process gets a record only after another one of its site.
+	DefersOwnReplica bool `json:"DefersOwnReplica,omitempty" since:"6"`
 }
 
 // CountWriteReplicas returns 2 or 3.

@@ -20,10 +20,15 @@ import (
 // reusedKeyChecksum is that of an attempt which only the store of its writer, a-0, has.
 const reusedKeyChecksum = 1
 
+// absentChecksum is that of an attempt which no store has.
+const absentChecksum = 2
+
 func (n *fakeNode) checkAttempts(_ context.Context, request protocol.CheckAttemptsRequest) (outcomes []protocol.AttemptOutcome, _ error) {
 	for _, attempt := range request.Attempts {
 		if outcomes = append(outcomes, protocol.AttemptDiscarded); attempt.HeaderChecksum == reusedKeyChecksum && n != n.nodes[0] {
 			outcomes[len(outcomes)-1] = protocol.AttemptKept
+		} else if attempt.HeaderChecksum == absentChecksum && request.MayLag {
+			outcomes[len(outcomes)-1] = protocol.AttemptAbsent
 		}
 	}
 	return outcomes, nil

@@ -330,7 +330,7 @@ func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 	volume := n.allocateOneVolume(protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process, CommitsManifests: n.commitsManifests, ExpiresUnix: n.expiresUnix})
 	n.editLocked(func() {
 		for index, count := range needleCounts {
-			writeReplica := volume.WriteReplicas[index/2][index%2]
+			writeReplica := slices.Concat(volume.ListWriteReplicas(cluster.SiteA), volume.ListWriteReplicas(cluster.SiteB))[index]
 			n.disks[writeReplica.Disk][writeReplica.Shard] = metadata.ShardReport{
 				Info: cluster.ShardInfo{Volume: volume.ID, Shard: writeReplica.Shard, Salt: volume.Salt, WriteReplica: true, StoredWriter: volume.StoredWriter},
 				Disk: writeReplica.Disk, End: count, SizeBytes: int64(count) * needleBytes, Open: true,

@@ -39,7 +39,7 @@ func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVo
 		response.Endpoints[site] = placed.Endpoints
 	}
 	volume.CommitsManifests = request.CommitsManifests
-	volume.StoredWriter = request.WriterProcess
+	volume.StoredWriter, volume.DefersOwnReplica = request.WriterProcess, l.state.GetMeta().ClusterVersion >= cluster.Version6
 	// The commit outlives the request, so that a volume which its writer never learns of can be sealed.
 	result, err := l.state.Propose(l.term, state.CreateVolume{Volume: volume, Spare: request.Spare})
 	if err != nil {

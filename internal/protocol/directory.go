@@ -240,6 +240,8 @@ type SealVolumeRequest struct {
 	NeedleCount   *cluster.Sequence `cbor:"NeedleCount"`
 	// AppendedCount also includes the needles that were in flight, which the writer deletes.
 	AppendedCount cluster.Sequence `cbor:"AppendedCount,omitempty"`
+	// SentCount is AppendedCount even if the writer could not delete those needles. A build of cluster version 5 omits it.
+	SentCount *cluster.Sequence `cbor:"SentCount,omitempty"`
 }
 
 // MaxDeleteBatch bounds DeleteNeedlesRequest.Needles.

@@ -102,6 +102,8 @@ const (
 type FenceResponse struct {
 	LengthSource LengthSource     `cbor:"Testimony"`
 	NeedleCount  cluster.Sequence `cbor:"NeedleCount"`
+	// UnconfirmedCount, if LengthSource is Authoritative, is the number of further records that the store had queued.
+	UnconfirmedCount cluster.Sequence `cbor:"UnconfirmedCount,omitempty"`
 }
 
 // Job is one attempt to build new shards. The directory commits its targets before it sends the job, and
@@ -178,7 +180,8 @@ type OpenAppendRequest struct {
 type AppendSink interface {
 	// Append queues whole padded records, which share a sync, and takes over their references. It never blocks:
 	// the writer bounds the unacknowledged bytes, and a sink whose queue exceeds MaxAppendBacklog fails.
-	Append(records ...buffer.Ref)
+	// isQueued is false once the sink has stopped.
+	Append(records ...buffer.Ref) (isQueued bool)
 	// Close permanently ends the appends. It does not block and may be repeated.
 	Close()
 }

@@ -37,7 +37,9 @@ type appender struct {
 	backlogBytes int
 	// acknowledgedCount bounds every count passed to observe. It does not change once cause is set.
 	acknowledgedCount cluster.Sequence
-	cause             error
+	// receivedCount is the number of records that have entered queue.
+	receivedCount cluster.Sequence
+	cause         error
 }
 
 // OpenAppend implements protocol.LocalStore. It returns when ctx ends even if the disk is hung.
@@ -79,13 +81,14 @@ func (s *Store) OpenAppend(ctx context.Context, request protocol.OpenAppendReque
 }
 
 // Append implements protocol.AppendSink.
-func (a *appender) Append(records ...buffer.Ref) {
+func (a *appender) Append(records ...buffer.Ref) (isQueued bool) {
 	defer a.wakeup.Notify()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, record := range records {
 		a.queueLocked(record)
 	}
+	return a.cause == nil
 }
 
 func (a *appender) queueLocked(record buffer.Ref) {
@@ -98,7 +101,7 @@ func (a *appender) queueLocked(record buffer.Ref) {
 		return
 	}
 	a.backlogBytes += length
-	a.queue = append(a.queue, record)
+	a.queue, a.receivedCount = append(a.queue, record), a.receivedCount+1
 }
 
 // Close implements protocol.AppendSink. Records that have not been acknowledged may be discarded.

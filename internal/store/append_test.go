@@ -123,7 +123,7 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 	report := f.awaitReport(o.request.WriteReplica.Shard)
 	require.EqualValues(t, 2, report.End)
 	require.False(t, report.Open)
-	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: 2}, o.fenceShard())
+	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: 2, UnconfirmedCount: 1}, o.fenceShard())
 	require.NoError(t, f.readNeedle(1, 1))
 	require.ErrorIs(t, f.readNeedle(1, 2), errcode.ErrNotHeld)
 	f.createWriteReplica(2, 1) // one error does not fail the disk

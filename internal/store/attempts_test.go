@@ -64,6 +64,10 @@ func TestAttemptsAreComparedWithTheStoredHeaders(t *testing.T) {
 	outcomes, err := f.checkAttempts(t.Context(), request)
 	require.NoError(t, err)
 	require.Equal(t, []protocol.AttemptOutcome{protocol.AttemptDiscarded, protocol.AttemptKept, protocol.AttemptSettled, protocol.AttemptDiscarded}, outcomes)
+	request.MayLag = true
+	outcomes, err = f.checkAttempts(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.AttemptOutcome{protocol.AttemptDiscarded, protocol.AttemptKept, protocol.AttemptSettled, protocol.AttemptAbsent}, outcomes)
 }
 
 func TestTornTailCountsAsStoredUntilTheDirectoryPermitsItsPurge(t *testing.T) {

@@ -34,6 +34,8 @@ type claim struct {
 	writer shardWriter
 	// acknowledgedCount is the final result of stopWrites, once writer is nil.
 	acknowledgedCount cluster.Sequence
+	// receivedCount is the final one of an appender.
+	receivedCount cluster.Sequence
 	// isForgotten means that acknowledgedCount is unknown.
 	isForgotten bool
 }
@@ -43,6 +45,17 @@ type shardWriter interface {
 	// stopWrites does not wait for the disk. It returns the number of needles that were acknowledged, which
 	// never rises afterwards. It may be repeated.
 	stopWrites(cause error) (acknowledgedCount cluster.Sequence)
+}
+
+// getReceivedCount returns zero for a build.
+func getReceivedCount(writer shardWriter) cluster.Sequence {
+	a, isAppender := writer.(*appender)
+	if !isAppender {
+		return 0
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.receivedCount
 }
 
 var errStoreClosed = errcode.Errorf(errcode.Unavailable, "store is shutting down")
@@ -69,7 +82,7 @@ func (t *claimTable) beginClaim(info cluster.ShardInfo, writer shardWriter) erro
 func (t *claimTable) endClaim(name volume.Name, acknowledgedCount cluster.Sequence) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recordEnd(name, claim{acknowledgedCount: acknowledgedCount})
+	t.recordEnd(name, claim{acknowledgedCount: acknowledgedCount, receivedCount: getReceivedCount(t.claims[name.Shard].writer)})
 	t.writers.Done()
 }
 
@@ -82,6 +95,7 @@ func (t *claimTable) revokeClaim(name volume.Name, cause error) claim {
 	switch {
 	case current.writer != nil:
 		current.acknowledgedCount = current.writer.stopWrites(cause)
+		current.receivedCount = getReceivedCount(current.writer)
 	case !exists:
 		current.isForgotten = t.mayBeForgotten(name.Volume)
 		t.recordEnd(name, current)

@@ -22,7 +22,7 @@ func (s *Store) fenceShard(ctx context.Context, request protocol.FenceRequest) (
 		// This is the count that the process has acknowledged, not what the file holds. It is therefore exact whatever
 		// happened to the disk, and needs no wait for a sync or a creation in progress.
 		if revoked := s.claims.revokeClaim(name, errFenced); !revoked.isForgotten && !disk.isClone.Load() {
-			return protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: revoked.acknowledgedCount}, nil
+			return protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: revoked.acknowledgedCount, UnconfirmedCount: revoked.receivedCount - min(revoked.acknowledgedCount, revoked.receivedCount)}, nil
 		}
 	}
 	if err := disk.AwaitMount(ctx); err != nil {

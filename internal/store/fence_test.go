@@ -28,7 +28,7 @@ func TestFenceAnswersDuringAHungSyncAndTheBatchIsNeverAcknowledged(t *testing.T)
 	remoteDirectory := f.cluster.NewClient(cluster.SiteB, cluster.DirectoryRole)
 	lengthSource, err := rpc.Call(t.Context(), remoteDirectory, endpoint, protocol.FenceShard, protocol.FenceRequest{Volume: 1, WriteReplica: o.request.WriteReplica})
 	require.NoError(t, err)
-	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: 3}, lengthSource)
+	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: 3, UnconfirmedCount: 2}, lengthSource)
 
 	stalled.resume()
 	require.Equal(t, errcode.Conflict, errcode.GetCode(o.awaitOutcome()))
@@ -48,7 +48,7 @@ func TestFenceCoversEveryAcknowledgementUnderLoad(t *testing.T) {
 		lengthSource := <-fenced
 		o.sendRecords(1)
 		require.Error(t, o.awaitOutcome())
-		require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: o.getDurableCount()}, lengthSource)
+		require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: o.getDurableCount(), UnconfirmedCount: lengthSource.UnconfirmedCount}, lengthSource)
 		require.GreaterOrEqual(t, f.awaitReport(o.request.WriteReplica.Shard).End, lengthSource.NeedleCount)
 	}
 }

@@ -7,7 +7,6 @@ Models found, fixed and checked all of these.
 - [A duplicate outlives its winner's delete after a rollback or rebuild of one directory](uploads/rollback-keeps-duplicate.md)
 - [The chunks of a tus upload stay if it completes as the link fails, and its site is then lost](uploads/cut-completion-keeps-tus-chunks.md)
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
-- [One stopped node keeps all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
 - [A stripe that stays after `accept-loss` keeps deleted bytes](deletes/kept-stripe-holds-deleted-bytes.md)
@@ -358,6 +357,7 @@ Models found, fixed and checked all of these.
 - [The S3 key of a taken-down object answered 503 for ever](deletes/takedown-leaves-name.md)
 - [After both sites lost writes of names, the table served what was left](directory/both-sites-lose-names-silently.md)
 - [The refill of a restarted node ended without the only holder of a value](uploads/refill-skips-last-holder.md)
+- [One stopped node kept all later erasures `pending`](deletes/stopped-node-blocks-later-erasures.md)
 - [`erasure-status` said `erased` while only stopped stores had a crashed gateway's append of the content](deletes/erased-despite-append-on-stopped-store.md)
 - [After a store was killed during uploads, every later erasure stayed `pending`](deletes/removed-tail-blocks-erasures.md)
 - [`erasure-status` ignores a removed disk that had returned after `confirm-destroyed`](deletes/erased-despite-returned-disk.md)

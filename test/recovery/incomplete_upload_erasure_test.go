@@ -114,8 +114,10 @@ func killGatewayWithinPart(c *harness.Cluster, gateway clusterfile.Process) paus
 	return failed
 }
 
+// From cluster version 6 on, no append reaches only the gateway's own store.
 func TestRepeatIsErasedOnlyAfterATornPartOfItsFailedUpload(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 3, Settings: []string{"gateway.stall_timeout=10m", "directory.trash_retention=72h"}})
+	settings := []string{"gateway.stall_timeout=10m", "directory.trash_retention=72h", "directory.max_cluster_version=5"}
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 3, Settings: settings})
 	gateway, shell := c.Sites[0].Nodes[1], c.GetShell()
 	failed := killGatewayWithinPart(c, gateway)
 	repeat := c.UploadObject(c.Sites[1].Nodes[0].URL, pausedUploadSize)

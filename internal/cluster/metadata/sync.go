@@ -51,6 +51,9 @@ type VolumeSyncRecord struct {
 	ReportedCount cluster.Sequence `json:"ReportedCount,omitempty" since:"4"`
 	// MayHaveTail is set by every seal but that of a writer whose appends have all completed.
 	MayHaveTail bool `json:"MayHaveTail,omitempty" since:"4"`
+	// SentCount, if HasSentCount is set, is the number of records that the writer had sent when it closed the volume.
+	HasSentCount bool             `json:"HasSentCount,omitempty" since:"6"`
+	SentCount    cluster.Sequence `json:"SentCount,omitempty" since:"6"`
 	// Unanswered has the write replicas that may still raise a provisional length.
 	Unanswered WriteReplicaSet `json:"Unanswered,omitempty" since:"2"`
 	// Tail says whether a process has vouched for a provisional length.

@@ -35,6 +35,7 @@ func (r VolumeSyncRecord) Merge(other VolumeSyncRecord) VolumeSyncRecord {
 	r.TracksOutcomes, r.SettledCount = r.TracksOutcomes || other.TracksOutcomes, max(r.SettledCount, other.SettledCount)
 	r.ReportedCount = max(r.ReportedCount, other.ReportedCount)
 	r.MayHaveTail = r.MayHaveTail || other.MayHaveTail
+	r.HasSentCount, r.SentCount = r.HasSentCount || other.HasSentCount, max(r.SentCount, other.SentCount)
 	if other.LossEpoch > r.LossEpoch {
 		r.Unacknowledged, r.AcceptedLoss, r.LossEpoch = other.Unacknowledged, other.AcceptedLoss, other.LossEpoch
 	} else if other.LossEpoch == r.LossEpoch {
@@ -56,6 +57,11 @@ func (r VolumeSyncRecord) IsSameVolume(other VolumeSyncRecord) bool {
 		return r.Volume.Salt == other.Volume.Salt && r.Volume.WriterProcess == other.Volume.WriterProcess
 	}
 	return r.Volume == other.Volume
+}
+
+// HasWriterReportedAll reports whether the writer has closed the volume, and has reported the outcome of each of its appends.
+func (r VolumeSyncRecord) HasWriterReportedAll() bool {
+	return r.HasSentCount && r.ReportedCount >= r.SentCount
 }
 
 // HasExpiryVote reports whether a site has seen the volume's expiry pass.

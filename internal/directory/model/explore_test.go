@@ -156,8 +156,9 @@ func (w *world) checkHealed(rules ruleSet) (violation string) {
 
 // mayStayOpen reports whether a site has no reason to fence, or reaches too few write replicas to end the acknowledgements.
 func (w *world) mayStayOpen(from cluster.Site) bool {
-	if w.isCut && from != cluster.SiteA {
-		return !slices.ContainsFunc(w.sites[from].machines[:w.replicaCounts[from]], func(m machine) bool { return m.isLost || m.hasRestarted })
+	hasFailed := func(m machine) bool { return m.isLost || m.hasRestarted }
+	if w.isCut && from != cluster.SiteA && !slices.ContainsFunc(w.sites[from].machines[:w.replicaCounts[from]], hasFailed) {
+		return true
 	}
 	for id, s := range w.sites {
 		answerCount, givenUpCount := 0, 0

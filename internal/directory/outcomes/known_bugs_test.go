@@ -1,9 +1,7 @@
 package outcomes
 
 import (
-	"errors"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,14 +12,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
-
-func TestStoppedStoreDelaysNoUnrelatedErasure(t *testing.T) {
-	f := newFixture(t)
-	blocked := blockedVolume{state.UnexaminedVolume{CreatedUnix: f.local.Now.Add(-24 * time.Hour).Unix()}, errors.New("disk is absent")}
-	repeats, err := f.recorder.listPossibleRepeats([]cluster.VolumeID{f.volume}, []blockedVolume{blocked})
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "stopped-node-blocks-later-erasures", func(t require.TestingT) { require.Empty(t, repeats.Volumes) })
-}
 
 // Needles 0 and 1 were stored for one register. RecordDuplicates is what findWinners commits once that is lost.
 func TestDuplicateWhoseRegisterIsLostFollowsItsWinner(t *testing.T) {

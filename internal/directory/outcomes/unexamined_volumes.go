@@ -39,11 +39,7 @@ func (r *Recorder) examineVolumes(ctx context.Context) (blocked []blockedVolume,
 	checks.SetLimit(maxConcurrentVolumes)
 	for index, volume := range volumes {
 		checks.Go(func() error {
-			for _, replica := range volume.WriteReplicas {
-				if causes[index] = r.examineWriteReplica(ctx, volume.ID, replica); causes[index] != nil {
-					break
-				}
-			}
+			causes[index] = r.examineVolume(ctx, volume)
 			return nil
 		})
 	}
@@ -62,8 +58,41 @@ func (r *Recorder) examineVolumes(ctx context.Context) (blocked []blockedVolume,
 	return blocked, err
 }
 
-// examineWriteReplica returns nil if the replica's disk has no unrecorded needle of the volume, or is destroyed.
-func (r *Recorder) examineWriteReplica(ctx context.Context, id cluster.VolumeID, replica cluster.WriteReplica) error {
+// absentDiskError means that a write replica's store cannot be asked.
+type absentDiskError struct{ error }
+
+// examineVolume returns nil if no write replica in this site can have an unrecorded needle. That is known of an absent one if the writer
+// has reported all its appends. It is also known of the writer's own, if the others have recorded all that they received.
+func (r *Recorder) examineVolume(ctx context.Context, unexamined state.UnexaminedVolume) error {
+	volume, err := r.readVolume(unexamined.ID)
+	if err != nil {
+		return err
+	}
+	var ownReplicaErr error
+	areOthersWitnesses := true
+	for _, replica := range unexamined.WriteReplicas {
+		isWitness, err := r.examineWriteReplica(ctx, unexamined.ID, replica)
+		switch _, isAbsent := errors.AsType[absentDiskError](err); {
+		case err == nil:
+			areOthersWitnesses = areOthersWitnesses && isWitness
+		case !isAbsent || volume == nil:
+			return err
+		case volume.HasWriterReportedAll():
+		case volume.Volume.DefersOwnReplica && replica.Process == volume.Volume.WriterProcess:
+			ownReplicaErr = err
+		default:
+			return err
+		}
+	}
+	if areOthersWitnesses {
+		return nil
+	}
+	return ownReplicaErr
+}
+
+// examineWriteReplica returns nil if the replica's disk has no unrecorded needle of the volume, or is destroyed. isWitness means
+// that its process has run since the volume's creation, and has received no unrecorded needle either.
+func (r *Recorder) examineWriteReplica(ctx context.Context, id cluster.VolumeID, replica cluster.WriteReplica) (isWitness bool, _ error) {
 	var owner state.Node
 	var hasOwner, isRegistered bool
 	r.State.ReadTopology(func(topology *replicated.Topology) {
@@ -72,10 +101,10 @@ func (r *Recorder) examineWriteReplica(ctx context.Context, id cluster.VolumeID,
 		isRegistered = isKnown && !disk.Abandoned
 	})
 	site := r.State.GetMeta().Incarnation.GetSite()
-	errAbsent := fmt.Errorf("disk %s of node %s may have an unfinished append: start the node, or remove the disk, destroy it and run \"admin confirm-destroyed %[2]s --only-site %s\"",
-		replica.Disk, replica.Node, site)
+	errAbsent := absentDiskError{fmt.Errorf("disk %s of node %s may have an unfinished append: start the node, or remove the disk, destroy it and run \"admin confirm-destroyed %[2]s --only-site %s\"",
+		replica.Disk, replica.Node, site)}
 	if !isRegistered {
-		return r.State.View(func(view state.View) error {
+		return false, r.State.View(func(view state.View) error {
 			departed, err := view.SelectDepartedDisks(site, []cluster.DiskID{replica.Disk})
 			if len(departed) > 0 && !departed[0].IsDestroyed {
 				return errAbsent
@@ -84,17 +113,17 @@ func (r *Recorder) examineWriteReplica(ctx context.Context, id cluster.VolumeID,
 		})
 	}
 	if !hasOwner || owner.Health == cluster.Down {
-		return errAbsent
+		return false, errAbsent
 	}
 	volume, err := r.readVolume(id)
 	if err != nil || volume == nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	fenced, err := rpc.Call(ctx, r.Client, owner.Node.Endpoint, protocol.FenceShard, protocol.FenceRequest{Volume: id, WriteReplica: replica})
 	if err != nil || fenced.LengthSource == protocol.DiskAbsent {
-		return errAbsent
+		return false, errAbsent
 	}
 	tail := roaring.BitmapOf(cluster.MaxNeedleCount - 1) // a store reports that one for a torn append, which the count omits
 	if volume.IsExact {
@@ -105,9 +134,9 @@ func (r *Recorder) examineWriteReplica(ctx context.Context, id cluster.VolumeID,
 	isRemoved := volume.IsExact && fenced.LengthSource == protocol.Authoritative &&
 		!slices.ContainsFunc(volume.Shards, func(shard state.Shard) bool { return shard.ID == replica.Shard })
 	if err != nil || !isRemoved && fenced.NeedleCount > volume.GetUnrecordedTailStart() || !stored.Needles.IsZero() {
-		return fmt.Errorf("the last appends to volume %s on node %s are still unread: try again", id, owner.Node.Name)
+		return false, fmt.Errorf("the last appends to volume %s on node %s are still unread: try again", id, owner.Node.Name)
 	}
-	return nil
+	return fenced.LengthSource == protocol.Authoritative && fenced.NeedleCount+fenced.UnconfirmedCount <= volume.GetUnrecordedTailStart(), nil
 }
 
 // listPossibleRepeats returns those of volumes that may have an upload from after the creation of a blocked volume.

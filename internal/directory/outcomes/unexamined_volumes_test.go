@@ -50,9 +50,9 @@ func TestNeedleCountOfARemovedWriteReplicaBlocksNoErasure(t *testing.T) {
 	f.recorder.State = storeFixture{f, cluster.Node{Name: replica.Node, Endpoint: store, Disks: []cluster.DiskID{replica.Disk}}}
 	f.local.MustApply(state.SealVolume{Volume: f.volume, FinalLength: new(cluster.Sequence), IsExact: true})
 
-	require.ErrorContains(t, f.recorder.examineWriteReplica(t.Context(), f.volume, replica), "still unread")
+	require.ErrorContains(t, f.recorder.examineVolume(t.Context(), state.UnexaminedVolume{ID: f.volume, WriteReplicas: []cluster.WriteReplica{replica}}), "still unread")
 	isRemoved.Store(true)
-	require.NoError(t, f.recorder.examineWriteReplica(t.Context(), f.volume, replica))
+	require.NoError(t, f.recorder.examineVolume(t.Context(), state.UnexaminedVolume{ID: f.volume, WriteReplicas: []cluster.WriteReplica{replica}}))
 }
 
 func TestTornAppendKeepsAProvisionalVolumeUnexamined(t *testing.T) {
@@ -74,7 +74,7 @@ func TestTornAppendKeepsAProvisionalVolumeUnexamined(t *testing.T) {
 	f.recorder.State = storeFixture{f, cluster.Node{Name: replica.Node, Endpoint: store, Disks: []cluster.DiskID{replica.Disk}}}
 	f.sealVolume(0, 0)
 
-	require.ErrorContains(t, f.recorder.examineWriteReplica(t.Context(), f.volume, replica), "still unread")
+	require.ErrorContains(t, f.recorder.examineVolume(t.Context(), state.UnexaminedVolume{ID: f.volume, WriteReplicas: []cluster.WriteReplica{replica}}), "still unread")
 	isPurged.Store(true)
-	require.NoError(t, f.recorder.examineWriteReplica(t.Context(), f.volume, replica))
+	require.NoError(t, f.recorder.examineVolume(t.Context(), state.UnexaminedVolume{ID: f.volume, WriteReplicas: []cluster.WriteReplica{replica}}))
 }

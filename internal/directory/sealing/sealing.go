@@ -153,6 +153,9 @@ func DecideWriterSeal(volume *state.Volume, site cluster.Site, results FenceResu
 		}
 		bound := independent.FindAcknowledgedBound(&volume.Volume, replicaSite)
 		command.IsExact = command.IsExact || bound != nil && *bound <= max(*request.NeedleCount, request.AppendedCount)
+		if bound != nil && request.SentCount != nil && *bound <= *request.SentCount {
+			command.HasSentCount, command.SentCount = true, *request.SentCount
+		}
 	}
 	if fenced := DecideSeal(volume, site, results); !command.IsExact && fenced != nil {
 		command.FinalLength, command.IsExact = new(max(*fenced.FinalLength, *request.NeedleCount)), fenced.IsExact

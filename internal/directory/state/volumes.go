@@ -107,6 +107,8 @@ type SealVolume struct {
 	MayHaveTail    bool                     `cbor:"MayHaveTail,omitempty" since:"4"`
 	AcceptedLoss   metadata.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
 	Unacknowledged metadata.NeedleSet       `cbor:"Unacknowledged,omitzero" since:"2"`
+	HasSentCount   bool                     `cbor:"HasSentCount,omitempty" since:"6"`
+	SentCount      cluster.Sequence         `cbor:"SentCount,omitempty" since:"6"`
 }
 
 // FencedShard is the needle count of a write replica in this site that takes no more appends.
@@ -143,7 +145,7 @@ func (c SealVolume) getSyncRecord() metadata.VolumeSyncRecord {
 	}
 	return metadata.VolumeSyncRecord{
 		Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered, Tail: c.Tail, MayHaveTail: c.MayHaveTail,
-		AcceptedLoss: c.AcceptedLoss, Unacknowledged: c.Unacknowledged,
+		AcceptedLoss: c.AcceptedLoss, Unacknowledged: c.Unacknowledged, HasSentCount: c.HasSentCount, SentCount: c.SentCount,
 	}
 }
 

@@ -250,8 +250,9 @@ func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed
 	m.volumes = slices.DeleteFunc(slices.Clone(m.volumes), func(other *openVolume) bool { return other == volume.openVolume })
 	m.mutex.Unlock()
 	needleCount := volume.log.Close()
+	sentCount := volume.log.GetStatus().EntryCount
 	m.startSeal(protocol.SealVolumeRequest{
-		Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount, AppendedCount: volume.log.GetStatus().EntryCount,
+		Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount, AppendedCount: sentCount, SentCount: &sentCount,
 	}, volume.log.ListUncommitted())
 
 	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}

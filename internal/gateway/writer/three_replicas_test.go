@@ -2,6 +2,7 @@ package writer
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -59,6 +60,7 @@ func TestRecordsForALaggingStoreAreBounded(t *testing.T) {
 		f.appendDurably(1)
 		for range 8 { // sooner than the lag counts as a stall
 			f.appendDurably(16 << 20)
+			synctest.Wait() // for the third replicas that are not paused
 			assert.Less(t, f.losers.memory.GetStatus().Used, int64(33<<20))
 		}
 	})

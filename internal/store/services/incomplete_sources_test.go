@@ -59,3 +59,22 @@ func TestOnlyTheCreatingProcessListsAVolumeOfUnconfirmedLength(t *testing.T) {
 	record.Sealed, record.FinalLength, record.Unanswered = true, 3, metadata.NewWriteReplicaSet(siteA, 1)
 	requireListing(record, 0, errcode.Conflict)
 }
+
+func TestLaggingWriteReplicaListsTheNeedlesOfAReadQuorum(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(5, 5000)
+	lagging, complete := c.addWriteReplica(siteA, 2), c.addWriteReplica(siteA, 5)
+	request := protocol.ReadHeadersRequest{Limit: 10}
+	request.Volume.Volume = cluster.Volume{ID: testVolume, Salt: testSalt, ThirdReplicas: [2]cluster.WriteReplica{siteA: {Shard: 1}}}
+	for index, holder := range []*testNode{lagging, complete} {
+		request.Volume.Volume.WriteReplicas[siteA][index] = cluster.WriteReplica{Shard: holder.getShard().GetInfo().Shard, Disk: holder.getDisk().ID, Process: holder.store.GetNode().Process}
+		request.Holders = append(request.Holders, holder.endpoint)
+	}
+	response, err := rpc.Call(t.Context(), c.gateway, lagging.endpoint, protocol.ReadHeaders, request)
+	require.NoError(t, err)
+	require.Len(t, response.Headers, 5)
+
+	request.Holders[1] = c.restartNode(complete).endpoint
+	_, err = rpc.Call(t.Context(), c.gateway, lagging.endpoint, protocol.ReadHeaders, request)
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
+}

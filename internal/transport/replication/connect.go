@@ -34,7 +34,8 @@ type Connector struct {
 type connectedReplicas struct {
 	local  []*sender
 	remote *sitelink.Stream
-	// resender may be nil.
+	// deferred and resender may be nil.
+	deferred *deferredSender
 	resender *resender
 }
 
@@ -48,14 +49,29 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	}
 	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}
 	var request relayRequest
-	for position := range route.Endpoints[site] {
-		local := getTarget(site, position)
-		open := newStreamOpener(c.Client, local.Endpoint, openRequest{Replica: local.Request})
-		if c.Store != nil && local.Request.WriteReplica.Process == c.Node.Process {
-			open = newSinkOpener(c.Store, local.Request)
+	ownPosition := slices.IndexFunc(log.Volume.ListWriteReplicas(site), func(replica cluster.WriteReplica) bool { return c.Store != nil && replica.Process == c.Node.Process })
+	var onReceipt func(cluster.Sequence)
+	if ownPosition >= 0 {
+		own := startSender(newSinkOpener(c.Store, getTarget(site, ownPosition).Request), func(durableCount cluster.Sequence, err error) {
+			log.RecordProgress(site, ownPosition, durableCount, err)
+		})
+		if log.Volume.DefersOwnReplica {
+			replicas.deferred = &deferredSender{sender: own}
+			onReceipt = replicas.deferred.passRecords
+		} else {
+			replicas.local = append(replicas.local, own)
 		}
+	}
+	for position := range route.Endpoints[site] {
+		if position == ownPosition {
+			continue
+		}
+		local := getTarget(site, position)
+		open := newStreamOpener(c.Client, local.Endpoint, openRequest{Replica: local.Request, SendsReceipts: onReceipt != nil}, onReceipt)
 		replicas.local = append(replicas.local, startSender(open, func(durableCount cluster.Sequence, err error) {
-			log.RecordProgress(site, position, durableCount, err)
+			if log.RecordProgress(site, position, durableCount, err); onReceipt != nil && err == nil {
+				onReceipt(durableCount)
+			}
 		}))
 	}
 	for position := range route.Endpoints[site.GetPeer()] {
@@ -116,6 +132,9 @@ func (r *connectedReplicas) SendRecord(record buffer.Ref) {
 	if r.resender != nil { // before any reply can refer to the record
 		r.resender.addRecord(record.Retain())
 	}
+	if r.deferred != nil {
+		r.deferred.holdRecord(record.Retain())
+	}
 	r.remote.Send(record.Retain())
 	for _, s := range r.local {
 		s.queueRecord(record.Retain())
@@ -130,5 +149,9 @@ func (r *connectedReplicas) Close() {
 	r.remote.Close()
 	for _, s := range r.local {
 		s.stop(errFinished)
+	}
+	if r.deferred != nil {
+		r.deferred.stop(errFinished)
+		r.deferred.passRecords(cluster.SequenceLimit)
 	}
 }

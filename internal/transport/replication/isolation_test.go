@@ -41,11 +41,12 @@ func startConfirmingSink(ctx context.Context, observe protocol.AppendObserver) c
 	return sink
 }
 
-func (s confirmingSink) Append(records ...buffer.Ref) {
+func (s confirmingSink) Append(records ...buffer.Ref) bool {
 	for _, record := range records {
 		record.Release()
 		s.records <- struct{}{}
 	}
+	return true
 }
 
 func (confirmingSink) Close() {}

@@ -28,7 +28,7 @@ func TestVolumeThatClosesDuringAnOpenFinishesTheReplica(t *testing.T) {
 			})
 		})
 		client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
-		opening := startSender(newStreamOpener(client, endpoint, openRequest{Replica: protocol.OpenAppendRequest{Volume: 1}}), func(cluster.Sequence, error) {})
+		opening := startSender(newStreamOpener(client, endpoint, openRequest{Replica: protocol.OpenAppendRequest{Volume: 1}}, nil), func(cluster.Sequence, error) {})
 		synctest.Wait()
 		opening.stop(errFinished)
 		require.Equal(t, []byte{frameFinish}, <-firstFrame)

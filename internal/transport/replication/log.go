@@ -100,7 +100,7 @@ type EntryStatus struct {
 	// DurableAt is, by site, when two of its stores had confirmed the record. CommittedAt is the later of the two.
 	DurableAt   [2]time.Time
 	CommittedAt time.Time
-	// Unconfirmed marks the replicas that have yet to confirm the record.
+	// Unconfirmed marks the replicas that have yet to confirm the record, except the writer's own while it may wait for another.
 	Unconfirmed ReplicaSet
 	// IsAborted means that the entry will never be committed.
 	IsAborted bool
@@ -336,6 +336,7 @@ func (e *Entry) GetStatus() EntryStatus {
 func (e *Entry) getStatusLocked() EntryStatus {
 	status := e.status
 	status.Unconfirmed = e.log.findReplicasLocked(func(p progress) bool { return p.durableCount <= e.Key.Sequence })
+	e.log.excuseDeferredReplica(&status.Unconfirmed)
 	status.IsAborted = e.log.failure != nil && status.CommittedAt.IsZero()
 	return status
 }

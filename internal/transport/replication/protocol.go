@@ -35,6 +35,8 @@ type openRequest struct {
 	Replica protocol.OpenAppendRequest `cbor:"Replica"`
 	// IsRelayed keeps the replica open for another relay if the stream breaks.
 	IsRelayed bool `cbor:"IsRelayed"`
+	// SendsReceipts asks for frameReceipt while syncs are slow. If the stream breaks, the store still writes what it has received.
+	SendsReceipts bool `cbor:"SendsReceipts,omitempty"`
 }
 
 var openAppend = protocol.NewNodeMethod[openRequest, protocol.Empty]("OpenAppend", protocol.AllowLocalNode|protocol.BulkData)
@@ -52,6 +54,9 @@ const (
 	stateOpen
 	stateFailed
 )
+
+// frameReceipt replaces the state in a frame whose count includes the records that are queued but not durable.
+const frameReceipt replicaState = 0xff
 
 const progressSize = 5
 

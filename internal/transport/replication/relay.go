@@ -57,7 +57,7 @@ func (r *relay) openReplicas(header buffer.Ref) error {
 	}
 	for position, target := range r.request.Targets {
 		request := openRequest{Replica: target.Request, IsRelayed: true}
-		open := s.unreachable.trackOpener(target.Endpoint, newStreamOpener(s.Client, target.Endpoint, request))
+		open := s.unreachable.trackOpener(target.Endpoint, newStreamOpener(s.Client, target.Endpoint, request, nil))
 		if s.Store != nil && target.Request.WriteReplica.Process == s.Node.Process {
 			open = s.newReplicaOpener(request)
 		}

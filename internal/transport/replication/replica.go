@@ -34,6 +34,8 @@ type replica struct {
 	sink         protocol.AppendSink
 	nextSequence cluster.Sequence
 	durableCount cluster.Sequence
+	// endsWhenDurable is set once the replica's only stream has broken.
+	endsWhenDurable bool
 	// attachments is not modified in place. orphanTimer runs while it is empty.
 	attachments []*attachment
 	orphanTimer *time.Timer
@@ -120,7 +122,9 @@ func (r *replica) recordProgress(durableCount cluster.Sequence, err error) {
 		return
 	}
 	r.mutex.Lock()
-	r.durableCount = durableCount
+	if r.durableCount = durableCount; r.endsWhenDurable && durableCount >= r.nextSequence {
+		r.end(errFinished)
+	}
 	attachments := r.attachments
 	r.mutex.Unlock()
 	for _, a := range attachments {
@@ -142,7 +146,7 @@ func (r *replica) addAttachment(observe protocol.AppendObserver) (destination, e
 	return added, nil
 }
 
-func (a *attachment) writeRecord(record buffer.Ref) {
+func (a *attachment) writeRecord(record buffer.Ref) (isQueued bool) {
 	r := a.replica
 	header, err := needle.ParseHeader(record.Bytes, r.salt)
 	r.mutex.Lock()
@@ -154,9 +158,20 @@ func (a *attachment) writeRecord(record buffer.Ref) {
 		r.end(fmt.Errorf("received needle %s, expected sequence number %d", header.Key, r.nextSequence))
 	case header.Key.Sequence == r.nextSequence:
 		r.nextSequence++
-		r.sink.Append(record.Retain())
+		isQueued = r.sink.Append(record.Retain())
 	}
 	record.Release()
+	return isQueued
+}
+
+// finishWhenDurable is close for a replica that still writes the records which it has received.
+func (a *attachment) finishWhenDurable() {
+	r := a.replica
+	r.mutex.Lock()
+	r.endsWhenDurable = true
+	isDurable := r.durableCount >= r.nextSequence
+	r.mutex.Unlock()
+	a.close(isDurable)
 }
 
 func (a *attachment) close(isFinished bool) {

@@ -28,7 +28,7 @@ const finishTimeout = time.Second
 // destination is an open replica, in this process or behind a stream.
 type destination interface {
 	// writeRecord takes over the reference. It may block. Failures go to the replica's observer.
-	writeRecord(record buffer.Ref)
+	writeRecord(record buffer.Ref) (isQueued bool)
 	close(isFinished bool)
 }
 
@@ -85,8 +85,8 @@ func (s *sender) takeQueue() (records []buffer.Ref) {
 // sinkDestination is a replica in the writer's own process.
 type sinkDestination struct{ sink protocol.AppendSink }
 
-func (d sinkDestination) writeRecord(record buffer.Ref) { d.sink.Append(record) }
-func (d sinkDestination) close(bool)                    { d.sink.Close() }
+func (d sinkDestination) writeRecord(record buffer.Ref) bool { return d.sink.Append(record) }
+func (d sinkDestination) close(bool)                         { d.sink.Close() }
 
 func newSinkOpener(store protocol.LocalStore, request protocol.OpenAppendRequest) openFunc {
 	return func(ctx context.Context, observe protocol.AppendObserver) (destination, error) {
@@ -98,7 +98,8 @@ func newSinkOpener(store protocol.LocalStore, request protocol.OpenAppendRequest
 // streamDestination is a replica in another process of this site.
 type streamDestination struct{ stream *rpc.Stream }
 
-func newStreamOpener(client *rpc.Client, endpoint cluster.Endpoint, request openRequest) openFunc {
+// newStreamOpener passes the counts of receipts to onReceipt, which may be nil.
+func newStreamOpener(client *rpc.Client, endpoint cluster.Endpoint, request openRequest, onReceipt func(cluster.Sequence)) openFunc {
 	return func(ctx context.Context, observe protocol.AppendObserver) (destination, error) {
 		// Without frameFinish, a store that has opened the replica would keep it for reattachTimeout.
 		openCtx, cancelOpen := context.WithCancel(context.WithoutCancel(ctx))
@@ -116,17 +117,19 @@ func newStreamOpener(client *rpc.Client, endpoint cluster.Endpoint, request open
 		context.AfterFunc(ctx, func() { _ = stream.SetDeadline(time.Now().Add(finishTimeout)) })
 		go func() {
 			defer stream.Close()
-			observe(0, receiveProgress(stream, observe))
+			observe(0, receiveProgress(stream, observe, onReceipt))
 		}()
 		return streamDestination{stream}, nil
 	}
 }
 
-func (d streamDestination) writeRecord(record buffer.Ref) {
+func (d streamDestination) writeRecord(record buffer.Ref) bool {
 	defer record.Release()
-	if d.stream.WriteBuffers([]byte{frameRecord}, record.Bytes) != nil {
+	err := d.stream.WriteBuffers([]byte{frameRecord}, record.Bytes)
+	if err != nil {
 		_ = d.stream.Close()
 	}
+	return err == nil
 }
 
 // close leaves a finished stream to the store, because a reset could overtake frameFinish.
@@ -137,12 +140,16 @@ func (d streamDestination) close(isFinished bool) {
 }
 
 // receiveProgress returns the reason for which the stream has ended.
-func receiveProgress(stream io.Reader, observe protocol.AppendObserver) error {
+func receiveProgress(stream io.Reader, observe protocol.AppendObserver, onReceipt func(cluster.Sequence)) error {
 	for frame := make([]byte, progressSize); ; {
 		if _, err := io.ReadFull(stream, frame); err != nil {
 			return fmt.Errorf("append stream: %w", err)
 		}
 		reported := decodeProgress(frame)
+		if replicaState(frame[0]) == frameReceipt && onReceipt != nil {
+			onReceipt(reported.durableCount)
+			continue
+		}
 		if reported.state != stateOpen {
 			return errReplicaFailed
 		}

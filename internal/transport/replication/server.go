@@ -73,10 +73,15 @@ type inboundStream struct {
 	mutex    sync.Mutex
 	stream   *rpc.Stream // nil until the replica is open
 	progress progress
+	// receipts is nil unless the sender has asked for them.
+	receipts *receiptPolicy
 }
 
 func (s *server) acceptStream(ctx context.Context, request openRequest) (func(*rpc.Stream), error) {
 	in := &inboundStream{}
+	if request.SendsReceipts {
+		in.receipts = &receiptPolicy{}
+	}
 	attached, err := s.newReplicaOpener(request)(ctx, in.reportProgress)
 	if err != nil {
 		return nil, err
@@ -89,7 +94,11 @@ func (s *server) acceptStream(ctx context.Context, request openRequest) (func(*r
 		err := in.receiveRecords(stream, request.Replica.Salt, attached)
 		s.Logger.Debug("append stream ended", "volume", request.Replica.Volume, "error", err)
 		_ = stream.Close() // unblocks reportProgress
-		attached.close(errors.Is(err, errFinished) || !request.IsRelayed)
+		if isFinished := errors.Is(err, errFinished); request.SendsReceipts && !isFinished {
+			attached.(*attachment).finishWhenDurable()
+		} else {
+			attached.close(isFinished || !request.IsRelayed)
+		}
 	}, nil
 }
 
@@ -105,7 +114,9 @@ func (in *inboundStream) reportProgress(durableCount cluster.Sequence, err error
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	in.progress = in.progress.merge(newProgress(durableCount, err))
-	in.memory.releaseBefore(in.progress.durableCount)
+	if in.memory.releaseBefore(in.progress.durableCount); in.receipts != nil {
+		in.receipts.recordSync(in.progress.durableCount, time.Now())
+	}
 	if in.stream != nil && (in.stream.WriteBuffers(in.progress.appendFrame(nil)) != nil || in.progress.state == stateFailed) {
 		in.cancel()
 	}
@@ -130,7 +141,17 @@ func (in *inboundStream) receiveRecords(stream io.ReadCloser, salt uint32, repli
 			return fmt.Errorf("read needle %s: %w", header.Key, err)
 		}
 		in.memory.assignRecord(header.Key.Sequence, length)
-		replica.writeRecord(record)
+		if replica.writeRecord(record) && in.receipts != nil {
+			in.reportArrival()
+		}
+	}
+}
+
+func (in *inboundStream) reportArrival() {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	if in.receipts.recordArrival(time.Now()) && in.stream.WriteBuffers(progress{frameReceipt, in.receipts.receivedCount}.appendFrame(nil)) != nil {
+		in.cancel()
 	}
 }
 

@@ -54,13 +54,14 @@ func (s *fakeStore) OpenAppend(_ context.Context, request protocol.OpenAppendReq
 	return s, nil
 }
 
-func (s *fakeStore) Append(records ...buffer.Ref) {
+func (s *fakeStore) Append(records ...buffer.Ref) bool {
 	for _, record := range records {
 		_, err := needle.VerifyRecord(record.Bytes, cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(s.receivedCount.Load())}, testSalt)
 		assert.NoError(s.t, err)
 		record.Release()
 		s.receivedCount.Add(1)
 	}
+	return true
 }
 
 func (s *fakeStore) Close() { s.isClosed.Store(true) }
@@ -76,11 +77,12 @@ func (s *fakeStore) syncRecords(count cluster.Sequence) {
 
 // fixture is a writer in site a. The first four nodes hold its replicas, and the first is its own process.
 type fixture struct {
-	t            *testing.T
-	client       *rpc.Client
-	nodes        [7]*fakeStore
-	log          *Log
-	openReplicas func(*Log) Replicas
+	t                *testing.T
+	client           *rpc.Client
+	nodes            [7]*fakeStore
+	log              *Log
+	defersOwnReplica bool
+	openReplicas     func(*Log) Replicas
 }
 
 func newFixture(t *testing.T, memoryBytes int) *fixture {
@@ -109,11 +111,11 @@ func (f *fixture) openLog(relays ...*fakeStore) {
 	var running sync.WaitGroup
 	running.Go(func() { sender.Run(f.t.Context()) })
 	f.t.Cleanup(running.Wait)
-	volume, route := cluster.Volume{ID: 1, Salt: testSalt}, Route{}
+	volume, route := cluster.Volume{ID: 1, Salt: testSalt, WriterProcess: f.nodes[0].node.Process, DefersOwnReplica: f.defersOwnReplica}, Route{}
 	for index, store := range f.nodes[:4] {
 		volume.WriteReplicas[index/2][index%2].Process, route.Endpoints[index/2] = store.node.Process, append(route.Endpoints[index/2], store.node.Endpoint)
 	}
-	connector := Connector{Options{Node: f.nodes[0].node, Store: f.nodes[0], Client: f.client}, sender}
+	connector := Connector{Options{Node: f.nodes[0].node, Store: f.nodes[0], Client: f.client}, sender, nil}
 	f.openReplicas = func(log *Log) Replicas { return connector.OpenReplicas(log, route) }
 	f.log = NewLog(volume, 1<<40, wakeup.NewSignal(), f.openReplicas)
 	f.t.Cleanup(func() { f.log.Close() })
@@ -223,9 +225,10 @@ type collectingDestination struct {
 	frames []byte
 }
 
-func (d *collectingDestination) writeRecord(record buffer.Ref) {
+func (d *collectingDestination) writeRecord(record buffer.Ref) bool {
 	d.frames = append(append(d.frames, frameRecord), record.Bytes...)
 	record.Release()
+	return true
 }
 
 // referenceCount is a buffer.Owner.

@@ -7,3 +7,5 @@ An upload waited for the slowest of four stores and a relay. With each of 2 x 12
 ## Decision
 
 With `directory.write_replicas_per_site = 3`, a volume has three write replicas in the site, of which two confirm an append.
+
+## No append that only one machine knows
