@@ -20,9 +20,14 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	closeLog = table.OpenLog(n.FS, n.getRegisterLogPath(generation), n.logger)
 	n.rollbackDetector = register.NewRollbackDetector(table, n.logger, bindPositionExchange(n.directory), bindPositionExchange(n.peerDirectory))
 	rpc.Handle(n.server, protocol.AccessRegister, table.ServeRequest)
-	rpc.Handle(n.server, protocol.RelayRegister, func(ctx context.Context, request protocol.RegisterRequest) (protocol.RelayedAnswers, error) {
-		return table.RelayRequest(ctx, n.callHolder, request)
-	})
+	rpc.Handle(n.server, protocol.AccessRegisters, table.ServeRequests)
+	relay := &register.Relay{Table: table, Locate: bindNodeCall(n, protocol.LocateRegister), Calls: &register.HolderBatcher{
+		Site: n.client.GetIdentity().Site, CallOne: bindNodeCall(n, protocol.AccessRegister), CallMany: bindNodeCall(n, protocol.AccessRegisters),
+		CanBatch: func() bool { return n.registers.GetClusterVersion() >= cluster.Version6 },
+	}}
+	rpc.Handle(n.server, protocol.RelayRegister, relay.ServeRequest)
+	rpc.Handle(n.server, protocol.RelayRegisters, relay.ServeRequests)
+	rpc.Handle(n.server, protocol.WriteRegisterCopy, relay.WriteCopy)
 	rpc.Handle(n.server, protocol.TransferRegisters, table.ServeTransfer)
 	rpc.Handle(n.server, protocol.FetchRegisterLayout, table.ServeLayout)
 	if !n.config.EnableGateway {
@@ -43,6 +48,8 @@ func bindPositionExchange(directory *rpc.DirectoryClient) register.ExchangePosit
 	}
 }
 
-func (n *node) callHolder(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
-	return rpc.Call(ctx, n.directory.Client, holder, protocol.AccessRegister, request)
+func bindNodeCall[Request, Response any](n *node, method protocol.Method[Request, Response]) func(context.Context, cluster.Endpoint, Request) (Response, error) {
+	return func(ctx context.Context, holder cluster.Endpoint, request Request) (Response, error) {
+		return rpc.Call(ctx, n.directory.Client, holder, method, request)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
@@ -11,6 +12,8 @@ import (
 var (
 	// AccessRegister goes to random nodes, so it shares the connections that reads already keep to them.
 	AccessRegister = NewNodeMethod[RegisterRequest, RegisterState]("AccessRegister", AllowNodes|BulkData)
+	// AccessRegisters is AccessRegister for several requests, in order. It needs cluster version 6.
+	AccessRegisters = NewNodeMethod[[]RegisterRequest, []RegisterReply[RegisterState]]("AccessRegisters", AllowNodes|BulkData)
 	// LocateRegister asks a node for the holders of a register in its own site.
 	LocateRegister = NewNodeMethod[RegisterKey, RegisterHolders]("LocateRegister", AllowNodes)
 	// TransferRegisters gives a holder the values of earlier epochs. The reply means that they are durable.
@@ -36,6 +39,29 @@ type RegisterRequest struct {
 	// The holder answers errcode.Conflict if it has seen a later Epoch, or if LogID is neither zero nor its own.
 	Epoch uint64 `cbor:"Epoch,omitempty"`
 	LogID uint64 `cbor:"LogID,omitempty"`
+}
+
+// RegisterReply is the outcome of one request among several.
+type RegisterReply[Reply any] struct {
+	Reply   Reply        `cbor:"1,keyasint"`
+	Code    errcode.Code `cbor:"2,keyasint,omitempty"`
+	Message string       `cbor:"3,keyasint,omitempty"`
+}
+
+// NewRegisterReply keeps the code and the message of err.
+func NewRegisterReply[Reply any](reply Reply, err error) RegisterReply[Reply] {
+	if err != nil {
+		return RegisterReply[Reply]{Code: errcode.GetCode(err), Message: err.Error()}
+	}
+	return RegisterReply[Reply]{Reply: reply}
+}
+
+// GetResult returns the arguments of NewRegisterReply.
+func (r RegisterReply[Reply]) GetResult() (Reply, error) {
+	if r.Code != errcode.OK {
+		return r.Reply, &errcode.Error{Code: r.Code, Message: r.Message}
+	}
+	return r.Reply, nil
 }
 
 // RegisterState is one holder's state after a request.

@@ -156,6 +156,12 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 		return record, s.isHot.Load(), err
 	})
 	rpc.Handle(server, protocol.AccessRegister, s.serveRegister)
+	rpc.Handle(server, protocol.AccessRegisters, func(ctx context.Context, requests []protocol.RegisterRequest) (replies []protocol.RegisterReply[protocol.RegisterState], _ error) {
+		for _, request := range requests {
+			replies = append(replies, protocol.NewRegisterReply(s.serveRegister(ctx, request)))
+		}
+		return replies, nil
+	})
 	rpc.Handle(server, protocol.LocateRegister, func(ctx context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
 		return s.registers.Load().LocateHolders(ctx, key)
 	})

@@ -34,8 +34,8 @@ func (s *Service) startClaim(ctx context.Context, attempt uploadtoken.Attempt, k
 		// After an error, the result is undecided.
 		if token.Site == s.Endpoint.Site {
 			pending.result, _ = s.ClaimFirstAttempt(ctx, claim)
-		} else if peers := s.Link.ListPeers(); len(peers) > 0 {
-			pending.result, _ = bindHolderCall(s, protocol.ClaimFirstAttempt)(ctx, peers[0].Endpoint, claim)
+		} else if peers := s.Link.ListPeerGateways(); len(peers) > 0 {
+			pending.result, _ = bindHolderCall(s, protocol.ClaimFirstAttempt)(ctx, peers[0], claim)
 		}
 	}
 	if token.Site == s.Endpoint.Site && token.Node == s.NodeName {

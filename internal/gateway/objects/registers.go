@@ -57,7 +57,7 @@ func (s *Service) locateRegister(ctx context.Context, name RegisterName, lifetim
 
 func (s *Service) newRegister(name RegisterName, lifetime time.Duration) *register.Register {
 	return &register.Register{
-		Key: name.Key, Lifetime: lifetime, MaxAge: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister),
+		Key: name.Key, Lifetime: lifetime, MaxAge: lifetime, Calls: s.holderCalls, Locate: bindHolderCall(s, protocol.LocateRegister),
 		OpenRemoteCopy: func(ctx context.Context, lifetime time.Duration) (*register.Register, error) {
 			remote, err := s.openRelayedRegister(ctx, RegisterName{Site: name.Site.GetPeer(), Key: DeriveRegisterKey("remote copy", name.Key[:])}, lifetime)
 			remote.OpenRemoteCopy = nil
@@ -73,18 +73,36 @@ func (s *Service) openRelayedRegister(ctx context.Context, name RegisterName, li
 	if name.Site == s.Client.GetIdentity().Site || len(peers) == 0 {
 		return s.OpenRegister(ctx, name, lifetime)
 	}
-	opened := s.newRegister(name, lifetime)
+	opened, relay := s.newRegister(name, lifetime), register.SelectRelay(s.relayCalls, peers)
 	opened.Relay = func(ctx context.Context, request protocol.RegisterRequest) (protocol.RelayedAnswers, error) {
 		relayCtx, cancel := context.WithTimeout(ctx, locateTimeout)
 		defer cancel()
-		relayed, err := bindHolderCall(s, protocol.RelayRegister)(relayCtx, peers[0].Endpoint, request)
+		relayed, err := s.relayCalls.Call(relayCtx, relay, request)
 		if err == nil || len(opened.Holders.Quorums) > 0 {
 			return relayed, err
 		}
-		located, err := s.locateRegister(ctx, name, lifetime, peers[0].Endpoint)
+		located, err := s.locateRegister(ctx, name, lifetime, relay)
 		return protocol.RelayedAnswers{Holders: located.Holders}, err
 	}
+	if s.canBatchRegisterCalls() {
+		opened.WriteCopy = func(ctx context.Context, request protocol.RegisterRequest) (bool, error) {
+			ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+			defer cancel()
+			return bindHolderCall(s, protocol.WriteRegisterCopy)(ctx, relay, request)
+		}
+	}
 	return opened, nil
+}
+
+func (s *Service) canBatchRegisterCalls() bool { return s.GetClusterVersion() >= cluster.Version6 }
+
+func (s *Service) createRegisterBatchers() {
+	s.holderCalls = &register.HolderBatcher{
+		Site: s.Endpoint.Site, CallOne: bindHolderCall(s, protocol.AccessRegister), CallMany: bindHolderCall(s, protocol.AccessRegisters), CanBatch: s.canBatchRegisterCalls,
+	}
+	s.relayCalls = &register.RelayBatcher{
+		Site: s.Endpoint.Site, CallOne: bindHolderCall(s, protocol.RelayRegister), CallMany: bindHolderCall(s, protocol.RelayRegisters), CanBatch: s.canBatchRegisterCalls,
+	}
 }
 
 // bindHolderCall returns a call that ends when the link fails, so that its upload is refused in time.

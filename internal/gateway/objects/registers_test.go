@@ -43,6 +43,7 @@ func TestFallbackAfterARelayTimeoutAsksAnotherPeerFirst(t *testing.T) {
 		})
 	})
 	service := &Service{}
+	service.createRegisterBatchers()
 	service.Client = servers.NewClient(cluster.SiteA, cluster.NodeRole)
 	service.Link = remotesite.NewMonitor(rpc.NewDirectoryClient(service.Client, cluster.SiteB, []string{directory.Address}), slog.New(slog.DiscardHandler))
 	service.Link.RecordRoundTrip(time.Now().Add(time.Hour)) // a stall of the test's process causes no outage

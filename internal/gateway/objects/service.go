@@ -85,6 +85,8 @@ type Service struct {
 	UploadReconciler *UploadReconciler
 	FirstAttempts    *firstattempts.Table
 	tokenCounters    tokenCounters
+	holderCalls      *register.HolderBatcher
+	relayCalls       *register.RelayBatcher
 	clusterVersion   atomic.Uint32
 	startedAt        time.Time
 	// prepareFailedAt is when the holders of an idempotency record last failed a PrepareProposal, or nil.
@@ -116,6 +118,7 @@ func New(options Options) *Service {
 	}
 	s.imageAppends = s.newAppendLimiters("image_appends", imageTargetDelay, writer.MaxImageBytes)
 	s.clipAppends = s.newAppendLimiters("clip_appends", clipTargetDelay, writer.MaxImageBytes+1)
+	s.createRegisterBatchers()
 	s.UploadReconciler = newUploadReconciler(s)
 	s.FirstAttempts, s.tokenCounters = firstattempts.New(options.Process, options.Clock, s.ExpiryClock.GetUploadTime), newTokenCounters(options.Registerer)
 	return s

@@ -54,7 +54,7 @@ type LayoutFollower struct {
 	Directory  *rpc.DirectoryClient
 	Logger     *slog.Logger
 
-	isEnabled        atomic.Bool
+	clusterVersion   atomic.Uint32
 	transferredEpoch atomic.Uint64
 }
 
@@ -66,9 +66,15 @@ func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response p
 	if response.ClusterVersion == cluster.Version2 {
 		f.Table.recordVersion2()
 	}
-	if response.ClusterVersion >= cluster.OldestWritableVersion && !f.isEnabled.Swap(true) {
+	if response.ClusterVersion > f.GetClusterVersion() {
+		f.clusterVersion.Store(uint32(response.ClusterVersion))
 		f.Table.layoutOutdated.Notify()
 	}
+}
+
+// GetClusterVersion returns the highest that a heartbeat's response has had.
+func (f *LayoutFollower) GetClusterVersion() cluster.Version {
+	return cluster.Version(f.clusterVersion.Load())
 }
 
 // Run follows the directory until ctx ends.
@@ -89,7 +95,7 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 	})
 	startRevision, hasUpdate := uint64(0), false
 	for isDirectoryBehind := false; ctx.Err() == nil; t.layoutOutdated.Wait(ctx, protocol.HeartbeatInterval) {
-		if !f.isEnabled.Load() {
+		if f.GetClusterVersion() < cluster.OldestWritableVersion {
 			continue
 		}
 		report := t.GetReport()

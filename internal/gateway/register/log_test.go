@@ -17,13 +17,16 @@ import (
 func newTestTable() *Table { return NewTable(1<<20, time.Now(), nil) }
 
 func acceptValue(table *Table, key byte, ballot uint64, value string) {
-	_, _ = table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{key}, Ballot: ballot, Value: []byte(value), Lifetime: time.Hour})
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	_, _ = table.applyRequestLocked(protocol.RegisterRequest{Key: protocol.RegisterKey{key}, Ballot: ballot, Value: []byte(value), Lifetime: time.Hour})
 }
 
 func loadValue(table *Table, fileSystem vfs.FS, key byte) string {
 	defer openTestLog(table, fileSystem)()
-	loaded, _ := table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{key}})
-	return string(loaded.state.Value)
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return string(table.getEntryLocked(protocol.RegisterKey{key}).state.Value)
 }
 
 func encodeVersion2Record(key byte, value string) []byte {

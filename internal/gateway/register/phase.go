@@ -12,9 +12,6 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// lastHolderTimeout is how long the last holder may take after a majority has answered.
-const lastHolderTimeout = 20 * time.Millisecond
-
 // ErrUnused accompanies ErrNoQuorum if a majority of the holders have no entry for the register, and no capacity for one.
 var ErrUnused = errors.New("the register has no chosen value")
 
@@ -28,19 +25,10 @@ type phase struct {
 	// value is the latest among the answers.
 	value    []byte
 	isChosen bool
-	// hasAllAnswers is set if each holder has answered.
-	hasAllAnswers bool
 	// isRedirected is set if the phase has ended because the holders have changed.
 	isRedirected bool
 	// err is the failure of some call.
 	err error
-}
-
-// answer is one holder's reply.
-type answer struct {
-	protocol.RegisterState
-	holder protocol.RegisterHolder
-	err    error
 }
 
 // hasQuorums reports whether each quorum has enough answers that satisfy isCounted.
@@ -79,34 +67,6 @@ func selectValue(answers []answer) answer {
 	})
 }
 
-// startCalls sends request once to each holder whose answer is not in relayed. A late holder still gets it after the phase has ended.
-func startCalls(call CallHolder, quorums []protocol.RegisterQuorum, request protocol.RegisterRequest, relayed []protocol.RelayedAnswer) <-chan answer {
-	var holders []protocol.RegisterHolder
-	for _, quorum := range quorums {
-		for _, holder := range quorum.Holders {
-			if !slices.Contains(holders, holder) {
-				holders = append(holders, holder)
-			}
-		}
-	}
-	replies := make(chan answer, len(holders))
-	for _, holder := range holders {
-		if index := slices.IndexFunc(relayed, func(a protocol.RelayedAnswer) bool { return a.Holder == holder }); index >= 0 {
-			replies <- answer{relayed[index].State, holder, nil}
-			continue
-		}
-		addressed := request
-		addressed.LogID = holder.LogID
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
-			defer cancel()
-			state, err := call(ctx, holder.Endpoint, addressed)
-			replies <- answer{state, holder, err}
-		}()
-	}
-	return replies
-}
-
 // selectQuorums returns the quorums that a phase needs, and those whose holders it calls.
 func selectQuorums(holders protocol.RegisterHolders, isAccept bool) (required, called []protocol.RegisterQuorum) {
 	if isAccept {
@@ -127,31 +87,29 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 		return phase{err: err}
 	}
 	quorums, called := selectQuorums(r.Holders, isAccept)
-	replies := startCalls(r.Call, called, request, relayed)
+	calls := startCalls(r.Calls, called, request, relayed)
 	var answers, failures []answer
-	var expired <-chan time.Time
-	for remaining := cap(replies); remaining > 0 && (!isAccept || !result.isGranted); remaining-- {
-		select {
-		case reply := <-replies:
-			if errcode.GetCode(reply.err) == errcode.Conflict && r.refreshHolders(ctx, reply.holder) {
-				return phase{isRedirected: true}
-			} else if reply.err != nil {
-				result.err, failures = reply.err, append(failures, reply)
-				continue
-			}
-			// A new value must outlive the earlier ones, which would otherwise become the latest again.
-			answers, r.highestBallot, r.Lifetime = append(answers, reply), max(r.highestBallot, reply.Promised), max(r.Lifetime, reply.Lifetime)
-			result.isGranted = hasQuorums(quorums, answers, func(a answer) bool {
-				// A holder that has restarted since the prepare may have forgotten a later promise.
-				return a.Promised == ballot && (!isAccept || bytes.Equal(a.Value, value) && (!a.IsRejoining || a.Uptime >= time.Since(r.preparedAt)))
-			})
-			if hasQuorums(quorums, answers, func(answer) bool { return true }) {
-				result.isAnswered, expired = true, time.After(getLastHolderTimeout(r.Holders, answers))
-			}
-		case <-expired:
-			remaining = 0
-		case <-ctx.Done():
-			remaining = 0
+	var deadline time.Time
+	for !isAccept || !result.isGranted {
+		reply, isReceived := calls.receiveAnswer(ctx, deadline)
+		if !isReceived {
+			break
+		} else if errcode.GetCode(reply.err) == errcode.Conflict && r.refreshHolders(ctx, reply.holder) {
+			return phase{isRedirected: true}
+		} else if reply.err != nil {
+			result.err, failures = reply.err, append(failures, reply)
+			continue
+		}
+		// A new value must outlive the earlier ones, which would otherwise become the latest again.
+		answers, r.highestBallot, r.Lifetime = append(answers, reply), max(r.highestBallot, reply.Promised), max(r.Lifetime, reply.Lifetime)
+		result.isGranted = hasQuorums(quorums, answers, func(a answer) bool {
+			// A holder that has restarted since the prepare may have forgotten a later promise.
+			return a.Promised == ballot && (!isAccept || bytes.Equal(a.Value, value) && (!a.IsRejoining || a.Uptime >= time.Since(r.preparedAt)))
+		})
+		if result.isAnswered = hasQuorums(quorums, answers, func(answer) bool { return true }); isAccept && result.isGranted {
+			deadline = calls.getDeadline(reply, 0)
+		} else if result.isAnswered {
+			deadline = calls.getDeadline(reply, getRefillTimeout(r.Holders, answers))
 		}
 	}
 	if !isAccept && len(answers) > 0 {
@@ -160,7 +118,7 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 		}
 	}
 	if isAccept && result.isGranted {
-		r.awaitLastCopy(ctx, protocol.RegisterState{AcceptedEpoch: request.Epoch, Accepted: ballot, Value: value}, answers, len(failures), replies)
+		r.awaitLastCopy(ctx, protocol.RegisterState{AcceptedEpoch: request.Epoch, Accepted: ballot, Value: value}, answers, calls, deadline)
 	} else if !isAccept && result.isAnswered {
 		if lost, isLost := r.findLostChange(ctx, answers); isLost {
 			// It counts in no quorum, so the proposer writes it again, with a higher ballot.
@@ -173,7 +131,6 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 	}
 	if len(answers) > 0 {
 		latest := selectValue(answers)
-		result.hasAllAnswers = !slices.ContainsFunc(quorums, func(quorum protocol.RegisterQuorum) bool { return !haveAllAnswered(quorum.Holders, answers) })
 		result.value, result.isChosen = latest.Value, latest.Accepted > firstBallot && latest.AcceptedEpoch == r.Holders.Epoch &&
 			hasQuorums(quorums[:1], answers, func(a answer) bool {
 				return !a.IsTransferred && compareAccepted(a.RegisterState, latest.RegisterState) == 0

@@ -85,10 +85,11 @@ func findUnverifiedRestart(holders protocol.RegisterHolders, answers []answer) (
 	return found
 }
 
-// getLastHolderTimeout returns how long a phase waits for further answers once each quorum has answered.
-func getLastHolderTimeout(holders protocol.RegisterHolders, answers []answer) time.Duration {
-	hasRecentRestart := slices.ContainsFunc(answers, func(a answer) bool { return a.Uptime < maxRefillDuration })
-	if hasRecentRestart && findUnverifiedRestart(holders, answers) != (unverifiedRestart{}) {
+// getRefillTimeout returns how long a phase waits for the answers that verify a restart, or zero if it lacks none.
+func getRefillTimeout(holders protocol.RegisterHolders, answers []answer) time.Duration {
+	if findUnverifiedRestart(holders, answers) == (unverifiedRestart{}) {
+		return 0
+	} else if slices.ContainsFunc(answers, func(a answer) bool { return a.Uptime < maxRefillDuration }) {
 		return refillSourceTimeout
 	}
 	return lastHolderTimeout
@@ -102,7 +103,7 @@ func (r *Register) refreshAfterRestart(ctx context.Context, answers, failures []
 	}
 	// A holder refuses an epoch as soon as it sees the next one in a request, but fetches that layout only afterwards.
 	index := slices.IndexFunc(failures, func(failure answer) bool { return errcode.GetCode(failure.err) == errcode.Conflict })
-	if index < 0 || getLastHolderTimeout(r.Holders, answers) != refillSourceTimeout {
+	if index < 0 || getRefillTimeout(r.Holders, answers) != refillSourceTimeout {
 		return false
 	}
 	for ctx.Err() == nil && time.Since(r.preparedAt) < refillSourceTimeout {

@@ -33,9 +33,6 @@ var errAmbiguousUptime = errors.New("the call's latency hides whether the holder
 
 var errLayoutBehind = errors.New("the holder lacks the layout of the current epoch")
 
-// CallHolder sends protocol.AccessRegister.
-type CallHolder func(context.Context, cluster.Endpoint, protocol.RegisterRequest) (protocol.RegisterState, error)
-
 // Register is a handle of one register, for one goroutine at a time.
 type Register struct {
 	// WasUnusedAtSiteLoss makes CheckLoss ignore the loss of the site.
@@ -46,9 +43,11 @@ type Register struct {
 	Holders protocol.RegisterHolders
 	// Lifetime is how long the holders keep the register after a change.
 	Lifetime time.Duration
-	Call     CallHolder
+	Calls    *HolderBatcher
 	// Relay, unless nil, sends protocol.RelayRegister. Holders may then be empty before the first read or change.
 	Relay func(context.Context, protocol.RegisterRequest) (protocol.RelayedAnswers, error)
+	// WriteCopy, unless nil, sends protocol.WriteRegisterCopy. It is for a register that holds a remote copy.
+	WriteCopy func(context.Context, protocol.RegisterRequest) (isWritten bool, _ error)
 	// Locate sends protocol.LocateRegister.
 	Locate func(context.Context, cluster.Endpoint, protocol.RegisterKey) (protocol.RegisterHolders, error)
 	// OpenRemoteCopy, unless nil, returns the register in the other site for changes that a holder has missed.
@@ -87,7 +86,7 @@ func (r *Register) HasCompleteHistory(ctx context.Context, initial protocol.Regi
 		return false, nil
 	}
 	ageAtCall := time.Since(start)
-	replies := startCalls(r.Call, r.Holders.Quorums[:1], protocol.RegisterRequest{Key: r.Key, Epoch: r.Holders.Epoch}, nil)
+	replies := startCalls(r.Calls, r.Holders.Quorums[:1], protocol.RegisterRequest{Key: r.Key, Epoch: r.Holders.Epoch}, nil).replies
 	for range cap(replies) {
 		select {
 		case reply := <-replies:
@@ -155,11 +154,10 @@ func (r *Register) UpdateValue(ctx context.Context, change Change) (next []byte,
 	return next, changeErr
 }
 
-// takePrepared prepares a ballot, unless PrepareUpdate has promises that are far from their expiry. If a holder
-// did not answer, it reads again: HasCompleteHistory would need that holder to settle a value proposed from a stale read.
+// takePrepared prepares a ballot, unless PrepareUpdate has promises that are far from their expiry.
 func (r *Register) takePrepared(ctx context.Context) phase {
 	prepared := r.prepared
-	if r.prepared = nil; prepared != nil && prepared.isGranted && prepared.hasAllAnswers && time.Now().Before(prepared.usableUntil) {
+	if r.prepared = nil; prepared != nil && prepared.isGranted && time.Now().Before(prepared.usableUntil) {
 		return *prepared
 	}
 	return r.callHolders(ctx, r.generateBallot(), nil)

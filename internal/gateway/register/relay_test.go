@@ -16,18 +16,22 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
+func (s *site) newRelay() *Relay {
+	return &Relay{Table: s.nodes["0"].table.Load(), Calls: s.getBatcher(), Locate: bindCall(s, (*Table).LocateHolders)}
+}
+
 // openRelayedRegister returns a register without holders whose relay is node "0", and the count of the proposer's calls.
 func (s *site) openRelayedRegister(index int) (*Register, *atomic.Int32) {
 	r, callCount := s.openRegister(index), new(atomic.Int32)
-	callHolder := r.Call
+	relay, callHolder := s.newRelay(), r.Calls.CallOne
 	r.Holders = protocol.RegisterHolders{}
-	r.Call = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
+	r.Calls.CallOne = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
 		callCount.Add(1)
 		return callHolder(ctx, holder, request)
 	}
 	r.Relay = func(ctx context.Context, request protocol.RegisterRequest) (protocol.RelayedAnswers, error) {
 		callCount.Add(1)
-		return s.nodes["0"].table.Load().RelayRequest(ctx, callHolder, request)
+		return relay.ServeRequest(ctx, request)
 	}
 	return r, callCount
 }

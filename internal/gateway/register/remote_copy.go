@@ -14,8 +14,6 @@ import (
 // if that register does not answer, so that it adds no cause of refusals.
 
 const (
-	// remoteCopyDelay is how long the last holder may take to accept before the remote copy is written too.
-	remoteCopyDelay = 100 * time.Millisecond
 	// remoteCopyTimeout bounds each read and write of a remote copy.
 	remoteCopyTimeout = operationTimeout
 	// A remote copy is the epoch and ballot of a chosen value, followed by that value.
@@ -41,48 +39,58 @@ func decodeRemoteCopy(encoded []byte) protocol.RegisterState {
 }
 
 // awaitLastCopy returns once each holder has accepted chosen, or its remote copy has been written or has failed. It takes
-// the answers so far, and the channel of the other holders' replies.
-func (r *Register) awaitLastCopy(ctx context.Context, chosen protocol.RegisterState, answers []answer, failureCount int, replies <-chan answer) {
+// the answers so far, and starts that write at deadline, or as soon as a holder has failed.
+func (r *Register) awaitLastCopy(ctx context.Context, chosen protocol.RegisterState, answers []answer, calls *holderCalls, deadline time.Time) {
 	hasAccepted := func(a answer) bool { return a.err == nil && compareAccepted(a.RegisterState, chosen) == 0 }
-	missingCount := cap(replies) - countAnswers(answers, hasAccepted)
-	if r.OpenRemoteCopy == nil || missingCount == 0 {
+	missingCount := cap(calls.replies) - countAnswers(answers, hasAccepted)
+	awaitHolders := func(ctx context.Context, deadline time.Time) (haveAllAccepted bool) {
+		for missingCount > 0 && missingCount == len(calls.pending) {
+			reply, isReceived := calls.receiveAnswer(ctx, deadline)
+			if !isReceived {
+				break
+			} else if hasAccepted(reply) {
+				missingCount--
+			}
+		}
+		return missingCount == 0
+	}
+	if r.OpenRemoteCopy == nil || awaitHolders(ctx, deadline) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, remoteCopyTimeout)
 	defer cancel()
 	home := *r // the writer may outlast this call
-	writer := time.AfterFunc(remoteCopyDelay, func() {
+	go func() {
 		defer cancel()
 		if remote, err := home.OpenRemoteCopy(ctx, home.Lifetime); err == nil {
 			_ = home.writeRemoteCopy(ctx, remote, chosen) // the value is chosen regardless
 		}
-	})
-	defer writer.Stop()
-	for pendingCount := cap(replies) - len(answers) - failureCount; missingCount > 0; pendingCount-- {
-		if pendingCount < missingCount && writer.Stop() {
-			writer.Reset(0)
-		}
-		select {
-		case reply := <-replies:
-			if hasAccepted(reply) {
-				missingCount--
-			}
-		case <-ctx.Done():
-			return
-		}
+	}()
+	if !awaitHolders(ctx, time.Time{}) {
+		<-ctx.Done()
 	}
 }
 
 // writeRemoteCopy keeps a copy with a later ballot, unless r still has chosen's value. That copy is then of an earlier use of r.Key.
 func (r *Register) writeRemoteCopy(ctx context.Context, remote *Register, chosen protocol.RegisterState) error {
-	_, err := remote.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) {
-		order := compareAccepted(decodeRemoteCopy(current), chosen)
-		if order == 0 || order > 0 && (r.HasUniqueKey || !r.hasLatestValue(ctx, chosen.Value)) {
+	if remote.WriteCopy != nil {
+		if isWritten, err := remote.WriteCopy(ctx, protocol.RegisterRequest{Key: remote.Key, Value: encodeRemoteCopy(chosen), Lifetime: remote.Lifetime}); isWritten && err == nil {
+			return nil
+		}
+	}
+	_, err := remote.storeCopy(ctx, chosen, func() bool { return !r.HasUniqueKey && r.hasLatestValue(ctx, chosen.Value) })
+	return err
+}
+
+// storeCopy reports whether r, which holds a remote copy, then has that of chosen.
+func (r *Register) storeCopy(ctx context.Context, chosen protocol.RegisterState, replacesLaterCopy func() bool) (isWritten bool, _ error) {
+	stored, err := r.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) {
+		if order := compareAccepted(decodeRemoteCopy(current), chosen); order == 0 || order > 0 && !replacesLaterCopy() {
 			return current, nil
 		}
 		return encodeRemoteCopy(chosen), nil
 	})
-	return err
+	return err == nil && compareAccepted(decodeRemoteCopy(stored), chosen) == 0, err
 }
 
 // hasLatestValue reports whether a majority of the holders answers a read, and value is the latest among the answers.

@@ -116,6 +116,9 @@ func TestCounterRepeatsNoValueAfterRollbacksOfTwoLogs(t *testing.T) {
 	for seed := range uint64(30) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newSiteWithRemote(t, seed)
+			if seed%2 == 0 {
+				s.sharedBatcher, s.remote.sharedBatcher = s.getBatcher(), s.remote.getBatcher()
+			}
 			var returned sync.Map
 			increment := func() {
 				r := s.openRegister(0)

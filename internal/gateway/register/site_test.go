@@ -41,7 +41,8 @@ type site struct {
 	capacity    int
 	directories []ExchangePosition
 	// remote, unless nil, holds the remote copies.
-	remote *site
+	remote        *site
+	sharedBatcher *HolderBatcher
 	// syncDelay is a time.Duration that every sync takes.
 	syncDelay atomic.Int64
 	nodes     map[string]*testNode
@@ -161,12 +162,26 @@ func bindCall[Request, Response any](s *site, serve func(*Table, context.Context
 	}
 }
 
+// getBatcher returns the shared batcher, if the site has one, and otherwise that of a new proposer.
+func (s *site) getBatcher() *HolderBatcher {
+	return cmp.Or(s.sharedBatcher, &HolderBatcher{CallOne: bindCall(s, (*Table).ServeRequest), CallMany: bindCall(s, (*Table).ServeRequests), CanBatch: func() bool { return true }})
+}
+
 // openRegister uses the directory's layout, which may be ahead of the nodes'.
 func (s *site) openRegister(index int) *Register {
-	r := &Register{Lifetime: time.Hour, Call: bindCall(s, (*Table).ServeRequest), Locate: bindCall(s, (*Table).LocateHolders)}
+	r := &Register{Lifetime: time.Hour, Calls: s.getBatcher(), Locate: bindCall(s, (*Table).LocateHolders)}
 	endian.PutUint64(r.Key[:], uint64(index+1)*0x9e3779b97f4a7c15)
 	if r.MaxAge = r.Lifetime; s.remote != nil {
-		r.OpenRemoteCopy = func(context.Context, time.Duration) (*Register, error) { return s.remote.openRegister(index), nil }
+		r.OpenRemoteCopy = func(context.Context, time.Duration) (*Register, error) {
+			remote := s.remote.openRegister(index)
+			remote.WriteCopy = func(ctx context.Context, request protocol.RegisterRequest) (bool, error) {
+				if s.remote.nodes["0"].isSilent.Load() {
+					return false, ErrNoQuorum
+				}
+				return s.remote.newRelay().WriteCopy(ctx, request)
+			}
+			return remote, nil
+		}
 	}
 	if layout := s.layout.Load(); layout != nil {
 		r.Holders = newPlacement(layout).locateHolders(r.Key)

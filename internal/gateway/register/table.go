@@ -120,29 +120,55 @@ func (t *Table) IsReady() bool {
 	return time.Since(t.startedAt) >= t.silence && (t.rollbackCheck == nil || t.rollbackCheck.Err() != nil)
 }
 
-// ServeRequest serves protocol.AccessRegister. It answers only with a durable state.
-func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterRequest) (protocol.RegisterState, error) {
+// ServeRequest serves protocol.AccessRegister.
+func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterRequest) (state protocol.RegisterState, err error) {
+	t.answerRequests(ctx, []protocol.RegisterRequest{request}, func(answered protocol.RegisterState, failure error) { state, err = answered, failure })
+	return state, err
+}
+
+// ServeRequests serves protocol.AccessRegisters.
+func (t *Table) ServeRequests(ctx context.Context, requests []protocol.RegisterRequest) ([]protocol.RegisterReply[protocol.RegisterState], error) {
+	if err := checkBatchCount(requests); err != nil {
+		return nil, err
+	}
+	replies := make([]protocol.RegisterReply[protocol.RegisterState], 0, len(requests))
+	t.answerRequests(ctx, requests, func(state protocol.RegisterState, err error) {
+		replies = append(replies, protocol.NewRegisterReply(state, err))
+	})
+	return replies, nil
+}
+
+// answerRequests calls sendAnswer for each request in order, with a durable state or an error.
+func (t *Table) answerRequests(ctx context.Context, requests []protocol.RegisterRequest, sendAnswer func(protocol.RegisterState, error)) {
 	if !t.IsReady() {
 		t.awaitRollbackCheck(ctx)
 		if wakeup.Sleep(ctx, t.silence-time.Since(t.startedAt)); ctx.Err() != nil {
-			return protocol.RegisterState{}, context.Cause(ctx)
+			for range requests {
+				sendAnswer(protocol.RegisterState{}, context.Cause(ctx))
+			}
+			return
 		}
 	}
 	isRejoining := t.isRejoining.Load() // read first: once it is clear, the table refuses the earlier epochs
-	current, err := t.applyRequest(request)
-	if err == nil {
-		err = t.log.awaitSync(ctx, current.batch)
+	entries, errs := make([]entry, len(requests)), make([]error, len(requests))
+	t.mutex.Lock() // for all requests, so that one write of the log has them
+	for index, request := range requests {
+		entries[index], errs[index] = t.applyRequestLocked(request)
 	}
-	if err != nil {
-		return protocol.RegisterState{}, err
-	}
-	state := t.exportState(&current)
-	if state.Uptime, state.HasRestarted, state.IsRejoining = time.Since(t.startedAt), t.hasRestarted, isRejoining; request.Ballot == 0 {
-		if p := t.placement.Load(); p != nil {
-			state.LayoutEpoch, state.HoldingEpoch = p.GetEpoch(), max(p.holdingEpoch, t.continuousSinceEpoch.Load())
+	t.mutex.Unlock()
+	for index, request := range requests {
+		if err := cmp.Or(errs[index], t.log.awaitSync(ctx, entries[index].batch)); err != nil {
+			sendAnswer(protocol.RegisterState{}, err)
+			continue
 		}
+		state := t.exportState(&entries[index])
+		if state.Uptime, state.HasRestarted, state.IsRejoining = time.Since(t.startedAt), t.hasRestarted, isRejoining; request.Ballot == 0 {
+			if p := t.placement.Load(); p != nil {
+				state.LayoutEpoch, state.HoldingEpoch = p.GetEpoch(), max(p.holdingEpoch, t.continuousSinceEpoch.Load())
+			}
+		}
+		sendAnswer(state, nil)
 	}
-	return state, nil
 }
 
 func (t *Table) exportState(source *entry) protocol.RegisterState {
@@ -151,9 +177,7 @@ func (t *Table) exportState(source *entry) protocol.RegisterState {
 	return state
 }
 
-func (t *Table) applyRequest(request protocol.RegisterRequest) (entry, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (t *Table) applyRequestLocked(request protocol.RegisterRequest) (entry, error) {
 	if err := t.enterEpochLocked(request.Epoch, request.LogID); err != nil {
 		return entry{}, err
 	}
