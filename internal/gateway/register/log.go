@@ -1,12 +1,12 @@
 package register
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,13 +36,15 @@ type logBatch struct {
 	ended  chan struct{}
 }
 
-// acceptLog keeps a table's votes for the next process. A snapshot of the table replaces the file at the start, after
-// a failed write, and once most of the file is superseded.
+// acceptLog keeps a table's votes for the next process. A snapshot of the table replaces the file at the start and after
+// a failed write, and a compaction does once most of the file is superseded.
 type acceptLog struct {
 	fileSystem vfs.FS
 	path       string
 	fileBytes  int
 	hasPending wakeup.Signal
+	// compaction is nil unless one is in progress. Only the writer uses it.
+	compaction *compaction
 	// syncedNumber is that of the last batch that is durable, with all before it.
 	syncedNumber atomic.Uint64
 	// isFailing is set after a failed write, and during one that exceeds CallTimeout.
@@ -136,6 +138,7 @@ func (l *acceptLog) awaitSync(ctx context.Context, batch *logBatch) error {
 
 func (t *Table) flushRecords(ctx context.Context, logger *slog.Logger) {
 	l := t.log
+	defer l.abandonCompaction()
 	for isLast := false; !isLast; {
 		l.hasPending.WaitIndefinitely(ctx)
 		isLast = ctx.Err() != nil
@@ -165,37 +168,51 @@ func (t *Table) flushRecords(ctx context.Context, logger *slog.Logger) {
 func (t *Table) writeBatch() (*logBatch, error) {
 	l := t.log
 	t.mutex.Lock()
-	batch, header, records := l.next, t.encodeHeaderLocked(), l.pending
+	batch, header, records, needsSnapshot := l.next, t.encodeHeaderLocked(), l.pending, l.needsSnapshot
+	l.next, l.pending, l.needsSnapshot = &logBatch{batch.number + 1, make(chan struct{})}, nil, false
+	var encodeSnapshot func() []byte
 	// An entry's records take less than twice its memory, and less than its memory after epoch 0.
-	isSnapshot := l.needsSnapshot || l.fileBytes > 3*t.usedBytes+minSnapshotBytes
-	var entries []*entry
-	var uncheckedPositions []byte
-	if l.next, l.pending, l.needsSnapshot = (&logBatch{batch.number + 1, make(chan struct{})}), nil, false; isSnapshot {
-		entries, uncheckedPositions = t.listEntriesLocked(), t.appendUncheckedPositions(nil) // consistent with the log ID in header
+	if needsSnapshot || l.compaction == nil && l.fileBytes > 3*t.usedBytes+minSnapshotBytes {
+		encodeSnapshot = t.captureSnapshotLocked(header)
 	}
 	t.mutex.Unlock()
-	if !isSnapshot {
-		return batch, l.writeRecords(append(header, records...))
+	switch records = append(header[:len(header):len(header)], records...); {
+	case needsSnapshot:
+		l.abandonCompaction()
+		snapshot := encodeSnapshot()
+		l.fileBytes = len(snapshot)
+		if err := vfs.WriteFileAtomically(l.fileSystem, l.path, snapshot); err != nil {
+			return batch, err
+		}
+		return batch, vfs.RemoveIfExists(l.fileSystem, l.path+previousFileSuffix)
+	case encodeSnapshot != nil:
+		l.startCompaction(encodeSnapshot)
+	case l.compaction != nil && l.compaction.addRecords(records):
+		return batch, l.finishCompaction()
 	}
-	snapshot := t.appendVersion2Time(slices.Concat(header, uncheckedPositions))
-	if layout := t.GetLayout(); layout != nil {
-		snapshot = appendLayout(snapshot, layout)
-	}
-	for _, saved := range entries {
-		snapshot = appendEntry(snapshot, *saved)
-	}
-	l.fileBytes = len(snapshot) + len(header)
-	if err := vfs.WriteFileAtomically(l.fileSystem, l.path, append(snapshot, header...)); err != nil {
-		return batch, err
-	}
-	return batch, vfs.RemoveIfExists(l.fileSystem, l.path+previousFileSuffix)
+	l.fileBytes += len(records)
+	return batch, l.writeRecords(l.path, l.fileBytes-len(records), records)
 }
 
-func (l *acceptLog) writeRecords(records []byte) error {
-	file, err := l.fileSystem.Open(l.path, vfs.ReadWrite|vfs.Queued)
+// captureSnapshotLocked returns a function that encodes the present state, to which header belongs, without the mutex.
+func (t *Table) captureSnapshotLocked(header []byte) (encode func() []byte) {
+	entries, layout := t.listEntriesLocked(), t.GetLayout()
+	snapshot := t.appendVersion2Time(t.appendUncheckedPositions(bytes.Clone(header)))
+	return func() []byte {
+		if layout != nil {
+			snapshot = appendLayout(snapshot, layout)
+		}
+		for _, saved := range entries {
+			snapshot = appendEntry(snapshot, *saved)
+		}
+		return append(snapshot, header...)
+	}
+}
+
+func (l *acceptLog) writeRecords(path string, offset int, records []byte) error {
+	file, err := l.fileSystem.Open(path, vfs.ReadWrite|vfs.Queued)
 	if err != nil {
 		return err
 	}
-	l.fileBytes += len(records)
-	return errors.Join(file.WriteAt(int64(l.fileBytes-len(records)), records), file.Sync(), file.Close())
+	return errors.Join(file.WriteAt(int64(offset), records), file.Sync(), file.Close())
 }
