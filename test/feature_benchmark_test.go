@@ -75,7 +75,9 @@ func BenchmarkFeatureCost(b *testing.B) {
 	config.PreloadCount = 200
 	for _, load := range loads {
 		target := bench.NewHaystoreTarget(description.Sites, description.Token)
-		target.OmitsIdempotencyKeys, target.OmitsUploadTokens = !load.sendsKeys, true
+		if target.UploadKind = bench.UploadsPlain; load.sendsKeys {
+			target.UploadKind = bench.UploadsLocalKey
+		}
 		if target.EditUpload = load.editUpload; load.signsReads {
 			load.generator = c.newTargetGenerator(config, signedReadTarget{target, secret})
 		} else {

@@ -20,6 +20,7 @@ const defaultSearchRate = 1000
 type benchOptions struct {
 	connection    cli.ConnectionFlags
 	config        bench.Config
+	uploadKind    bench.UploadKind
 	rate          float64
 	isSearch      bool
 	linkRoundTrip time.Duration
@@ -61,6 +62,7 @@ func (o *benchOptions) registerFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&config.Mode), "mode", string(config.Mode), "mix, read, range, head or upload")
 	flags.StringVar((*string)(&config.Keys), "keys", string(config.Keys), "objects to read: skewed, uniform or viral")
 	flags.StringVar((*string)(&config.Route), "route", string(config.Route), "where reads go: direct, any or non-holder")
+	flags.Var(&o.uploadKind, "uploads", bench.UploadKindUsage)
 	flags.Var(&config.ObjectSize, "size", "size of every object; 0 draws log-normal images and clips")
 	flags.Float64Var(&config.ClipFraction, "clip-fraction", config.ClipFraction, "share of clips")
 	flags.Float64Var(&config.ReadsPerUpload, "reads-per-upload", config.ReadsPerUpload, "reads per upload in the mix")
@@ -147,7 +149,9 @@ func (o *benchOptions) createGenerator(ctx context.Context, cluster *clusterfile
 	if !o.skipsCPU {
 		meters = bench.NewClusterMeters(cluster)
 	}
-	return bench.NewGenerator(ctx, o.config, bench.NewHaystoreTarget(sites, cluster.Token), meters)
+	target := bench.NewHaystoreTarget(sites, cluster.Token)
+	target.UploadKind = o.uploadKind
+	return bench.NewGenerator(ctx, o.config, target, meters)
 }
 
 func (o *benchOptions) mergeResults(command *cobra.Command, paths []string) (err error) {

@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/format/signedurl"
 )
 
 const copyBufferSize = 64 << 10
@@ -83,10 +85,8 @@ func callClient(ctx context.Context, store *client.Client, request Request, head
 	var reader *client.Reader
 	switch request.Method {
 	case http.MethodPost:
-		content := bytes.NewBuffer(make([]byte, 0, request.Payload.Size))
-		_ = request.Payload.writeAfter(nil, content) // a bytes.Buffer cannot fail
-		info, err := store.Put(ctx, bytes.NewReader(content.Bytes()), request.Payload.ContentType)
-		return io.NopCloser(bytes.NewReader(fmt.Appendf(nil, `{"id":%q,"size":%d}`, info.ID, info.Size))), err
+		body, err := postThroughClient(ctx, store, request)
+		return io.NopCloser(bytes.NewReader(body)), err
 	case http.MethodDelete:
 		return http.NoBody, store.Delete(ctx, id)
 	case http.MethodHead:
@@ -110,4 +110,22 @@ func callClient(ctx context.Context, store *client.Client, request Request, head
 	header.SetContentType(reader.ContentType)
 	header.SetContentLength(last + 1 - first)
 	return reader, nil
+}
+
+// postThroughClient returns the JSON body of an upload's response, or of a request for a signed path.
+func postThroughClient(ctx context.Context, store *client.Client, request Request) ([]byte, error) {
+	var limits client.UploadLimits
+	var options []client.PutOption
+	if _, err := fmt.Sscanf(request.Path, uploadURLsPath+"?max_size=%d", &limits.MaxSize); err == nil {
+		signedPath, err := store.CreateUploadURL(ctx, limits, signedPathLifetime)
+		return fmt.Appendf(nil, `{"url":%q}`, signedPath), err
+	} else if strings.HasPrefix(request.Path, signedurl.UploadsPath) {
+		options = append(options, client.WithUploadURL(request.Path))
+	} else if request.callerKey != "" {
+		options = append(options, client.WithIdempotencyKey(request.callerKey))
+	}
+	content := bytes.NewBuffer(make([]byte, 0, request.Payload.Size))
+	_ = request.Payload.writeAfter(nil, content) // a bytes.Buffer cannot fail
+	info, err := store.Put(ctx, bytes.NewReader(content.Bytes()), request.Payload.ContentType, options...)
+	return fmt.Appendf(nil, `{"id":%q,"size":%d}`, info.ID, info.Size), err
 }

@@ -5,14 +5,10 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/format/registerkey"
-	"github.com/mipic/haystore/internal/format/uploadtoken"
 )
 
 // Target is what differs between object stores that serve plain GET and HEAD. It must be safe for concurrent use.
@@ -49,10 +45,7 @@ type Reference struct {
 type HaystoreTarget struct {
 	// EditUpload, if set, may change each upload's request.
 	EditUpload func(*Request)
-	// OmitsIdempotencyKeys sends uploads without the key that the Go client adds by default.
-	OmitsIdempotencyKeys bool
-	// OmitsUploadTokens sends each key to its register, as a caller's key is.
-	OmitsUploadTokens bool
+	UploadKind UploadKind
 	// gatewaySites maps a *Server to its cluster.Site, once it has acknowledged an upload.
 	gatewaySites sync.Map
 	sites        [][]string
@@ -88,16 +81,9 @@ func (t *HaystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 		ID   string `json:"id"`
 		Size int64  `json:"size"`
 	}
-	request := Request{Method: http.MethodPost, Path: "/v1/objects", Header: t.header, Payload: &payload}
-	if !t.OmitsIdempotencyKeys {
-		request.Header += "Idempotency-Key: " + t.generateIdempotencyKey(gateway) + "\r\n"
-	}
-	if !t.OmitsIdempotencyKeys && !t.OmitsUploadTokens && uploadtoken.IsEligible(payload.Size, 0) {
-		line := gateway.uploadToken.formatHeaderLine()
-		request.Header += line
-		request.onSuccess = func(header *fasthttp.ResponseHeader) {
-			gateway.uploadToken.recordResponse(header.Peek(uploadtoken.TokenHeader), line != "")
-		}
+	request, err := t.newUploadRequest(gateway, &payload)
+	if err != nil {
+		return Reference{}, err
 	}
 	if t.EditUpload != nil {
 		t.EditUpload(&request)
@@ -112,12 +98,6 @@ func (t *HaystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 	}
 	t.gatewaySites.Store(gateway, id.Needle.Volume.GetIncarnation().GetSite())
 	return Reference{Path: "/v1/objects/" + reply.ID, Key: id.Needle}, nil
-}
-
-// generateIdempotencyKey returns a key whose register is in the site of gateway, as the Go client does.
-func (t *HaystoreTarget) generateIdempotencyKey(gateway *Server) string {
-	site, _ := t.gatewaySites.LoadOrStore(gateway, cluster.SiteA)
-	return registerkey.GenerateIdempotencyKey(site.(cluster.Site))
 }
 
 func (t *HaystoreTarget) Delete(servers Servers, object Reference) error {

@@ -37,6 +37,8 @@ type Request struct {
 	// Header holds extra header lines, each ending in CRLF.
 	Header  string
 	Payload *Payload
+	// callerKey repeats the Idempotency-Key of Header if the Go client should send it instead of its own.
+	callerKey string
 	// onSuccess, if set, reads the response's header for Server.Call.
 	onSuccess func(*fasthttp.ResponseHeader)
 }

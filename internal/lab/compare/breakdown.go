@@ -2,7 +2,6 @@ package compare
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +29,11 @@ const (
 // mixModes are the workloads that share the objects of the mix.
 var mixModes = map[string]bench.Mode{"uploads": bench.ModeUpload, "reads": bench.ModeRead, "mix": bench.ModeMix}
 
-var workloadNames = []string{"uploads", "reads", "mix", "mix-any", "hot-clip", "tiny", "tiny-keys", "tiny-random-keys"}
+var workloadNames = []string{"uploads", "reads", "mix", "mix-any", "hot-clip", "tiny", "tiny-keys", "tiny-random-keys", "tiny-signed", "tiny-plain"}
+
+var tinyUploadKinds = map[string]bench.UploadKind{
+	"tiny": bench.UploadsToken, "tiny-keys": bench.UploadsLocalKey, "tiny-random-keys": bench.UploadsKeyed, "tiny-signed": bench.UploadsSigned, "tiny-plain": bench.UploadsPlain,
+}
 
 // phase is a fixed number of requests, sent by clientCount clients in a closed loop or at rate in an open one.
 type phase struct {
@@ -193,13 +196,9 @@ func (b *breakdown) createGenerator(ctx context.Context, workload string) (*benc
 		config.Route, config.PreloadCount = bench.RouteAny, 1000
 	case "hot-clip":
 		config.Mode, config.Keys, config.Route, config.ObjectSize = bench.ModeRead, bench.KeysViral, bench.RouteAny, bench.MeanClipSize
-	case "tiny-random-keys":
-		target.OmitsIdempotencyKeys = true
-		target.EditUpload = func(request *bench.Request) { request.Header += "Idempotency-Key: " + rand.Text() + "\r\n" }
-		fallthrough
-	case "tiny", "tiny-keys":
-		target.OmitsUploadTokens = workload != "tiny"
-		config.Mode, config.ObjectSize = bench.ModeUpload, tinyObjectSize
+	}
+	if kind, isTiny := tinyUploadKinds[workload]; isTiny {
+		target.UploadKind, config.Mode, config.ObjectSize = kind, bench.ModeUpload, tinyObjectSize
 	}
 	return bench.NewGenerator(ctx, config, target, nil)
 }

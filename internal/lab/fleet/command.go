@@ -10,12 +10,15 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 type options struct {
 	fleetDirectory, resultDirectory, dataDirectory string
 	haystorePath, host, runName                    string
 	nodeSettings, directorySettings                []string
+	uploadKind                                     bench.UploadKind
 	startUnix, sizeDivisor                         int64
 	requestTimeout, waitTimeout, profileDuration   time.Duration
 	maxSteal                                       float64
@@ -94,6 +97,7 @@ func (o *options) addStartFlag(flags *pflag.FlagSet) {
 }
 
 func (o *options) addLoadFlags(flags *pflag.FlagSet) {
+	flags.Var(&o.uploadKind, "uploads", bench.UploadKindUsage+"; the Go client sends plain as token")
 	flags.Int64Var(&o.sizeDivisor, "size-divisor", 1, "divides the sizes of all objects")
 	flags.DurationVar(&o.requestTimeout, "timeout", 5*time.Second, "timeout of a request, including the client's retries")
 }

@@ -170,7 +170,7 @@ func (l *localRun) runRoles(ctx context.Context, stepTexts []string) (err error)
 	var tasks errgroup.Group
 	for _, m := range l.layout.listMachines(generatorRole, 0, 1) {
 		tasks.Go(l.buildCommand(ctx, m, append([]string{"load", "--name", l.runName, fmt.Sprint("--start-at=", start.Unix()),
-			fmt.Sprint("--size-divisor=", l.sizeDivisor), fmt.Sprint("--timeout=", l.requestTimeout)}, stepTexts...)...).Run)
+			fmt.Sprint("--size-divisor=", l.sizeDivisor), fmt.Sprint("--uploads=", l.uploadKind), fmt.Sprint("--timeout=", l.requestTimeout)}, stepTexts...)...).Run)
 	}
 	if index := l.profiledStep - 1; index >= 0 {
 		for _, m := range nodeMachines {
