@@ -141,14 +141,17 @@ type RegisterReport struct {
 	// Revision is that of the node's layout. Layout is set only for a directory that has an older one.
 	Revision uint64                   `cbor:"Revision"`
 	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`
+	// AcceptsChange lets the update have a Change from Revision instead of its Layout. It needs cluster version 6.
+	AcceptsChange bool `cbor:"AcceptsChange,omitempty"`
 	// HasVersion2Keys is set if the node ran under cluster version 2 within the lifetime of an idempotency key.
 	HasVersion2Keys bool `cbor:"HasVersion2Keys,omitempty"`
 }
 
-// RegisterLayoutUpdate has the revision of the directory's layout, and the layout if the node's is older.
+// RegisterLayoutUpdate has the revision of the directory's layout, and the layout or its Change if the node's is older.
 type RegisterLayoutUpdate struct {
-	Revision uint64                   `cbor:"Revision"`
-	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`
+	Revision uint64                         `cbor:"Revision"`
+	Layout   *metadata.RegisterLayout       `cbor:"Layout,omitempty"`
+	Change   *metadata.RegisterLayoutChange `cbor:"Change,omitempty"`
 	// HasVersion2Keys is set if a recent RegisterReport of any node had it.
 	HasVersion2Keys bool `cbor:"HasVersion2Keys,omitempty"`
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// Every node fetches every revision, so the least time between two grows with the site.
 	planInterval, revisionIntervalPerNode = 200 * time.Millisecond, 10 * time.Millisecond
+	// A node that is more than maxEarlierLayoutCount revisions behind gets the whole layout.
+	maxEarlierLayoutCount = 4
 	// reportTimeout is ample for a running node to report twice.
 	reportTimeout = 5 * time.Second
 	// absenceTimeout exceeds a restart.
@@ -48,7 +50,10 @@ type Coordinator struct {
 	version2ReportedAt time.Time
 	// layout is the committed one. offered is the latest from a node, which is newer after a rebuild or a rollback.
 	layout, offered *metadata.RegisterLayout
-	reports         map[string]report
+	// changes leads to layout from each of earlierLayouts, by its revision. Only Run's goroutine uses earlierLayouts.
+	changes        map[uint64]*metadata.RegisterLayoutChange
+	earlierLayouts []*metadata.RegisterLayout
+	reports        map[string]report
 }
 
 // report is a node's latest.
@@ -99,7 +104,10 @@ func (c *Coordinator) SyncLayout(received protocol.RegisterReport) (update proto
 		c.version2ReportedAt = time.Now()
 	}
 	update.HasVersion2Keys = time.Since(c.version2ReportedAt) < reportTimeout
-	if update.Revision = c.layout.GetRevision(); update.Revision > received.Revision {
+	update.Revision = c.layout.GetRevision()
+	if change := c.changes[received.Revision]; change != nil && received.AcceptsChange {
+		update.Change = change
+	} else if update.Revision > received.Revision {
 		update.Layout = c.layout
 	}
 	return update, nil
@@ -129,15 +137,29 @@ func (c *Coordinator) loadLayout() error {
 		layout, err = view.GetRegisterLayout()
 		return err
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		c.setLayout(layout)
+	}
+	return err
+}
+
+// setLayout is for Run's goroutine, which alone writes c.layout and c.changes.
+func (c *Coordinator) setLayout(layout *metadata.RegisterLayout) {
+	changes := c.changes
+	if c.layout != nil && layout.GetRevision() != c.layout.Revision {
+		c.earlierLayouts = append(c.earlierLayouts[max(0, len(c.earlierLayouts)+1-maxEarlierLayoutCount):], c.layout)
+		changes = map[uint64]*metadata.RegisterLayoutChange{}
+		for _, earlier := range c.earlierLayouts {
+			if earlier.Revision < layout.GetRevision() {
+				changes[earlier.Revision] = layout.ComputeChange(earlier)
+			}
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.layout = layout; c.startedAt.IsZero() {
+	if c.layout, c.changes = layout, changes; c.startedAt.IsZero() {
 		c.startedAt = time.Now()
 	}
-	return nil
 }
 
 func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {

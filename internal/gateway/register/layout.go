@@ -28,12 +28,16 @@ func (t *Table) GetLayout() *metadata.RegisterLayout {
 
 // SetLayout adopts layout, unless it is nil or not newer than the table's.
 func (t *Table) SetLayout(layout *metadata.RegisterLayout) {
+	if layout == nil {
+		return
+	}
+	record := appendLayout(nil, layout) // takes milliseconds in a large site, for which no vote should wait
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if layout.GetRevision() > t.GetLayout().GetRevision() {
 		t.advanceEpochLocked(layout.GetEpoch())
 		t.storePlacementLocked(layout)
-		t.log.addRecords(appendLayout(nil, layout))
+		t.log.addRecords(record)
 	}
 }
 
@@ -93,14 +97,14 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 			return rpc.Call(ctx, f.Directory.Client, member, protocol.FetchRegisterLayout, knownRevision)
 		})
 	})
-	startRevision, hasUpdate := uint64(0), false
+	startRevision, hasUpdate, hasChangeFailed := uint64(0), false, false
 	for isDirectoryBehind := false; ctx.Err() == nil; t.layoutOutdated.Wait(ctx, protocol.HeartbeatInterval) {
 		if f.GetClusterVersion() < cluster.OldestWritableVersion {
 			continue
 		}
 		report := t.GetReport()
 		report.IsFailing = report.IsFailing || f.IsStopping != nil && f.IsStopping()
-		report.StartRevision = startRevision
+		report.StartRevision, report.AcceptsChange = startRevision, f.GetClusterVersion() >= cluster.Version6 && !hasChangeFailed
 		if report.Node, report.Process, report.TransferredEpoch = f.Node.Name, f.Node.Process, f.transferredEpoch.Load(); isDirectoryBehind {
 			report.Layout = t.GetLayout()
 		}
@@ -114,6 +118,10 @@ func (f *LayoutFollower) Run(ctx context.Context) {
 			t.version2NoticedAt.Store(new(time.Now()))
 		}
 		isDirectoryBehind = err == nil && update.Revision < report.Revision
+		if hasChangeFailed = false; update.Change != nil {
+			update.Layout, err = t.GetLayout().ApplyChange(update.Change)
+			hasChangeFailed = err != nil
+		}
 		if t.SetLayout(update.Layout); hasUpdate { // the directory must learn of a restart no later than of a transfer
 			t.RecordStartRevision(startRevision)
 			polled.Notify()
