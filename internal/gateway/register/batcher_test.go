@@ -155,7 +155,7 @@ func TestProposerWaitsForNoHolderThatItsRelayHasOmitted(t *testing.T) {
 		s := newSite(t, 0)
 		s.settleLayout()
 		s.setSilent(true, "2")
-		r, _ := s.openRelayedRegister(0)
+		r, _ := s.openRelayedRegister()
 		startedAt := time.Now()
 		_, err := setOnce(t.Context(), r, "first")
 		require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,7 +177,7 @@ func (t *Table) writeBatch() (*logBatch, error) {
 		encodeSnapshot = t.captureSnapshotLocked(header)
 	}
 	t.mutex.Unlock()
-	switch records = append(header[:len(header):len(header)], records...); {
+	switch records = slices.Concat(header, records); {
 	case needsSnapshot:
 		l.abandonCompaction()
 		snapshot := encodeSnapshot()

@@ -94,7 +94,8 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 		reply, isReceived := calls.receiveAnswer(ctx, deadline)
 		if !isReceived {
 			break
-		} else if errcode.GetCode(reply.err) == errcode.Conflict && r.refreshHolders(ctx, reply.holder) {
+		}
+		if errcode.GetCode(reply.err) == errcode.Conflict && r.refreshHolders(ctx, reply.holder) {
 			return phase{isRedirected: true}
 		} else if reply.err != nil {
 			result.err, failures = reply.err, append(failures, reply)

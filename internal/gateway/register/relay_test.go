@@ -21,8 +21,8 @@ func (s *site) newRelay() *Relay {
 }
 
 // openRelayedRegister returns a register without holders whose relay is node "0", and the count of the proposer's calls.
-func (s *site) openRelayedRegister(index int) (*Register, *atomic.Int32) {
-	r, callCount := s.openRegister(index), new(atomic.Int32)
+func (s *site) openRelayedRegister() (*Register, *atomic.Int32) {
+	r, callCount := s.openRegister(0), new(atomic.Int32)
 	relay, callHolder := s.newRelay(), r.Calls.CallOne
 	r.Holders = protocol.RegisterHolders{}
 	r.Calls.CallOne = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
@@ -40,7 +40,7 @@ func TestRelayedChangeTakesTwoCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 0)
 		s.settleLayout()
-		r, callCount := s.openRelayedRegister(0)
+		r, callCount := s.openRelayedRegister()
 		_, err := setOnce(t.Context(), r, "first")
 		require.NoError(t, err)
 		require.EqualValues(t, 2, callCount.Load())
@@ -52,7 +52,7 @@ func TestRelayMovesNoAcceptIntoALaterEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 0)
 		s.settleLayout()
-		r, _ := s.openRelayedRegister(0)
+		r, _ := s.openRelayedRegister()
 		r.highestBallot = 1 << 50 // exceeds the ballot of the other proposer
 		_, err := r.PrepareUpdate(t.Context())
 		require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestProposersAgreeDespiteLostRepliesOfTheRelay(t *testing.T) {
 			chosen, errs := make([]string, 3), make([]error, 3)
 			var proposers sync.WaitGroup
 			for index := range chosen {
-				r, _ := s.openRelayedRegister(0)
+				r, _ := s.openRelayedRegister()
 				callRelay := r.Relay
 				r.Relay = func(ctx context.Context, request protocol.RegisterRequest) (protocol.RelayedAnswers, error) {
 					relayed, err := callRelay(ctx, request)
