@@ -231,8 +231,14 @@ func checkFailedBackfill(t *testing.T, f *migrationFixture) {
 }
 
 func checkTakedownOfUncopiedKeys(t *testing.T, f *migrationFixture) {
-	f.source.putKeys("illegal")
+	f.source.putKeys("illegal", "user/1/uncopied", "user/1/copied", "user/12/kept")
 	f.setSource()
+	f.sendSigned("DELETE", "/user/1/copied?tagging", "").requireResult(204, "")
+	f.shell.RequireRefusal("user/12/kept", "admin", "erasure-status", "s3://"+*f.bucket+"/user/12/", "--recursive")
+	f.runCommand("admin", "erase", "s3://"+*f.bucket+"/user/1/", "--recursive")
+	f.sendSigned("GET", "/user/1/uncopied", "").requireResult(404, "NoSuchKey")
+	require.Equal(t, []string{"user/12/kept"}, slices.Collect(maps.Keys(f.listEntries("user/", "", 1000))))
+	f.sendSigned("DELETE", "/user/12/kept", "").requireResult(204, "")
 	f.setFault(answerError(500, "InternalError"))
 	require.Contains(t, f.runCommand("admin", "takedown", "s3://"+*f.bucket+"/illegal"), protocol.ObjectDeleted)
 	f.sendSigned("GET", "/illegal", "").requireResult(404, "NoSuchKey")

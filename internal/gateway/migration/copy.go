@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// maxSourceCalls bounds the copies that wait for the source's header.
+	maxSourceCalls      = 128
 	maxReadCopies       = 16
 	maxQueuedReadCopies = 1024
 	// maxReadCopyBytes leaves larger objects to the backfill, since each gateway that serves a range would copy all of one.
@@ -42,14 +44,15 @@ func (s *Service) CopyObject(ctx context.Context, bucket names.Bucket, name stri
 	if len(page.Items) > 0 && page.Items[0].Name == name {
 		listed = page.Items[0]
 	}
-	if err := s.copyListedObject(ctx, bucket, listed, names.Object{}); !errors.Is(err, names.ErrPreconditionFailed) {
+	if err := s.copyListedObject(ctx, &binder{table: s.table, bucket: bucket}, Copy{Object: listed}); !errors.Is(err, names.ErrPreconditionFailed) {
 		return err
 	}
 	return nil
 }
 
-// copyListedObject takes the arguments of Table.BindCopy, except that listed needs only its Name.
-func (s *Service) copyListedObject(ctx context.Context, bucket names.Bucket, listed, outdated names.Object) error {
+// copyListedObject needs only the Name of requested.Object.
+func (s *Service) copyListedObject(ctx context.Context, rows *binder, requested Copy) error {
+	bucket, listed := rows.bucket, requested.Object
 	source, err := s.OpenSource(bucket.Source)
 	if err != nil {
 		return err
@@ -68,8 +71,11 @@ func (s *Service) copyListedObject(ctx context.Context, bucket names.Bucket, lis
 		}
 	}
 	return s.Named.RunWrite(ctx, func(ctx context.Context) error {
+		if err := s.sourceCalls.Acquire(ctx, 1); err != nil {
+			return err
+		}
 		object, content, err := source.OpenObject(ctx, listed.Name)
-		if err != nil {
+		if s.sourceCalls.Release(1); err != nil {
 			return err
 		}
 		defer content.Close()
@@ -83,7 +89,7 @@ func (s *Service) copyListedObject(ctx context.Context, bucket names.Bucket, lis
 		}
 		return s.storeParts(ctx, tenant.ID, &chargedReader{content, ticket}, object.Size, nil, func(ids []objectid.ID) error {
 			object.IDs = ids
-			return s.table.BindCopy(ctx, bucket, object, outdated)
+			return rows.bindCopy(ctx, Copy{object, requested.Outdated})
 		})
 	})
 }

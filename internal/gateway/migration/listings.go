@@ -27,10 +27,10 @@ func listEntries(page names.Page[names.Object]) []string {
 	return slices.Compact(entries)
 }
 
-// ListObjects implements names.Table. A truncated page may be short or empty. With IncludesTakenDown it lists only rows.
+// ListObjects implements names.Table. A truncated page may be short or empty.
 func (t Table) ListObjects(ctx context.Context, bucket names.Bucket, query names.ListQuery) (page names.Page[names.Object], _ error) {
 	err := t.repeatAfterChange(ctx, bucket, func(bucket names.Bucket) (err error) {
-		if !bucket.Source.IsConsulted() || query.IncludesTakenDown || query.Limit < 1 || query.Limit > names.MaxPageSize {
+		if !bucket.Source.IsConsulted() || query.Limit < 1 || query.Limit > names.MaxPageSize {
 			page, err = t.Client.ListObjects(ctx, bucket, query)
 		} else {
 			page, err = t.listWithSource(ctx, bucket, query)

@@ -21,8 +21,8 @@ import (
 const (
 	// maxBackfillCopies keeps a gateway busy although each copy waits for the source, the link and the table.
 	// An object counts once more for each copyWeightBytes, so that large ones do not split the source's bandwidth finely.
-	maxBackfillCopies = 128
-	copyWeightBytes   = 1 << 20
+	maxBackfillCopies = 384
+	copyWeightBytes   = 256 << 10
 	maxCopyWeight     = maxBackfillCopies / 8
 	// maxSourceFailures of one key leave it to the next pass.
 	maxSourceFailures = 3
@@ -36,6 +36,7 @@ type partitionCopy struct {
 	*Service
 	bucket names.Bucket
 	partition
+	rows *binder
 
 	// mutex guards Copied and the following fields.
 	mutex   sync.Mutex
@@ -45,13 +46,14 @@ type partitionCopy struct {
 
 // copyPartition claims a free partition, and finishes it unless it loses the lease or cannot list the source.
 func (s *Service) copyPartition(ctx context.Context, bucket names.Bucket) error {
-	c, owner := &partitionCopy{Service: s, bucket: bucket}, rand.Uint64()|1
+	c, owner := &partitionCopy{Service: s, bucket: bucket, rows: &binder{table: s.table, bucket: bucket}}, rand.Uint64()|1
 	if err := c.editProgress(ctx, func(p *progress) (err error) {
 		c.partition, err = p.claimPartition(owner)
 		return err
 	}); err != nil {
 		return err
 	}
+	s.hasWork.Notify() // the gateway may take another
 	copyCtx, cancel := newBatchContext(ctx)
 	var renewals sync.WaitGroup
 	renewals.Go(func() {
@@ -60,12 +62,19 @@ func (s *Service) copyPartition(ctx context.Context, bucket names.Bucket) error 
 			wakeup.Sleep(copyCtx, renewalInterval)
 		}
 	})
-	err := c.copyPages(copyCtx)
+	source, err := s.OpenSource(bucket.Source)
+	if err == nil && c.Last == "" {
+		err = c.scanTail(copyCtx, source)
+	} else if err == nil {
+		err = c.copyPages(copyCtx, source)
+	}
 	cancel()
 	if renewals.Wait(); err != nil {
 		c.problem = err.Error()
 		_ = c.renewLease(ctx) // it delays the next attempt, and shows the problem
 		return fmt.Errorf("bucket %s: %w", bucket.Name, err)
+	} else if c.Last == "" {
+		return nil
 	}
 	return c.editProgress(ctx, func(p *progress) error { return p.finishPartition(owner, c.counts, c.Copied) })
 }
@@ -86,20 +95,14 @@ func (c *partitionCopy) renewLease(ctx context.Context) error {
 	})
 }
 
-// copyPages needs one page, unless the source has changed its pages since another gateway's attempt. It relies on no order of the keys.
-func (c *partitionCopy) copyPages(ctx context.Context) error {
-	source, err := c.OpenSource(c.bucket.Source)
-	for after, last := c.After, c.Last; err == nil; {
+// copyPages needs one page, unless the source has changed its pages since the scan. It relies on no order of the keys.
+func (c *partitionCopy) copyPages(ctx context.Context, source *s3source.Client) error {
+	for after := c.After; ; {
 		page, err := source.ListObjects(ctx, names.ListQuery{After: after, Limit: names.MaxPageSize})
-		if err == nil && last == "" && page.IsTruncated {
-			last = page.NextAfter
-			err = c.editProgress(ctx, func(p *progress) error { return p.splitTail(c.Owner, last) })
-			c.hasWork.Notify()
-		}
 		if err != nil {
 			return err
 		}
-		if index := slices.IndexFunc(page.Items, func(object names.Object) bool { return object.Name == last }); index >= 0 {
+		if index := slices.IndexFunc(page.Items, func(object names.Object) bool { return object.Name == c.Last }); index >= 0 {
 			page.Items, page.IsTruncated = page.Items[:index+1], false
 		}
 		if err := c.copyPage(ctx, page); err != nil || !page.IsTruncated {
@@ -107,29 +110,23 @@ func (c *partitionCopy) copyPages(ctx context.Context) error {
 		}
 		after = page.NextAfter
 	}
-	return err
 }
 
-// copyPage copies the unwritten keys, and those whose unchanged copy differs from the source.
 func (c *partitionCopy) copyPage(ctx context.Context, page names.Page[names.Object]) error {
-	written, err := c.Client.FindWrittenKeys(ctx, c.bucket, names.ListQuery{}, listEntries(page))
+	missing, err := c.findMissingKeys(ctx, page)
 	if err != nil {
 		return err
 	}
 	c.recordCounts(passCounts{ListedCount: int64(len(page.Items))}, copyCounts{})
 	var copies sync.WaitGroup
-	for _, listed := range page.Items {
-		stored, isWritten := written[listed.Name]
-		if isWritten && (!stored.IsCopy || stored.ETag == listed.ETag && stored.Size == listed.Size) {
-			continue
-		}
-		weight := min(1+listed.Size/copyWeightBytes, maxCopyWeight)
-		if c.backfillCopies.Acquire(ctx, max(weight, 1)) != nil {
+	for _, requested := range missing {
+		weight := min(1+max(requested.Object.Size, 0)/copyWeightBytes, maxCopyWeight)
+		if c.backfillCopies.Acquire(ctx, weight) != nil {
 			break
 		}
 		copies.Go(func() {
-			defer c.backfillCopies.Release(max(weight, 1))
-			c.copyKey(ctx, listed, stored)
+			defer c.backfillCopies.Release(weight)
+			c.copyKey(ctx, requested)
 		})
 	}
 	copies.Wait()
@@ -146,9 +143,10 @@ func (c *partitionCopy) recordCounts(counts passCounts, copied copyCounts) {
 }
 
 // copyKey waits out the cluster's own failures and overload, for as long as the lease lasts.
-func (c *partitionCopy) copyKey(ctx context.Context, listed, outdated names.Object) {
+func (c *partitionCopy) copyKey(ctx context.Context, requested Copy) {
+	listed := requested.Object
 	for delay, sourceFailureCount := minRetryDelay, 0; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
-		err := c.copyListedObject(ctx, c.bucket, listed, outdated)
+		err := c.copyListedObject(ctx, c.rows, requested)
 		sourceErr, isSourceErr := errors.AsType[*s3source.Error](err)
 		if isSourceErr {
 			sourceFailureCount++

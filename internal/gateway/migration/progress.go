@@ -19,6 +19,8 @@ import (
 const (
 	// maxPartitions bounds the pages that are being copied, and so the writers of a backfill's row.
 	maxPartitions = 32
+	// The scan of the tail resumes at resumptionPartitions.
+	resumptionPartitions = maxPartitions * 3 / 4
 	// partitionLease only saves duplicate work, so it may use the wall clock.
 	partitionLease    = 8 * time.Second
 	maxListedFailures = 10
@@ -50,7 +52,7 @@ type progress struct {
 }
 
 // partition has the source's keys that follow After, up to and including Last. The tail of a pass has no Last. Its
-// owner lists one page, which becomes its partition, and leaves a new tail.
+// owner scans it, and splits off the pages that need copies.
 type partition struct {
 	After string `cbor:"1,keyasint,omitempty"`
 	Last  string `cbor:"2,keyasint,omitempty"`
@@ -97,7 +99,7 @@ func (p *progress) beginPass() {
 // findFreePartition returns -1 if there is none.
 func (p *progress) findFreePartition() int {
 	return slices.IndexFunc(p.Partitions, func(candidate partition) bool {
-		return !isLeased(candidate.LeaseEnd) && (candidate.Last != "" || len(p.Partitions) <= maxPartitions)
+		return !isLeased(candidate.LeaseEnd) && (candidate.Last != "" || len(p.Partitions) <= resumptionPartitions)
 	})
 }
 
@@ -125,14 +127,29 @@ func (p *progress) findOwnPartition(owner uint64) (index int, _ error) {
 	return index, nil
 }
 
-// splitTail ends the tail of owner at last. A repeat changes nothing.
-func (p *progress) splitTail(owner uint64, last string) error {
+// scanStep is what the owner of the tail has found since its previous step.
+type scanStep struct {
+	after      string
+	isLast     bool
+	partitions []partition
+	// listedCount is about the other pages.
+	listedCount int64
+}
+
+// advanceTail reports whether owner has no tail afterwards.
+func (p *progress) advanceTail(owner uint64, step scanStep) (isReleased bool, _ error) {
 	index, err := p.findOwnPartition(owner)
-	if err == nil && p.Partitions[index].Last == "" {
-		p.Partitions[index].Last, p.Partitions[index].LeaseEnd = last, getLeaseEnd()
-		p.Partitions = append(p.Partitions, partition{After: last})
+	if err != nil {
+		return true, err
 	}
-	return err
+	p.Partitions = append(p.Partitions, step.partitions...)
+	p.Partitions[index].After, p.Problem = step.after, ""
+	if p.Current.ListedCount += step.listedCount; step.isLast {
+		return true, p.finishPartition(owner, passCounts{}, copyCounts{})
+	} else if isReleased = len(p.Partitions) > maxPartitions; isReleased {
+		p.Partitions[index] = partition{After: step.after}
+	}
+	return isReleased, nil
 }
 
 // finishPartition also ends the pass after its last partition.

@@ -38,6 +38,7 @@ type Service struct {
 	table Table
 	// backfillCopies bounds the copies of all backfills.
 	backfillCopies *semaphore.Weighted
+	sourceCalls    *semaphore.Weighted
 	readCopies     chan readCopy
 	// hasWork ends the wait of an idle backfill worker.
 	hasWork wakeup.Signal
@@ -53,7 +54,7 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{
 		Options: options, backfillCopies: semaphore.NewWeighted(maxBackfillCopies), readCopies: make(chan readCopy, maxQueuedReadCopies),
-		hasWork: wakeup.NewSignal(), clients: map[string]*s3source.Client{}, isQueued: map[readCopyKey]bool{},
+		sourceCalls: semaphore.NewWeighted(maxSourceCalls), hasWork: wakeup.NewSignal(), clients: map[string]*s3source.Client{}, isQueued: map[readCopyKey]bool{},
 	}
 	s.table = s.NewTable(options.Client)
 	return s

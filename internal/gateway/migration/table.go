@@ -202,19 +202,29 @@ func (t Table) DeleteBucket(ctx context.Context, bucket names.Bucket) error {
 	return t.Client.DeleteBucket(ctx, bucket)
 }
 
-// BindCopy binds a stored copy of the source's object. It gives names.ErrPreconditionFailed unless the name is unwritten,
-// or has outdated, which is an earlier copy from names.Client.FindWrittenKeys or the zero value.
-func (t Table) BindCopy(ctx context.Context, bucket names.Bucket, object, outdated names.Object) error {
-	condition := names.Condition{IfState: names.Unwritten}
-	if outdated.Version != 0 {
-		condition = names.Condition{IfETag: outdated.ETag, IfVersion: outdated.Version}
+// Copy is an object of the source.
+type Copy struct {
+	Object names.Object
+	// Outdated is an earlier copy from names.Client.FindWrittenKeys, or the zero value.
+	Outdated names.Object
+}
+
+// BindCopies binds stored copies with distinct names. The result of one is names.ErrPreconditionFailed unless its name
+// is unwritten, or still has Outdated.
+func (t Table) BindCopies(ctx context.Context, bucket names.Bucket, copies ...Copy) []error {
+	puts := make([]names.Put, len(copies))
+	for index, copied := range copies {
+		if puts[index] = (names.Put{Object: copied.Object, Condition: names.Condition{IfState: names.Unwritten}}); copied.Outdated.Version != 0 {
+			puts[index].Condition = names.Condition{IfETag: copied.Outdated.ETag, IfVersion: copied.Outdated.Version}
+		}
 	}
-	object.IsCopy, object.Source = true, nil
-	err := t.Client.PutObject(ctx, bucket, object, condition)
-	if errors.Is(err, names.ErrKeyStateChanged) || errors.Is(err, names.ErrObjectNotFound) {
-		return names.ErrPreconditionFailed
+	results := t.PutCopies(ctx, bucket, puts)
+	for index, err := range results {
+		if errors.Is(err, names.ErrKeyStateChanged) || errors.Is(err, names.ErrObjectNotFound) {
+			results[index] = names.ErrPreconditionFailed
+		}
 	}
-	return err
+	return results
 }
 
 // HidePrefix writes a deletion marker for each key of the source with prefix. No copy of them is bound afterwards.

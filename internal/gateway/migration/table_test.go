@@ -31,6 +31,8 @@ func runWithSource(t *testing.T, source *namehistory.Source, run func(*testing.T
 	})
 }
 
+func newCopy(name string) migration.Copy { return migration.Copy{Object: names.Object{Name: name}} }
+
 func TestCopiesChangeNoAnswer(t *testing.T) {
 	source := namehistory.NewSource()
 	runWithSource(t, source, func(t *testing.T, tables [2]migration.Table, bucket names.Bucket) {
@@ -91,7 +93,7 @@ func TestListingsEqualThoseOfAnOrdinaryBucket(t *testing.T) {
 				exists[name] = true
 				require.NoError(t, table.PutObject(t.Context(), bucket, names.Object{Name: name}, names.Condition{}))
 			case 1:
-				err := table.BindCopy(t.Context(), bucket, names.Object{Name: name}, names.Object{})
+				err := table.BindCopies(t.Context(), bucket, newCopy(name))[0]
 				require.True(t, err == nil || errors.Is(err, names.ErrPreconditionFailed), "%v", err)
 			case 2, 3, 4, 5:
 				delete(exists, name)
@@ -131,7 +133,7 @@ func TestRequestsFromBeforeAChangeOfTheSourceStayRight(t *testing.T) {
 		require.NoError(t, table.UpdateBucketSource(ctx, bucket, func(*names.Source) (*names.Source, error) { return nil, nil }))
 		_, err := table.RemoveMarkers(ctx, bucket.Name, bucket.Source.ID)
 		require.NoError(t, err)
-		require.ErrorIs(t, table.BindCopy(ctx, bucket, names.Object{Name: "deleted"}, names.Object{}), names.ErrPreconditionFailed)
+		require.ErrorIs(t, table.BindCopies(ctx, bucket, newCopy("deleted"))[0], names.ErrPreconditionFailed)
 		_, err = table.GetKeyState(ctx, bucket, "deleted")
 		require.ErrorIs(t, err, names.ErrKeyStateChanged)
 		require.Empty(t, listNames())

@@ -49,6 +49,7 @@ func (c *Client) commitWithOneLeader(ctx context.Context, bucket Bucket, batch [
 		for _, t := range batch {
 			joined.batch, joined.dependsOnSource = append(joined.batch, t.TableWrite), joined.dependsOnSource || t.dependsOnSource
 		}
+		joined.members, joined.Change.IsCopy = batch, batch[0].Change.IsCopy
 		outcome, err := c.sendTransaction(ctx, bucket, joined)
 		if err != nil {
 			return err

@@ -24,6 +24,9 @@ type transaction struct {
 	// failures has the error for each condition, and refusal is that of the false one.
 	failures []error
 	refusal  error
+	// failure is the error of the last write that included the transaction. members are those of batch.
+	failure error
+	members []*transaction
 }
 
 func newTransaction(bucket Bucket, name string, rows ...protocol.TableRow) *transaction {
@@ -82,7 +85,8 @@ func (c *Client) commitTransaction(ctx context.Context, bucket Bucket, t *transa
 }
 
 // sendTransaction sets t.refusal. It puts the condition on the bucket's fence before those of t.
-func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transaction) (protocol.WriteOutcome, error) {
+func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transaction) (outcome protocol.WriteOutcome, err error) {
+	defer func() { t.recordFailure(outcome, err) }()
 	t.Change = c.describeChange(ctx, bucket, t.Change)
 	if t.ignoresFence {
 		outcome, err := c.writeLinkedRows(ctx, t.TableWrite, t.batch)
@@ -122,9 +126,7 @@ func (c *Client) PutObject(ctx context.Context, bucket Bucket, object Object, co
 	if err := checkObject(object); err != nil {
 		return err
 	}
-	t := newObjectWrite(bucket, object.Name, encodeObject(bucket, object), condition)
-	t.Change.IsCopy = object.IsCopy
-	return c.commitTransaction(ctx, bucket, t)
+	return c.commitTransaction(ctx, bucket, newObjectWrite(bucket, object.Name, encodeObject(bucket, object), condition))
 }
 
 // UpdateObject implements Table.

@@ -104,5 +104,5 @@ func (l *Load) CopyName(ctx context.Context, table migration.Table) error {
 	if err != nil {
 		return err
 	}
-	return table.BindCopy(ctx, l.Bucket, object, names.Object{})
+	return table.BindCopies(ctx, l.Bucket, migration.Copy{Object: object})[0]
 }
