@@ -38,11 +38,8 @@ type migrationFixture struct {
 }
 
 func newBucketFixture(t *testing.T, c *harness.Cluster, bucket string) *s3Fixture {
-	f := &s3Fixture{t: t, cluster: c, bucket: &bucket, key: aws.Credentials{AccessKeyID: c.GetDescription().S3AccessKey, SecretAccessKey: c.GetDescription().S3SecretKey}}
-	for site := range f.sites {
-		f.urls[site] = c.Sites[site].Nodes[0].URL
-		f.sites[site] = f.newClient(f.urls[site], &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}})
-	}
+	f := newS3Fixture(c)
+	f.t, f.bucket = t, &bucket
 	f.sendSigned("PUT", "", "").requireResult(200, "")
 	return f
 }

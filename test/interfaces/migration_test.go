@@ -23,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -212,6 +213,10 @@ func checkSourceFaults(t *testing.T, f *migrationFixture) {
 func checkFailedBackfill(t *testing.T, f *migrationFixture) {
 	f.source.putKeys("changed", "archived", "updated")
 	f.setSource()
+	store, err := client.New(client.Options{URLs: f.urls[:1], Token: f.cluster.GetDescription().Token})
+	require.NoError(t, err)
+	feed, err := store.ListUploads(t.Context(), client.LatestCursor)
+	require.NoError(t, err)
 	f.setFault(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/archived") {
 			answerError(403, "InvalidObjectState")(w, r)
@@ -228,6 +233,20 @@ func checkFailedBackfill(t *testing.T, f *migrationFixture) {
 	f.finishMigration()
 	require.Equal(t, []string{"a late write", "updated"}, []string{f.getText("changed"), f.getText("updated")})
 	f.sendSigned("GET", "/archived", "").requireResult(404, "NoSuchKey")
+	f.putText("uploaded", "new")
+	harness.WaitUntil(t, "the feed has the upload, and no copy", func() error {
+		page, err := store.ListUploads(t.Context(), feed.Cursor)
+		var listed []string
+		for _, name := range page.Names {
+			if key, isOwn := strings.CutPrefix(name.Name, "s3://"+*f.bucket+"/"); isOwn {
+				listed = append(listed, key)
+			}
+		}
+		if err == nil && !slices.Equal(slices.Compact(listed), []string{"uploaded"}) {
+			err = fmt.Errorf("it has %q", listed)
+		}
+		return err
+	})
 }
 
 func checkTakedownOfUncopiedKeys(t *testing.T, f *migrationFixture) {
