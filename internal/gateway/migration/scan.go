@@ -42,7 +42,8 @@ func (c *partitionCopy) scanTail(ctx context.Context, source *s3source.Client) e
 		missing, err := c.findMissingKeys(ctx, page.Page)
 		if err != nil {
 			return err
-		} else if len(missing) > 0 {
+		}
+		if len(missing) > 0 {
 			step.partitions = append(step.partitions, partition{After: step.after, Last: page.NextAfter})
 		} else {
 			step.listedCount += int64(len(page.Items))
