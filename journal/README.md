@@ -155,6 +155,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [delete-feed](decisions/directory/delete-feed.md) | How does a consumer follow deletes without missing one? |
 | [delete-history](decisions/directory/delete-history.md) | Where does `recover --since` find the deletes? |
 | [key-history](decisions/directory/key-history.md) | How do S3 keys get a feed, recovery and erasure? |
+| [key-changes](decisions/directory/key-changes.md) | Why did a new access key cost as much as all keys? |
 | [upload-feed](decisions/directory/upload-feed.md) | How does a feed have every upload, without work for each? |
 | [history-archives](decisions/directory/history-archives.md) | Where do 30 days of deletes fit? |
 | [delete-priority](decisions/directory/delete-priority.md) | Why did a mass delete of batch priority delay other deletes by seconds? |

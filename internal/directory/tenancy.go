@@ -23,6 +23,7 @@ const (
 
 func registerTenancyHandlers(d *Directory, server *rpc.Server) {
 	records := &tenancy.Records{State: d.state}
+	d.state.AddObserver(records)
 	rpc.Handle(server, protocol.SyncTenancy, records.SyncTenancy)
 	rpc.Handle(server, protocol.ListTenants, records.ListTenants)
 	rpc.Handle(server, protocol.GetUsage, records.GetUsage)

@@ -20,7 +20,8 @@ import (
 // journal/decisions/directory/key-history.md.
 
 const (
-	// versionSweepInterval precedes each pass over the versions, and versionPageInterval each of its pages.
+	// firstSweepDelay or versionSweepInterval precedes each pass over the versions, and versionPageInterval each further page.
+	firstSweepDelay      = 10 * time.Minute
 	versionSweepInterval = 6 * time.Hour
 	versionPageInterval  = 200 * time.Millisecond
 )
@@ -84,7 +85,7 @@ func describeVersion(change protocol.KeyChange, previous, next protocol.TableRow
 // runVersionSweep asks a gateway, through the garbage queue, to check each page that has an expired version.
 func (l *leader) runVersionSweep() {
 	scan := protocol.TableScan{Prefix: []byte{protocol.VersionRowPrefix}, Limit: maxGarbageBatchRows}
-	for delay := versionSweepInterval; ; {
+	for delay := firstSweepDelay; ; {
 		if wakeup.Sleep(l.lifetime, delay); l.lifetime.Err() != nil {
 			return
 		}

@@ -127,11 +127,11 @@ func (t *Tokens) Replace(write, admin []Token) {
 		}
 		if token.Rate == previous[digest].Rate {
 			token.limiter = previous[digest].limiter
-		} else if token.Rate > 0 {
-			token.limiter = rate.NewLimiter(rate.Limit(token.Rate), int(math.Ceil(token.Rate)))
+		} else {
+			token.limiter = newLimiter(token.Rate)
 		}
 		if grants[digest] = token.Grant; index < len(write) {
-			credentials[DeriveAccessKey(token.Secret)] = Credential{token, cmp.Or(token.TenantName, cluster.DefaultTenantName)}
+			credentials[DeriveAccessKey(token.Secret)] = newCredential(token)
 		}
 	}
 	t.credentials.Store(&credentials)
@@ -154,4 +154,16 @@ func ParseBearerToken(authorization []byte) []byte {
 		return nil
 	}
 	return bytes.TrimSpace(token)
+}
+
+// newLimiter returns nil for no limit.
+func newLimiter(requestsPerSecond float64) *rate.Limiter {
+	if requestsPerSecond <= 0 {
+		return nil
+	}
+	return rate.NewLimiter(rate.Limit(requestsPerSecond), int(math.Ceil(requestsPerSecond)))
+}
+
+func newCredential(token Token) Credential {
+	return Credential{token, cmp.Or(token.TenantName, cluster.DefaultTenantName)}
 }

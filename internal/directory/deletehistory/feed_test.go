@@ -30,6 +30,7 @@ type feedFixture struct {
 	request      protocol.DeleteFeedRequest
 	objects      *memoryStore
 	archives     *Archives
+	indexes      [2]FeedIndex
 }
 
 func newFeedFixture(t *testing.T) *feedFixture {
@@ -61,7 +62,7 @@ func (f *feedFixture) trimHistory(site int, maxBytes int64) {
 
 // rebuildSite loses the site's outbox.
 func (f *feedFixture) rebuildSite(site int) {
-	f.keySeed++
+	f.keySeed, f.indexes[site] = f.keySeed+1, FeedIndex{}
 	f.sites[site] = statetest.NewMachine(f.t, cluster.Site(site), f.keySeed)
 	f.sites[site].Now = f.sites[1-site].Now
 	f.sites[site].MustApply(state.NewBeginEpoch())
@@ -71,9 +72,9 @@ func (f *feedFixture) rebuildSite(site int) {
 // readFeed returns the IDs up to the end of the feed, or up to a gap.
 func (f *feedFixture) readFeed(site int) (ids []string, hasGap bool) {
 	for {
-		page, err := ReadFeedPage(f.t.Context(), f.sites[site].View, f.archives, &FeedIndex{}, f.request)
+		page, err := ReadFeedPage(f.t.Context(), f.sites[site].View, f.archives, &f.indexes[site], f.request)
 		if errcode.GetCode(err) == errcode.LinkDown { // as a gateway does
-			page, err = ReadFeedPage(f.t.Context(), f.sites[1-site].View, f.archives, &FeedIndex{}, f.request)
+			page, err = ReadFeedPage(f.t.Context(), f.sites[1-site].View, f.archives, &f.indexes[1-site], f.request)
 			f.forwardCount++
 		}
 		if errcode.GetCode(err) == errcode.Conflict {

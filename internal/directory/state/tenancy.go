@@ -6,6 +6,12 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
+// TenancyChange takes Meta.TenancyVersion from PreviousVersion to Version.
+type TenancyChange struct {
+	Records                  metadata.TenancyRecords
+	PreviousVersion, Version uint64
+}
+
 // MergeTenancy merges tenants and credentials and sends them to the other site, even if they exist.
 type MergeTenancy metadata.TenancyRecords
 
@@ -26,7 +32,8 @@ func (t *transaction) mergeTenancy(records metadata.TenancyRecords) {
 		mergeRecord(t, append([]byte{prefixCredential}, credential.AccessKey...), credential)
 	}
 	if !records.IsEmpty() {
-		t.meta.TenancyVersion = t.advanceVersion()
+		change := TenancyChange{Records: records, PreviousVersion: t.meta.TenancyVersion, Version: t.advanceVersion()}
+		t.meta.TenancyVersion, t.changes.Tenancy = change.Version, append(t.changes.Tenancy, change)
 	}
 }
 

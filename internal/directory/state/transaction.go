@@ -28,6 +28,8 @@ type Changes struct {
 	Tombstones []metadata.TombstoneSet
 	// FoldableVolumes lists the volumes that are due for View.PlanFolds.
 	FoldableVolumes []cluster.VolumeID
+	// Tenancy lists the merged tenants and credentials.
+	Tenancy []TenancyChange
 }
 
 // transaction executes one command. The first storage error is kept in err, and stops the member.

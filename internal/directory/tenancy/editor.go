@@ -144,11 +144,11 @@ func (e Editor) CreateCredential(ctx context.Context, credential metadata.Creden
 	if err != nil {
 		return change, err
 	}
-	known, exists := set.Credentials[credential.AccessKey]
+	known, exists := set.FindCredential(credential.AccessKey)
 	switch credential.CreatedUnix = cmp.Or(known.CreatedUnix, e.State.GetSiteTime().Unix()); {
 	case exists && known != credential:
 		return change, errcode.Errorf(errcode.Conflict, "key %s is revoked, or has other attributes", credential.AccessKey)
-	case !exists && len(set.Credentials) >= maxCredentialCount:
+	case !exists && set.CountCredentials() >= maxCredentialCount:
 		return change, errcode.Errorf(errcode.Conflict, "the cluster has its limit of %d keys, including revoked ones", maxCredentialCount)
 	}
 	return e.commitRecords(ctx, metadata.TenancyRecords{Credentials: []metadata.Credential{credential}})
@@ -160,7 +160,7 @@ func (e Editor) RevokeCredential(ctx context.Context, accessKey string) (change 
 	if err != nil {
 		return change, err
 	}
-	credential, exists := set.Credentials[accessKey]
+	credential, exists := set.FindCredential(accessKey)
 	if !exists {
 		return change, errcode.Errorf(errcode.Invalid, "no key has this access key")
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -30,18 +31,63 @@ type Records struct {
 	// freeBytes is for cached, and was computed at freeBytesTime.
 	freeBytes     map[cluster.TenantID]int64
 	freeBytesTime time.Time
+
+	// changeMutex is never held for long. changes are those that cached may lack.
+	changeMutex sync.Mutex
+	changes     []state.TenancyChange
+	isRestored  atomic.Bool
+}
+
+// maxQueuedChanges bounds those of a member that gets no reads. It reads all records after an overflow.
+const maxQueuedChanges = 4096
+
+// HandleChanges implements replicated.Observer.
+func (r *Records) HandleChanges(changes state.Changes) {
+	if len(changes.Tenancy) == 0 {
+		return
+	}
+	r.changeMutex.Lock()
+	defer r.changeMutex.Unlock()
+	if r.changes = append(r.changes, changes.Tenancy...); len(r.changes) > maxQueuedChanges {
+		r.changes = nil
+	}
+}
+
+// HandleRestore implements replicated.Observer.
+func (r *Records) HandleRestore() { r.isRestored.Store(true) }
+
+// applyChanges needs the mutex.
+func (r *Records) applyChanges() {
+	r.changeMutex.Lock()
+	changes := r.changes
+	r.changes = nil
+	r.changeMutex.Unlock()
+	if r.isRestored.Swap(false) {
+		r.cached = nil
+	}
+	for _, change := range changes {
+		if r.cached != nil && change.PreviousVersion == r.cachedVersion {
+			if r.cached, r.cachedVersion = r.cached.MergeRecords(change.Records), change.Version; len(change.Records.Tenants) > 0 {
+				r.freeBytes = nil
+			}
+		}
+	}
 }
 
 // readSet is linearizable.
 func (r *Records) readSet(ctx context.Context) (*metadata.TenancySet, error) {
-	if _, err := r.State.AwaitImportedBarrier(ctx); err != nil {
+	barrier, err := r.State.AwaitImportedBarrier(ctx)
+	if err != nil {
 		return nil, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	err := r.State.View(func(view state.View) error {
+	if r.applyChanges(); r.cached != nil && r.cachedVersion >= barrier.TenancyVersion {
+		return r.cached, nil
+	}
+	err = r.State.View(func(view state.View) error {
 		meta, err := view.GetMeta()
-		if err != nil || r.cached != nil && r.cachedVersion == meta.TenancyVersion {
+		if err != nil {
 			return err
 		}
 		records, err := view.ListTenancyRecords()
@@ -62,12 +108,12 @@ func (r *Records) SyncTenancy(ctx context.Context, digests metadata.TenancyDiges
 	}
 	response.Records, response.Digests = set.ListDifferingRecords(digests), set.Digests
 	response.ClusterVersion = r.State.GetMeta().ClusterVersion
-	response.FreeBytes, err = r.getFreeBytes()
+	response.FreeBytes, err = r.getFreeBytes(set)
 	return response, err
 }
 
-// getFreeBytes has to follow readSet. The calls of one second share its result.
-func (r *Records) getFreeBytes() (map[cluster.TenantID]int64, error) {
+// getFreeBytes takes the result of readSet. The calls of one second share its result.
+func (r *Records) getFreeBytes(set *metadata.TenancySet) (map[cluster.TenantID]int64, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.freeBytes != nil && time.Since(r.freeBytesTime) < time.Second {
@@ -79,7 +125,7 @@ func (r *Records) getFreeBytes() (map[cluster.TenantID]int64, error) {
 	}
 	r.freeBytes, r.freeBytesTime = map[cluster.TenantID]int64{}, time.Now()
 	totals := usage.SumByTenant()
-	for id, tenant := range r.cached.Tenants {
+	for id, tenant := range cmp.Or(r.cached, set).Tenants {
 		if tenant.QuotaBytes.Value > 0 {
 			r.freeBytes[id] = max(tenant.QuotaBytes.Value-totals[id].ByteCount, 0)
 		}

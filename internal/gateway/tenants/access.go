@@ -57,7 +57,8 @@ func (r *Registry) AuthenticateAccessKey(accessKey string) (_ auth.Credential, e
 }
 
 func (r *Registry) isRevoked(accessKey string) bool {
-	return r.records.Load().Credentials[accessKey].IsRevoked()
+	credential, _ := r.records.Load().FindCredential(accessKey)
+	return credential.IsRevoked()
 }
 
 func (r *Registry) resolveTenant(grant auth.Grant) (auth.Grant, error) {

@@ -49,7 +49,7 @@ type Registry struct {
 	options Options
 	records atomic.Pointer[metadata.TenancySet]
 	// keys has the credentials of records that are not revoked.
-	keys *auth.Tokens
+	keys auth.KeySet
 	// freeBytes is that of the last sync.
 	freeBytes atomic.Pointer[map[cluster.TenantID]int64]
 	// leaseEnd is nil before the first sync.
@@ -66,6 +66,9 @@ type Registry struct {
 	syncSignal, saveSignal wakeup.Signal
 	// mergeMutex orders the changes of records and keys, and fileMutex the writes of the file.
 	mergeMutex, fileMutex sync.Mutex
+	file                  savedFiles
+	// mayAppend is set from cluster version 6, since a gateway of an earlier one would not read the log.
+	mayAppend atomic.Bool
 }
 
 // syncResult has a valid err once done is closed.
@@ -76,17 +79,19 @@ type syncResult struct {
 
 // Open returns a registry with whatever its file holds, and no lease.
 func Open(options Options) *Registry {
-	r := &Registry{options: options, keys: auth.NewTokens(nil, nil), syncSignal: wakeup.NewSignal(), saveSignal: wakeup.NewSignal()}
+	r := &Registry{options: options, syncSignal: wakeup.NewSignal(), saveSignal: wakeup.NewSignal()}
 	r.records.Store(metadata.NewTenancySet())
 	r.freeBytes.Store(&map[cluster.TenantID]int64{})
 	r.nextSync.Store(&syncResult{done: make(chan struct{})})
-	r.isPolling.Store(r.mergeRecords(r.loadFile()))
+	hasFile, hasLog := r.mergeRecords(r.loadFile()), r.mergeRecords(r.loadLog())
+	r.isPolling.Store(hasFile || hasLog)
 	return r
 }
 
 // RecordClusterVersion takes that of a heartbeat.
 func (r *Registry) RecordClusterVersion(version cluster.Version) {
 	r.predatesTenants.Store(version < cluster.Version4)
+	r.mayAppend.Store(version >= cluster.Version6)
 	if version >= cluster.Version4 && !r.isPolling.Swap(true) {
 		r.syncSignal.Notify()
 	}
@@ -136,21 +141,20 @@ func (r *Registry) syncWith(ctx context.Context, directory *rpc.DirectoryClient)
 func (r *Registry) mergeRecords(records metadata.TenancyRecords) (isChanged bool) {
 	r.mergeMutex.Lock()
 	defer r.mergeMutex.Unlock()
-	merged := r.records.Load().MergeRecords(records)
-	if merged == r.records.Load() {
-		return false
-	}
-	var tokens []auth.Token
-	for _, key := range merged.Credentials {
-		if !key.IsRevoked() {
+	previous := r.records.Load()
+	records = previous.SelectNewRecords(records)
+	merged := previous.MergeRecords(records)
+	r.records.Store(merged)
+	for _, changed := range records.Credentials {
+		if key, _ := merged.FindCredential(changed.AccessKey); key.IsRevoked() {
+			r.keys.RemoveKey(key.AccessKey)
+		} else {
 			grant := auth.Grant{Name: key.Name, AccessKey: key.AccessKey, Scopes: auth.Scope(key.Scopes) & auth.DefaultScopes, IsBatch: key.IsBatch, Rate: key.Rate}
 			grant.SetTenantName(key.TenantName)
-			tokens = append(tokens, auth.Token{Secret: key.Secret, Grant: grant})
+			r.keys.PutKey(auth.Token{Secret: key.Secret, Grant: grant})
 		}
 	}
-	r.records.Store(merged)
-	r.keys.Replace(tokens, nil)
-	return true
+	return merged != previous
 }
 
 // AwaitFirstSync returns ErrNoLease if the default tenant's settings are still unknown after waitTimeout. After

@@ -18,7 +18,7 @@ func (r *Registry) CheckKey(accessKey string) error {
 		return nil
 	}
 	isFound, err := r.lookUp(func() bool {
-		_, exists := r.records.Load().Credentials[accessKey]
+		_, exists := r.records.Load().FindCredential(accessKey)
 		return exists
 	})
 	switch {

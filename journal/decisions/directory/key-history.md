@@ -34,3 +34,4 @@ A purge replaces one and reads it back. A slow fill is stored under the old gene
 - `recover --since` without a prefix reads all versions. The feed's names are ordered by time, but lag the writes.
 - A delete frees the table's space only after 31 days.
 - A change of a tenant's settings, such as making it private, is not in the feed.
+- The sites commit cluster version 6 up to half a second apart. A write that the later one orders in between has no change, although the other site may have sent `s-maxage`.
