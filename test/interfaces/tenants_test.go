@@ -158,7 +158,7 @@ func checkBucketsAreConfined(t *testing.T, f *tenantFixture) {
 		_, err := owner.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: key, Body: strings.NewReader(bucket), ACL: "public-read", Tagging: new("owner=7")})
 		require.NoError(t, err)
 	}
-	require.Equal(t, "must-revalidate, max-age=86400", f.requireStatus(http.StatusOK, "", http.MethodGet, "/feed/key", "").header.Get("Cache-Control"))
+	require.Equal(t, "must-revalidate, max-age=86400, s-maxage=3600", f.requireStatus(http.StatusOK, "", http.MethodGet, "/feed/key", "").header.Get("Cache-Control"))
 	for _, target := range []string{"/chat/key", "/chat/absent", "/chat"} {
 		f.requireStatus(http.StatusForbidden, "", http.MethodGet, target, "")
 	}
