@@ -17,7 +17,8 @@ const (
 	queuedCallsPerSlot = 16
 	maxRefusedTimeout  = time.Minute
 	// The newest call goes first once the queue has grown for minGrowthTime, and during an overload.
-	minGrowthTime = 200 * time.Millisecond
+	minGrowthTime   = 200 * time.Millisecond
+	maxPeakInterval = 250 * time.Millisecond
 	// An overload lasts for overloadTime after a call has failed in a full queue, or after minOverloadWait in a long one.
 	overloadTime    = time.Second
 	minOverloadWait = 50 * time.Millisecond
@@ -72,7 +73,9 @@ type queuedCall struct {
 	outcome chan error
 }
 
-func newCallQueue(slotCount int) *callQueue { return &callQueue{maxLimit: slotCount, limit: slotCount} }
+func newCallQueue(slotCount int) *callQueue {
+	return &callQueue{maxLimit: slotCount, limit: slotCount, growth: backlog.Growth{MaxPeakInterval: maxPeakInterval}}
+}
 
 // takeOrEnqueue returns nil if it has taken a slot.
 func (q *callQueue) takeOrEnqueue(now time.Time, isRefusable func() bool) *queuedCall {

@@ -133,6 +133,7 @@ func New(options Options) (*Service, error) {
 	s.reader = reader.New(reader.Options{
 		Config: config.Reader, Clock: options.Clock, Node: options.Node, Store: options.Store, Client: options.Client, Routes: s.Routes,
 		Link: s.Link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
+		IsShedding: options.Scheduler.IsShedding,
 	})
 	s.deletion.WriterHistory = s.openWriter()
 	s.Objects = objects.New(objects.Options{

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"container/list"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -75,6 +76,8 @@ type Conn struct {
 	arrivedAt      time.Time
 	// idleSince is a timestamp of the listener, or zero while the connection may not be evicted.
 	idleSince atomic.Int64
+	// silentElement is that of listener.silent, whose mutex guards it.
+	silentElement *list.Element
 	// readBytes counts the socket's input. processedBytes is its value when the server last asked for more.
 	readBytes      int64
 	processedBytes atomic.Int64
@@ -84,6 +87,7 @@ type Conn struct {
 
 func newConn(accepted net.Conn, owner *listener) *Conn {
 	conn := &Conn{socket: socket.Wrap(accepted), listener: owner}
+	conn.Trace.IsShedding = owner.options.Scheduler.IsShedding
 	conn.socket.LimitUnsentBytes(maxUnsentBytes)
 	if conn.Conn = conn.socket; conn.usesTLS() {
 		conn.Conn = tls.Server(pacedSocket{conn.socket, conn}, owner.options.TLS)
@@ -103,6 +107,7 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error {
 	c.Tenant, c.TokenName, c.AccessKey = cluster.DefaultTenant, "", ""
 	c.Ticket = admission.Ticket{}
 	c.Trace.IsBatch.Store(false)
+	c.Trace.SetQueueBudget(0)
 	if c.hasUnreadInput.Load() {
 		c.hasUnreadInput.Store(false)
 	}
@@ -179,7 +184,9 @@ func (c *Conn) readSocket(destination []byte) (int, error) {
 		}
 		c.processedBytes.Store(c.readBytes)
 		count, err := c.socket.Read(destination)
-		c.readBytes += int64(count)
+		if c.readBytes += int64(count); count > 0 && c.readBytes == int64(count) {
+			c.listener.recordFirstInput(c)
+		}
 		if err == nil || count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}

@@ -18,6 +18,8 @@ const (
 	imageSlotWaitDivisor = 4
 	// evictionSampleSize bounds the connections that one eviction examines.
 	evictionSampleSize = 2048
+	// Beyond maxProtectedSilentCount connections without input, the oldest gives up its slot at any age.
+	maxProtectedSilentCount = 64
 )
 
 // ErrTooManyConnections is a cause for Options.HandleMalformed.
@@ -31,6 +33,11 @@ func (l *listener) addConn(conn *Conn) error {
 	case l.slots <- struct{}{}:
 		conn.hasRegularSlot = true
 	default:
+		if silent := l.detachSilentConn(); silent != nil {
+			_ = silent.socket.Close()
+			conn.hasRegularSlot = true
+			break
+		}
 		conn.arrivedAt = time.Now().Add(-conn.socket.GetState().InputAge)
 		if !l.acquireSlot(l.reserve, nil) {
 			return net.ErrClosed
@@ -42,9 +49,40 @@ func (l *listener) addConn(conn *Conn) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.open[conn] = l.reserve; conn.hasRegularSlot {
-		l.open[conn] = l.slots
+		l.open[conn], conn.silentElement = l.slots, l.silent.PushBack(conn)
 	}
 	return nil
+}
+
+// detachSilentConn returns the oldest holder of a regular slot that has sent nothing, or nil. The caller owns its slot.
+func (l *listener) detachSilentConn() *Conn {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.silent.Len() > 0 {
+		oldest := l.silent.Front().Value.(*Conn)
+		if l.silent.Len() <= maxProtectedSilentCount && oldest.idleSince.Load() > l.getTimestamp()-int64(minIdleTime) {
+			break
+		}
+		if l.removeSilentLocked(oldest); oldest.processedBytes.Load() == 0 && !oldest.hasUnprocessedInput() {
+			delete(l.open, oldest)
+			return oldest
+		}
+	}
+	return nil
+}
+
+// recordFirstInput ends the time in which conn counts as silent.
+func (l *listener) recordFirstInput(conn *Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.removeSilentLocked(conn)
+}
+
+func (l *listener) removeSilentLocked(conn *Conn) {
+	if conn != nil && conn.silentElement != nil {
+		l.silent.Remove(conn.silentElement)
+		conn.silentElement = nil
+	}
 }
 
 // promoteConn exchanges a slot of the reserve for a regular one, until MaxSlotWait after the connection's arrival.
@@ -108,5 +146,6 @@ func (l *listener) detachIdleConn(slots chan struct{}) (oldest *Conn) {
 		}
 	}
 	delete(l.open, oldest)
+	l.removeSilentLocked(oldest)
 	return oldest
 }

@@ -88,6 +88,7 @@ func (l *listener) serveOverload() {
 		if p.countConns() == 0 {
 			return
 		}
+		scheduler.RecordUnreadWait(longestWait, p.countConns())
 		if openCount == 0 && !isBehind {
 			time.Sleep(pollInterval)
 		}
@@ -133,15 +134,15 @@ func (o *Options) isUrgent(path []byte) bool {
 
 func (p *pendingConns) refuseAllExpired(now time.Time) (longestWait time.Duration) {
 	longestWait = max(p.refuseExpired(&p.reads, now), p.refuseExpired(&p.writes, now))
-	p.isNewestFirst = p.isNewestFirst || longestWait > admission.MinRefusalDelay/2
+	p.isNewestFirst = p.isNewestFirst || longestWait > admission.MinRefusalDelay/2 || p.options.Scheduler.IsShedding()
 	return longestWait
 }
 
 func (p *pendingConns) getRefusalDelay(queue *pendingQueue) time.Duration {
 	scheduler, hasWrites := p.options.Scheduler, queue == &p.writes || p.options.TLS != nil
 	delay := scheduler.GetRefusalDelay(p.countConns(), hasWrites)
-	if !hasWrites || len(queue.conns) > 0 && p.options.CheckLink() == nil {
-		delay = limiter.GetQueueTimeout(max(delay, scheduler.GetUnreadRefusalDelay(p.countConns())), p.countConns())
+	if !scheduler.IsShedding() && (!hasWrites || len(queue.conns) > 0 && p.options.CheckLink() == nil) {
+		delay = limiter.GetQueueTimeout(delay, p.countConns())
 	}
 	return delay
 }
@@ -156,8 +157,8 @@ func (p *pendingConns) refuseExpired(queue *pendingQueue, now time.Time) time.Du
 		if !hasPeerClosed && (age < admission.MinRefusalDelay || age < delay && !needsRoom) {
 			return age
 		}
-		if p.isNewestFirst = true; p.options.TLS != nil || hasPeerClosed {
-			oldest.Close()
+		if p.isNewestFirst = true; p.options.TLS != nil || hasPeerClosed || len(oldest.PeekInput(p.requestLine[:1])) == 0 {
+			oldest.Close() // a client's pool would take a response on an unused connection for that to its first request
 		} else {
 			oldest.Refuse(p.options.OverloadResponse)
 		}

@@ -123,9 +123,11 @@ func TestRequestsFromTheAddressOfAHealthCheckerAreNotAllUrgent(t *testing.T) {
 func TestLinkCutShortensTheHoldOfUnreadUploads(t *testing.T) {
 	var linkErr error
 	p := &pendingConns{listener: &listener{options: Options{Scheduler: newScheduler(), CheckLink: func() error { return linkErr }}}}
-	p.writes.conns = make([]pendingConn, 2000)
-	require.Equal(t, 5*time.Second, p.getRefusalDelay(&p.writes))
+	p.writes.conns = make([]pendingConn, 100)
+	require.Equal(t, time.Minute, p.getRefusalDelay(&p.writes))
 	linkErr = io.EOF
 	require.Less(t, p.getRefusalDelay(&p.writes), 2*time.Second)
-	require.Equal(t, 5*time.Second, p.getRefusalDelay(&p.reads))
+	require.Equal(t, time.Minute, p.getRefusalDelay(&p.reads))
+	p.reads.conns = make([]pendingConn, 50_000)
+	require.Less(t, p.getRefusalDelay(&p.reads), 3*time.Second, "a long queue")
 }

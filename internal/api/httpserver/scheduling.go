@@ -43,7 +43,11 @@ func (c *Conn) AdmitRequest(class admission.Class, cost admission.Cost, abort <-
 	c.Trace.IsBatch.Store(class == admission.Batch)
 	start := time.Now()
 	c.Ticket, err = c.listener.options.Scheduler.AdmitUnless(class, cost, state.InputAge, abort)
-	if delay := state.InputAge + time.Since(start); delay >= backlog.MinReportedDelay && class != admission.Batch {
+	delay := state.InputAge + time.Since(start)
+	if err == nil && c.Ticket.GetMaxWait() > 0 {
+		c.Trace.SetQueueBudget(max(c.Ticket.GetMaxWait()-delay, 1))
+	}
+	if delay >= backlog.MinReportedDelay && class != admission.Batch {
 		c.AddField(backlog.HeaderServerTiming, backlog.AppendQueueDelay(nil, delay))
 	}
 	if c.Ticket.WaitTime < minAbandonedWait {

@@ -4,6 +4,7 @@
 package httpserver
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -133,6 +134,8 @@ type listener struct {
 	mutex sync.Mutex
 	// open maps each connection to the kind of slot that it holds.
 	open map[*Conn]chan struct{}
+	// silent has the holders of regular slots that have sent nothing, in order of arrival.
+	silent list.List
 }
 
 // Accept serves connections until the listener is closed. It returns none to fasthttp, whose workers do not recover from a panic.
@@ -203,6 +206,7 @@ func (l *listener) shouldDropConn(conn *Conn) bool {
 func (l *listener) removeConn(conn *Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.removeSilentLocked(conn)
 	if slots, isOpen := l.open[conn]; isOpen {
 		delete(l.open, conn)
 		<-slots

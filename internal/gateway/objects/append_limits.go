@@ -12,7 +12,9 @@ import (
 const (
 	// Uploads are limited once their appends would queue for longer than these delays.
 	imageTargetDelay = 500 * time.Millisecond
-	clipTargetDelay  = 2 * time.Second
+	clipTargetDelay  = time.Second
+	// maxShortQueueBytes of waiting uploads are about eight clips.
+	maxShortQueueBytes = 32 << 20
 	// Batch traffic is limited at 1/batchDelayDivisor of them, but may use 1/batchShareDivisor as much as other uploads.
 	batchDelayDivisor = 25
 	batchShareDivisor = 8
@@ -26,7 +28,9 @@ func (s *Service) newAppendLimiters(name string, targetDelay time.Duration, cont
 		Name: name, TargetDelay: targetDelay, GetMinLimit: func() int64 { return writer.MaxImageBytes },
 		MeasureDelay: func() time.Duration { return s.measureAppendDelay(contentLength) },
 	}
-	ordinary := limiter.NewWithMetrics(options, s.Registerer)
+	ordinaryOptions := options
+	ordinaryOptions.MaxShortQueueAmount = maxShortQueueBytes
+	ordinary := limiter.NewWithMetrics(ordinaryOptions, s.Registerer)
 	options.Name, options.TargetDelay = "batch_"+name, targetDelay/batchDelayDivisor
 	options.GetMinLimit = func() int64 { return 1 + ordinary.GetStatus().Used/batchShareDivisor }
 	return appendLimiters{ordinary, limiter.NewWithMetrics(options, s.Registerer)}

@@ -32,7 +32,7 @@ func (h *hedgedRead) chargeBudget(next *source) bool {
 	case next.isCharged:
 		return true
 	case isDuplicate || h.isOptional(*next):
-		if h.scope.isBatch {
+		if h.scope.isBatch || isDuplicate && h.options.IsShedding != nil && h.options.IsShedding() {
 			return false
 		}
 		isAllowed = h.chargeHedge(*next)

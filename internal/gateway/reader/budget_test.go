@@ -28,6 +28,17 @@ func TestOverloadThatStallsEverySourceAddsOnlyTheBudgetsOfCalls(t *testing.T) {
 	})
 }
 
+func TestSheddingNodeHedgesNoReadButLeavesAStalledHolder(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.options.IsShedding = func() bool { return true }
+		site.slowDownAllSources(200 * time.Millisecond)
+		site.runReads(t, 50, 0)
+		require.Equal(t, 50, site.takeReplicaReadCount()+int(site.countDegradedReads()))
+		site.first.latency = time.Hour
+		require.Less(t, site.runReads(t, 50, 0), 2*time.Second)
+	})
+}
+
 func TestGatewayThatHasJustStartedAddsFewCalls(t *testing.T) {
 	runOnNewSite(t, false, func(t *testing.T, site *fakeSite) {
 		const readCount = 50

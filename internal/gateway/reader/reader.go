@@ -77,6 +77,8 @@ type Options struct {
 	Link       Link
 	LinkBudget *sitelink.Budget
 	Peers      *peerstats.Recorder
+	// IsShedding, if set, reports whether the node refuses requests for lack of CPU. Every call is then slow, and is not hedged.
+	IsShedding func() bool
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

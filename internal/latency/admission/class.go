@@ -1,5 +1,7 @@
 package admission
 
+import "time"
+
 // Class is a kind of work that has a reserved share of the CPU.
 type Class uint8
 
@@ -47,10 +49,16 @@ const (
 	WriteCost      Cost = 8
 	DeleteCost     Cost = 2
 	ConnectionCost Cost = 1
-	HandshakeCost  Cost = 2
+	// HandshakeCost leaves out the signature, whose cost depends on the key.
+	HandshakeCost Cost = 5
 
+	// unitTime is the CPU time of ReadCost.
+	unitTime = 64 * time.Microsecond
 	// bytesPerRequest bytes of a body cost as much as the start of their request.
 	bytesPerRequest = 256 << 10
 	// minChargedBytes keeps most images from taking the scheduler's mutex a second time.
 	minChargedBytes = 512 << 10
 )
+
+// ConvertCPUTime returns the cost of work that takes cpuTime.
+func ConvertCPUTime(cpuTime time.Duration) Cost { return Cost(cpuTime / unitTime) }

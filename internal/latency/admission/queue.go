@@ -57,8 +57,11 @@ type queue struct {
 func (q *queue) countWaiters() int { return len(q.admitted) + len(q.arrivals) }
 
 // hasExpiredWaiter also requires several rounds, so that one stall of the process expires no waiter.
-func (q *queue) hasExpiredWaiter(now time.Time, backlogTime time.Duration) bool {
-	timeout := limiter.GetQueueTimeout(q.maxWait, len(q.arrivals))
+func (q *queue) hasExpiredWaiter(now time.Time, backlogTime time.Duration, isShedding bool) bool {
+	timeout := q.maxWait
+	if !isShedding {
+		timeout = limiter.GetQueueTimeout(q.maxWait, len(q.arrivals))
+	}
 	return timeout > 0 && len(q.arrivals) > 0 && now.Sub(q.arrivals[0].enqueuedAt) >= timeout && backlogTime-q.arrivals[0].backlogTime >= timeout/2
 }
 
@@ -78,12 +81,12 @@ func (q *queue) predictWait(backlogTime, minSampleTime time.Duration) time.Durat
 
 // popNext serves a burst or the backlog of a pause in order. In an overload that would delay every request until its
 // deadline, so the newest goes first.
-func (q *queue) popNext(now time.Time, backlogTime, maxWait time.Duration) waiter {
+func (q *queue) popNext(now time.Time, backlogTime time.Duration, isShedding bool) waiter {
 	if len(q.admitted) > 0 {
 		return q.admitted.popOldest()
 	}
 	q.grantCount++
-	if now.Before(q.overloadEnd) && q.predictWait(backlogTime, 0) > maxWait/8 || q.maxOrderedWait > 0 && now.Sub(q.arrivals[0].enqueuedAt) > q.maxOrderedWait {
+	if isShedding && q.predictWait(backlogTime, 0) > q.maxWait/64 || q.maxOrderedWait > 0 && now.Sub(q.arrivals[0].enqueuedAt) > q.maxOrderedWait {
 		return q.arrivals.popNewest()
 	}
 	return q.arrivals.popOldest()

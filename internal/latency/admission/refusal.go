@@ -12,11 +12,7 @@ const (
 	minHeldRefusalRate = 200
 	// MinRefusalDelay is the least time from a request's arrival to a held refusal.
 	MinRefusalDelay = time.Second
-	maxRefusalDelay = 3 * time.Second
-	// Unread connections cost less to hold and to refuse. They are held for longer still, if that keeps their refusals
-	// to one for each grant, or minUnreadRefusalRate per second.
-	minUnreadRefusalRate  = 400
-	maxUnreadRefusalDelay = 10 * time.Second
+	maxRefusalDelay = 2500 * time.Millisecond
 	// maxWriteRefusalDelay keeps the promise that an upload is refused within 2 s of a link cut.
 	maxWriteRefusalDelay = 1500 * time.Millisecond
 )
@@ -32,13 +28,6 @@ func (s *Scheduler) GetRefusalDelay(unreadCount int, isWrite bool) time.Duration
 		return min(delay, maxWriteRefusalDelay)
 	}
 	return min(delay, maxRefusalDelay)
-}
-
-// GetUnreadRefusalDelay replaces a shorter GetRefusalDelay for unread connections that no link cut has to refuse.
-func (s *Scheduler) GetUnreadRefusalDelay(unreadCount int) time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return min(time.Duration(unreadCount)*time.Second/time.Duration(max(s.load.grantRate, minUnreadRefusalRate)), maxUnreadRefusalDelay)
 }
 
 // HoldsManyWrites reports whether uploads and deletes alone are refused at about minHeldRefusalRate. One that has

@@ -24,6 +24,9 @@ import (
 const (
 	// quantumPerCore is about 2 ms of work.
 	quantumPerCore Cost = 16
+	// While rounds take over targetRoundTime, the quantum shrinks by up to maxQuantumDivisor.
+	targetRoundTime   = 4 * time.Millisecond
+	maxQuantumDivisor = 4
 	// maxRoundTime keeps a pause of the process from counting as a low rate of grants.
 	maxRoundTime = 50 * time.Millisecond
 	// batchWaitFactor multiplies Options.MaxWait for batch traffic. Its clients would repeat each refused upload, body included.
@@ -63,7 +66,7 @@ type Scheduler struct {
 	isPacingOnly bool
 	batchPacer   batchPacer
 	// credit is the rest of the current round's quantum.
-	credit Cost
+	credit, quantum Cost
 	// virtualTime is that of the latest grant.
 	virtualTime float64
 	// backlogTime advances only while there are waiters, and by at most maxRoundTime in a round.
@@ -73,13 +76,16 @@ type Scheduler struct {
 	startDelayEnd time.Time
 	// resumeAt is that of DelayRounds.
 	resumeAt time.Time
-	load     loadMeter
+	// sheddingEnd is that of IsShedding.
+	sheddingEnd time.Time
+	load        loadMeter
 }
 
 // New returns the scheduler of a node that has just started.
 func New(options Options) *Scheduler {
 	s := &Scheduler{options: options, coreCount: runtime.GOMAXPROCS(0), immediateRefusals: rate.NewLimiter(immediateRefusalRate, immediateRefusalBurst)}
-	s.credit, s.startGate, s.waiterQueued = s.getQuantum(), newStartGate(options.HasLease), wakeup.NewSignal()
+	s.credit, s.startGate, s.waiterQueued = s.getMaxQuantum(), newStartGate(options.HasLease), wakeup.NewSignal()
+	s.quantum = s.credit
 	s.batchPacer.minRate = float64(minBatchRatePerCore * s.coreCount)
 	for class := range s.queues {
 		s.queues[class].maxWait = options.MaxWait
@@ -90,7 +96,7 @@ func New(options Options) *Scheduler {
 	return s
 }
 
-func (s *Scheduler) getQuantum() Cost { return quantumPerCore * Cost(s.coreCount) }
+func (s *Scheduler) getMaxQuantum() Cost { return quantumPerCore * Cost(s.coreCount) }
 
 // waitForGrant reports whether the request may run, and how long it was queued.
 func (s *Scheduler) waitForGrant(class Class, cost Cost, inputAge time.Duration, isAdmitted bool, abort <-chan struct{}) (isGranted bool, waitTime time.Duration) {
@@ -140,7 +146,7 @@ func (s *Scheduler) tryRefuseLocked(q *queue, now time.Time) bool {
 	if maxWait == 0 || len(q.arrivals) < limiter.MaxShortQueueLength || q.predictWait(s.backlogTime, q.maxWait/8) <= q.maxWait {
 		return false
 	}
-	q.overloadEnd = now.Add(maxWait)
+	s.recordOverloadLocked(q, now)
 	if q == &s.queues[Batch] || s.immediateRefusals.TokensAt(now) < 1 {
 		return false
 	}
@@ -186,14 +192,15 @@ func (s *Scheduler) startRound(now time.Time, previousRoundTime time.Duration) (
 	for class := range s.queues {
 		s.refuseExpiredLocked(&s.queues[class], now)
 	}
-	for s.credit = s.getQuantum(); s.credit > 0 && s.waitingCount > 0; s.waitingCount-- {
+	s.adjustQuantumLocked(previousRoundTime)
+	for s.credit = s.quantum; s.credit > 0 && s.waitingCount > 0; s.waitingCount-- {
 		class := s.selectClassLocked(now)
 		if class == classCount {
 			s.isPacingOnly = true
 			return true, s.getBatchDelayLocked(now)
 		}
 		q := &s.queues[class]
-		w := q.popNext(now, s.backlogTime, s.options.MaxWait)
+		w := q.popNext(now, s.backlogTime, s.isSheddingLocked(now) || now.Before(q.overloadEnd))
 		s.virtualTime = q.virtualTime
 		q.virtualTime += float64(w.cost) / classes[class].weight
 		s.recordGrantLocked(class, w.cost, now, w.inputAge+now.Sub(w.enqueuedAt))
@@ -203,12 +210,21 @@ func (s *Scheduler) startRound(now time.Time, previousRoundTime time.Duration) (
 	return s.isDispatching, 0
 }
 
+// adjustQuantumLocked keeps the rounds short where requests cost more than estimated, or other processes take the cores.
+// Each step of an admitted request waits for a round.
+func (s *Scheduler) adjustQuantumLocked(previousRoundTime time.Duration) {
+	if previousRoundTime > targetRoundTime {
+		s.quantum = max(s.quantum*3/4, s.getMaxQuantum()/maxQuantumDivisor)
+	} else {
+		s.quantum = min(s.quantum+Cost(s.coreCount), s.getMaxQuantum())
+	}
+}
+
 func (s *Scheduler) refuseExpiredLocked(q *queue, now time.Time) {
-	maxWait := s.options.MaxWait
-	for q.hasExpiredWaiter(now, s.backlogTime) {
+	for q.hasExpiredWaiter(now, s.backlogTime, s.isSheddingLocked(now)) {
 		// While the newest goes first, the oldest expires even if the queue is short.
 		if q.predictWait(s.backlogTime, 0) > q.maxWait/2 {
-			q.overloadEnd = now.Add(maxWait)
+			s.recordOverloadLocked(q, now)
 		}
 		q.arrivals.popOldest().isGranted <- false
 		q.refusalCount++

@@ -133,7 +133,7 @@ func TestOverloadKeepsGoodputAndShortLatency(t *testing.T) {
 			m.offerLoad(load, 2*time.Second)
 			overloaded := m.offerLoad(load, 3*time.Second)
 			require.Greater(t, overloaded.goodput, 0.99-load*float64(arrivalTime)/float64(serviceTime))
-			require.Less(t, slices.Max(overloaded.latencies[ImageReads]), 60*time.Millisecond)
+			require.Less(t, slices.Max(overloaded.latencies[ImageReads]), 25*time.Millisecond)
 			require.Less(t, m.addWork(0), 25*time.Millisecond, "the wait of a heartbeat")
 			m.offerLoad(0.7, 3*time.Second)
 			recovered := m.offerLoad(0.7, time.Second)
@@ -367,11 +367,21 @@ func TestOnlyWaitsOfOrdinaryTrafficMakeANodeBusy(t *testing.T) {
 	})
 }
 
-func TestManyUnreadConnectionsAreHeldLonger(t *testing.T) {
+func TestOverloadOfOneClassBoundsTheWaitsOfAShortQueue(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
-		m.offerLoad(3, time.Second)
-		require.InEpsilon(t, 5*time.Second, m.GetUnreadRefusalDelay(5000), 0.2)
-		require.Equal(t, maxUnreadRefusalDelay, m.GetUnreadRefusalDelay(50_000))
+		m.requests.Go(func() { m.offerLoad(3, 8*time.Second) })
+		time.Sleep(2 * time.Second)
+		require.True(t, m.IsShedding())
+		for range 50 { // about 12 s of the share of their class
+			m.requests.Go(func() {
+				start := time.Now()
+				_, _ = m.Admit(ClipWrites, 64, 0)
+				assert.Less(t, time.Since(start), 1200*time.Millisecond)
+			})
+		}
+		m.requests.Wait()
+		time.Sleep(time.Second)
+		require.False(t, m.IsShedding())
 	})
 }
 

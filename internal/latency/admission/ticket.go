@@ -81,6 +81,6 @@ func (t *Ticket) ReportClientTimeout() {
 func (s *Scheduler) recordRefusal(class Class) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queues[class].overloadEnd = time.Now().Add(s.options.MaxWait)
+	s.recordOverloadLocked(&s.queues[class], time.Now())
 	s.queues[class].refusalCount++
 }

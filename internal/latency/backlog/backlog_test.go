@@ -9,7 +9,7 @@ import (
 
 // measureGrowth applies the arrivals and departures of each 10 ms, and returns the longest duration of growth.
 func measureGrowth(stepCount int, getCounts func(step int) (arrivalCount, departureCount int64)) (longest time.Duration) {
-	var growth Growth
+	growth := Growth{MaxPeakInterval: 250 * time.Millisecond}
 	for step, now := 0, time.Now(); step < stepCount; step, now = step+1, now.Add(10*time.Millisecond) {
 		arrivalCount, departureCount := getCounts(step)
 		growth.RecordArrival(now, arrivalCount)

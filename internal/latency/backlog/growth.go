@@ -4,12 +4,12 @@ package backlog
 
 import "time"
 
-// maxPeakInterval is the longest time between two peaks of one growth.
-const maxPeakInterval = 250 * time.Millisecond
-
 // Growth observes the length of a queue, in any unit of work. A burst raises it once, and a closed loop cannot raise it
-// beyond its clients. The zero value is that of an empty queue.
+// beyond its clients.
 type Growth struct {
+	// MaxPeakInterval is the longest time between two peaks of one growth.
+	MaxPeakInterval time.Duration
+
 	length, peak      int64
 	startedAt, peakAt time.Time
 }
@@ -19,7 +19,7 @@ func (g *Growth) RecordArrival(now time.Time, work int64) {
 	if g.length += work; g.length <= g.peak {
 		return
 	}
-	if now.Sub(g.peakAt) > maxPeakInterval {
+	if now.Sub(g.peakAt) > g.MaxPeakInterval {
 		g.startedAt = now
 	}
 	g.peak, g.peakAt = g.length, now
@@ -37,7 +37,7 @@ func (g *Growth) GetLength() int64 { return g.length }
 
 // GetDuration returns for how long the queue has been growing, or zero if it has stopped.
 func (g *Growth) GetDuration(now time.Time) time.Duration {
-	if now.Sub(g.peakAt) > maxPeakInterval {
+	if now.Sub(g.peakAt) > g.MaxPeakInterval {
 		return 0
 	}
 	return g.peakAt.Sub(g.startedAt)

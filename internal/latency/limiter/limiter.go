@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/latency/backlog"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 )
 
@@ -24,6 +25,10 @@ const (
 	maxStep = 2
 	// maxLimit is the limit of a resource without a delay.
 	maxLimit = 1 << 50
+	// A queue of few requests is long too once over minLongQueueLength of them exceed Options.MaxShortQueueAmount, if it
+	// has grown for minGrowthTime while it was served. It then holds neither a burst nor the backlog of a stall.
+	minLongQueueLength = 8
+	minGrowthTime      = 2 * time.Second
 )
 
 // ErrOverloaded is wrapped by the error of a refused request.
@@ -36,6 +41,8 @@ type Options struct {
 	// TargetDelay is the mean of RecordDelay above which the limit falls, but not below GetMinLimit, which is positive.
 	TargetDelay time.Duration
 	GetMinLimit func() int64
+	// MaxShortQueueAmount, unless zero, is the work beyond which a growing queue is long.
+	MaxShortQueueAmount int64
 	// MeasureDelay, if set, feeds RecordDelay once per Window while requests wait, so that the limit recovers without arrivals.
 	MeasureDelay func() time.Duration
 }
@@ -47,10 +54,12 @@ type Limiter struct {
 
 	mutex  sync.Mutex
 	status Status
-	// queue holds the waiters in order of arrival, and waitingAmount is their sum.
-	queue         list.List
-	waitingAmount int64
-	window        window
+	// queue holds the waiters in order of arrival, and growth has their sum.
+	queue  list.List
+	growth backlog.Growth
+	// grantedAt is when a waiter was last granted.
+	grantedAt time.Time
+	window    window
 	// overloadEnd is the latest refusal's time plus its maxWait.
 	overloadEnd time.Time
 	// newestFirstEnd is at least overloadEnd.
@@ -87,7 +96,7 @@ type window struct {
 func New(options Options) *Limiter {
 	return &Limiter{
 		options: options, errRefused: fmt.Errorf("resource %s is %w", options.Name, ErrOverloaded),
-		status: Status{Limit: maxLimit}, window: window{start: time.Now()},
+		status: Status{Limit: maxLimit}, window: window{start: time.Now()}, growth: backlog.Growth{MaxPeakInterval: minGrowthTime / 2},
 	}
 }
 
@@ -114,7 +123,7 @@ func (l *Limiter) tryRefuseEarly(maxWait time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if l.waitingAmount < l.status.Limit || now.After(l.overloadEnd) {
+	if l.growth.GetLength() < l.status.Limit || now.After(l.overloadEnd) {
 		return false
 	}
 	l.recordRefusalLocked(now, maxWait)
@@ -136,7 +145,10 @@ func (l *Limiter) ReportClientTimeout(waitTime time.Duration) {
 func (l *Limiter) isOverloaded() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.queue.Len() > MaxShortQueueLength || time.Now().Before(l.overloadEnd)
+	now, maxAmount := time.Now(), l.options.MaxShortQueueAmount
+	hasMuchWork := maxAmount > 0 && l.growth.GetLength() > maxAmount && l.queue.Len() > minLongQueueLength
+	return l.queue.Len() > MaxShortQueueLength || now.Before(l.overloadEnd) ||
+		hasMuchWork && l.growth.GetDuration(now) >= minGrowthTime && now.Sub(l.grantedAt) < minGrowthTime/2
 }
 
 func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Duration) error {
@@ -144,7 +156,7 @@ func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Dur
 	defer requesttrace.RecordStage(ctx, w.arrivedAt, func() string { return "wait for " + l.options.Name })
 	l.mutex.Lock()
 	element := l.queue.PushBack(w)
-	l.waitingAmount += w.amount
+	l.growth.RecordArrival(w.arrivedAt, w.amount)
 	l.grantWaitersLocked()
 	if l.options.MeasureDelay != nil && !l.isSampling {
 		l.isSampling = true
@@ -161,7 +173,7 @@ func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Dur
 		return nil
 	}
 	l.queue.Remove(element)
-	l.waitingAmount -= w.amount
+	l.growth.RecordDeparture(w.amount)
 	if errors.Is(err, ErrOverloaded) {
 		l.recordRefusalLocked(time.Now(), maxWait)
 	}
@@ -197,8 +209,8 @@ func (l *Limiter) grantWaitersLocked() {
 			return
 		}
 		l.queue.Remove(next)
-		l.waitingAmount -= w.amount
-		w.isGranted = true
+		l.growth.RecordDeparture(w.amount)
+		w.isGranted, l.grantedAt = true, time.Now()
 		close(w.granted)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 )
 
 // model is a resource that serves one request at a time, behind an adaptive limiter.
@@ -238,4 +240,43 @@ func TestClientTimeoutServesTheNewestWaiterAndRefusesNone(t *testing.T) {
 			require.NoError(t, <-result)
 		}
 	})
+}
+
+func TestSheddingNodeRefusesARequestThatHasSpentItsBudgetInEarlierQueues(t *testing.T) {
+	runLinkModel(t, func(t *testing.T, m *model) {
+		require.EqualValues(t, 1, m.recordWindows(1, time.Minute))
+		require.True(t, m.TryAcquire(1))
+		start := time.Now()
+		trace := &requesttrace.Trace{IsShedding: func() bool { return time.Since(start) > 5*time.Second }}
+		trace.SetQueueBudget(time.Second)
+		time.AfterFunc(4*time.Second, func() { m.Release(1) })
+		require.NoError(t, m.Acquire(trace, 1, time.Second), "a stall")
+
+		time.Sleep(2 * time.Second)
+		require.ErrorIs(t, m.Acquire(trace, 1, time.Second), ErrOverloaded)
+		require.Equal(t, 6*time.Second+budgetCheckInterval, time.Since(start))
+	})
+}
+
+func TestFewLargeRequestsAreRefusedOnlyIfTheirQueueKeepsGrowing(t *testing.T) {
+	const clipBytes, serviceTime = 4 << 20, 500 * time.Millisecond
+	for arrivalInterval, isRefusalExpected := range map[time.Duration]bool{time.Millisecond: false, serviceTime / 3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			l := New(Options{TargetDelay: time.Second, GetMinLimit: func() int64 { return 1 }, MaxShortQueueAmount: 8 * clipBytes})
+			time.Sleep(Window)
+			l.RecordDelay(time.Minute)
+			var requests sync.WaitGroup
+			for range 60 {
+				requests.Go(func() {
+					if l.Acquire(t.Context(), clipBytes, time.Second) == nil {
+						time.Sleep(serviceTime)
+						l.Release(clipBytes)
+					}
+				})
+				time.Sleep(arrivalInterval)
+			}
+			requests.Wait()
+			require.Equal(t, isRefusalExpected, l.GetStatus().RefusalCount > 0)
+		})
+	}
 }

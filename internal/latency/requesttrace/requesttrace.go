@@ -1,4 +1,4 @@
-// Package requesttrace collects the stages of one request, for the log line of a slow or failed one.
+// Package requesttrace collects the stages of one request, for the log line of a slow or failed one, and bounds its time in queues.
 package requesttrace
 
 import (
@@ -20,6 +20,11 @@ const (
 type Trace struct {
 	// IsBatch is set for a request that yields to ordinary traffic.
 	IsBatch atomic.Bool
+	// IsShedding, if set, reports whether the node is refusing requests for lack of CPU. It is constant.
+	IsShedding func() bool
+
+	// queueBudget is the rest of the request's time in all queues together, or zero without a limit.
+	queueBudget atomic.Int64
 
 	mutex  sync.Mutex
 	stages []string
@@ -48,6 +53,19 @@ func (t *Trace) Value(key any) any {
 func IsBatch(ctx context.Context) bool {
 	t, isTraced := ctx.Value(traceKey{}).(*Trace)
 	return isTraced && t.IsBatch.Load()
+}
+
+// SetQueueBudget limits the request's further waits while IsShedding is true. Zero lifts the limit.
+func (t *Trace) SetQueueBudget(budget time.Duration) { t.queueBudget.Store(int64(budget)) }
+
+// FindQueueBudget returns a nil trace unless ctx has one with a limit.
+func FindQueueBudget(ctx context.Context) (*Trace, time.Duration) {
+	if t, isTraced := ctx.Value(traceKey{}).(*Trace); isTraced && t.IsShedding != nil {
+		if budget := t.queueBudget.Load(); budget > 0 {
+			return t, time.Duration(budget)
+		}
+	}
+	return nil, 0
 }
 
 // RecordStage notes a stage that began at start, if it was slow and ctx has a trace. Only then does it call describe.

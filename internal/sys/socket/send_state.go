@@ -21,6 +21,8 @@ type SendState struct {
 	LossCount int
 	// IsBackingOff is set while the retransmission timer has expired twice in a row.
 	IsBackingOff bool
+	// InputAge is that of State.
+	InputAge time.Duration
 }
 
 // GetSendState returns zeros if the socket is closed. Any goroutine may call it.
@@ -36,6 +38,7 @@ func (c *Conn) GetSendState() SendState {
 		ReceiveWindowBytes: int(info.Snd_wnd),
 		LossCount:          int(info.Total_retrans) - int(info.Dsack_dups),
 		IsBackingOff:       info.Backoff > 1,
+		InputAge:           time.Duration(info.Last_data_recv) * time.Millisecond,
 	}
 }
 

@@ -26,6 +26,8 @@ type connection struct {
 	inFlightBytes int
 	unwritten     []outboundFrame
 	isWriting     bool
+	// receiverDelay belongs to readReplies. It is the host delay that the receiver has reported for the next reply.
+	receiverDelay time.Duration
 }
 
 type outboundFrame struct {
@@ -39,6 +41,8 @@ type sentFrame struct {
 	pieces    pieceRange
 	byteCount int
 	sentAt    time.Time
+	// writeDelay is the time from sentAt until writeFrames took the frame.
+	writeDelay time.Duration
 	// inFlightBytes is the total of the Sender at sentAt, with this frame.
 	inFlightBytes int
 	// isUrgent marks the first transmission of a piece of a message with parity.
@@ -88,10 +92,15 @@ func (c *connection) sendFrameLocked(outbound outboundFrame, sent sentFrame) {
 }
 
 func (c *connection) writeFrames() {
-	for s := c.session.sender; ; {
+	for s, isFirstBatch := c.session.sender, true; ; isFirstBatch = false {
 		s.mutex.Lock()
 		frames := c.unwritten
 		c.unwritten, c.isWriting = nil, len(frames) > 0
+		if isFirstBatch { // a later one may have waited for the connection
+			for index := max(len(c.inFlight)-len(frames), 0); index < len(c.inFlight); index++ {
+				c.inFlight[index].writeDelay = time.Since(c.inFlight[index].sentAt)
+			}
+		}
 		s.mutex.Unlock()
 		if len(frames) == 0 {
 			return
@@ -137,14 +146,18 @@ func (c *connection) readReply(scratch []byte) error {
 	if _, err := io.ReadFull(c.conn, status); err != nil {
 		return err
 	}
-	c.session.sender.deliverStatus(streamID, status)
+	if streamID == hostDelayStreamID {
+		c.receiverDelay = parseHostDelay(status)
+	} else {
+		c.session.sender.deliverStatus(streamID, status)
+	}
 	return nil
 }
 
 // completeFrame handles the reply to the oldest frame. It returns that frame's stream if its deliveredCount has grown.
 func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount int, err error) {
 	session, s := c.session, c.session.sender
-	state := c.conn.GetSendState()
+	state, readAt := c.conn.GetSendState(), time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if reply > replyAccepted || len(c.inFlight) == 0 {
@@ -172,11 +185,13 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 		}
 	}
 	s.options.OnRoundTrip(frame.sentAt)
+	hostDelay := frame.writeDelay + c.receiverDelay + getInputDelay(state.InputAge) + now.Sub(readAt)
+	c.receiverDelay = 0
 	if lossCount == 0 && !frame.isDelayed && s.window.canMeasureQueue(frame.byteCount, now) {
 		s.window.smoothRoundTrip(now.Sub(frame.sentAt))
-		s.window.limitBurst(now.Sub(frame.sentAt), frame.inFlightBytes)
+		s.window.limitBurst(s.window.getLinkRoundTrip(now.Sub(frame.sentAt), hostDelay), frame.inFlightBytes)
 	}
-	s.window.recordReply(frame.sentAt, now, frame.byteCount, lossCount)
+	s.window.recordReply(frame.sentAt, now, hostDelay, frame.byteCount, lossCount)
 	s.requestProbeLocked(now.Sub(frame.sentAt), now)
 	if m := frame.message; m != nil {
 		session.inFlightBytes[m.stream.options.Class] -= frame.byteCount

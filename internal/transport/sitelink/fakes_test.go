@@ -56,7 +56,9 @@ type fakeRelay struct {
 	conns      []*fakeConn
 	isDead     bool
 	extraDelay time.Duration
-	freeBytes  int
+	// isDelayInSocket makes extraDelay a wait for the CPU, which the relay's sockets show.
+	isDelayInSocket bool
+	freeBytes       int
 	// dropsLargeWrites loses every write above 1,500 bytes, and so blocks its connection.
 	dropsLargeWrites bool
 }
@@ -201,7 +203,11 @@ func (c *fakeConn) transmitWrite(write fakeWrite) {
 func (c *fakeConn) GetSendState() socket.SendState {
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
-	return socket.SendState{WindowBytes: 10 * c.link.packetSize, IdleWindowBytes: 10 * c.link.packetSize, LossCount: c.lossCount, IsBackingOff: c.isStuck}
+	state := socket.SendState{WindowBytes: 10 * c.link.packetSize, IdleWindowBytes: 10 * c.link.packetSize, LossCount: c.lossCount, IsBackingOff: c.isStuck}
+	if relay := c.peer.relay; relay != nil && relay.isDelayInSocket {
+		state.InputAge = relay.extraDelay
+	}
+	return state
 }
 
 func (c *fakeConn) Close() error {

@@ -14,6 +14,9 @@
 // those, any connection may carry the status of any stream:
 //
 //	replyStatus (1) | stream (4) | length (1) | status
+//
+// A status of stream 0, which a sender may ignore, tells for how long the next reply's frame has waited for the
+// receiver's CPU: one byte, in units of 2 ms.
 package sitelink
 
 import (

@@ -160,7 +160,7 @@ func (r *Receiver) serveFrame(session *inboundSession, conn *inboundConn, scratc
 			}
 		}
 	}
-	conn.writeReply(reply)
+	conn.writeReply(append(encodeHostDelay(getInputDelay(conn.GetSendState().InputAge)), reply)...)
 	return nil
 }
 

@@ -16,8 +16,8 @@ func TestWindowStopsGrowingWhileRepliesTakeSeconds(t *testing.T) {
 				now = now.Add(maxQueueDelay)
 				w.limitedAt = now
 				w.smoothRoundTrip(dataRoundTrip)
-				w.recordReply(now.Add(-dataRoundTrip), now, maxPieceBytes, 0)
-				w.recordReply(now.Add(-testRoundTrip), now, smallFrameBytes, 0) // on an idle connection
+				w.recordReply(now.Add(-dataRoundTrip), now, 0, maxPieceBytes, 0)
+				w.recordReply(now.Add(-testRoundTrip), now, 0, smallFrameBytes, 0) // on an idle connection
 			}
 			require.LessOrEqual(t, w.size, float64(initialWindowBytes))
 		})

@@ -141,8 +141,13 @@ func (w *congestionWindow) canMeasureQueue(byteCount int, now time.Time) bool {
 	return byteCount >= minLargeFrameBytes || now.Sub(w.largeReplyAt) > sessionTimeout
 }
 
+// getLinkRoundTrip returns roundTrip without its waits for a CPU. The base keeps them, since an error would lower it.
+func (w *congestionWindow) getLinkRoundTrip(roundTrip, hostDelay time.Duration) time.Duration {
+	return max(roundTrip-hostDelay, min(roundTrip, w.base.value))
+}
+
 // recordReply takes the reply to a frame of byteCount bytes, of which lossCount packets were retransmitted.
-func (w *congestionWindow) recordReply(sentAt, now time.Time, byteCount, lossCount int) {
+func (w *congestionWindow) recordReply(sentAt, now time.Time, hostDelay time.Duration, byteCount, lossCount int) {
 	if byteCount >= minLargeFrameBytes {
 		w.largeReplyAt = now
 	}
@@ -156,7 +161,7 @@ func (w *congestionWindow) recordReply(sentAt, now time.Time, byteCount, lossCou
 		return
 	}
 	if lossCount == 0 {
-		w.current.minRoundTrip = min(w.current.minRoundTrip, now.Sub(sentAt))
+		w.current.minRoundTrip = min(w.current.minRoundTrip, w.getLinkRoundTrip(now.Sub(sentAt), hostDelay))
 	}
 	if !sentAt.Before(w.current.startedAt) && (w.current.minRoundTrip != noRoundTrip || w.isLossHigh()) {
 		w.adjustSize(now)

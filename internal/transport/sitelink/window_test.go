@@ -22,8 +22,8 @@ func TestWindowTellsRandomLossesBesideRepairsFromAnOverflow(t *testing.T) {
 			recordRound := func(queueDelay time.Duration, lossCount int) {
 				sentAt := now
 				now = now.Add(testRoundTrip + queueDelay)
-				w.recordReply(sentAt, now, burstWindowBytes, 0)
-				w.recordReply(sentAt, now, maxPieceBytes, lossCount)
+				w.recordReply(sentAt, now, 0, burstWindowBytes, 0)
+				w.recordReply(sentAt, now, 0, maxPieceBytes, lossCount)
 			}
 			recordRound(0, 0)
 			for range 5 {
