@@ -109,6 +109,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [zero-copy](decisions/store/zero-copy.md) | When does a splice beat a copy, and how can the ring be reused under it? |
 | [checksum](decisions/store/checksum.md) | What do vector instructions save on CRC32C? |
 | [routing-by-id](decisions/store/routing-by-id.md) | How do the two sites come to keep different images on flash, and what does that cost? |
+| [flash-cache](decisions/store/flash-cache.md) | What does a read cache on flash gain, and how is it erased? |
 | [flash-for-images](decisions/store/flash-for-images.md) | Which bytes stay on flash, and would a read cache do better? |
 | [peak-yielding](decisions/store/peak-yielding.md) | When does background work wait for the end of a peak? |
 | [flash-tier](decisions/store/flash-tier.md) | How do volumes move from flash to hard disks? |

@@ -37,6 +37,8 @@ type memoryPlan struct {
 	heapLimit units.Bytes
 	// registerLimit bounds the idempotency keys and resumable uploads that the node remembers.
 	registerLimit units.Bytes
+	// flashCacheLimit bounds the index of the flash cache. Like the other indexes it is outside the budget.
+	flashCacheLimit units.Bytes
 	// freeBufferLimit bounds the pooled buffers that are not in use.
 	freeBufferLimit units.Bytes
 	// idleConnectionLimit bounds the connections that are not in use.
@@ -73,7 +75,7 @@ func (c *Config) fitToMemory() memoryPlan {
 	if c.Jobs.MaxJobs == defaults.Jobs.MaxJobs {
 		c.Jobs.MaxJobs = min(c.Jobs.MaxJobs, max(int(limit/jobShare), 1))
 	}
-	plan := memoryPlan{registerLimit: min(limit/16, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: (limit - reservedMemory) / 16, idleConnectionLimit: limit / 16}
+	plan := memoryPlan{registerLimit: min(limit/16, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: (limit - reservedMemory) / 16, idleConnectionLimit: limit / 16, flashCacheLimit: limit / 32}
 	leastBudget := minBudget + diskReserve*units.Bytes(len(c.getDiskPaths())-1)
 	plan.budget = max(limit-c.Gateway.Reader.CacheSize-plan.freeBufferLimit-plan.registerLimit-plan.idleConnectionLimit, leastBudget)
 	c.Store.CacheSize = min(c.Store.CacheSize, (plan.budget-leastBudget)/units.MiB*units.MiB)

@@ -105,7 +105,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		p.gatewayURL = n.heartbeater.node.URL
 	}
 	if config.EnableStore {
-		if err := n.openStore(); err != nil {
+		if err := n.openStore(plan); err != nil {
 			return err
 		}
 		defer n.store.Close()
@@ -170,14 +170,14 @@ func (n *node) retireRoles(cause error) {
 
 func (n *node) isStoreReady() bool { return n.store == nil || n.store.IsReady() }
 
-func (n *node) openStore() (err error) {
+func (n *node) openStore(plan memoryPlan) (err error) {
 	if err := createDefaultDisk(n.FS, n.config); err != nil {
 		return fmt.Errorf("create the default disk: %w", err)
 	}
 	n.store, err = store.Open(store.Options{
 		Clock: n.Clock, GetCPULoad: n.GetCPULoad, RegistryPath: filepath.Join(n.config.DataDirectory, diskRegistryFileName),
 		Config: n.config.Store, Memory: n.memory, FS: n.FS, DiskPaths: n.config.getDiskPaths(), FlashDiskPaths: n.config.FlashDisks, Node: n.heartbeater.node,
-		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
+		FlashCacheMemory: int64(plan.flashCacheLimit), Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)

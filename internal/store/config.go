@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/config/validation"
@@ -12,6 +13,9 @@ import (
 // maxReadLength exceeds the length of the largest record.
 const maxReadLength = 32 << 20
 
+// maxFlashCacheShare leaves room for the open volumes and the default flash_free_share.
+const maxFlashCacheShare = 0.5
+
 // MinPendingReadBytes is the least MaxPendingReadBytes, which admits the longest read.
 const MinPendingReadBytes = maxReadLength
 
@@ -20,6 +24,8 @@ type Config struct {
 	// CacheSize bounds the record cache, as does a third of the node's memory limit. Appends then bypass the page
 	// cache. A size below 64 MiB leaves all caching to the kernel.
 	CacheSize units.Bytes `toml:"cache_size"`
+	// FlashCacheShare of each flash disk may hold the most read images of the store's hard disks.
+	FlashCacheShare float64 `toml:"flash_cache_share"`
 	// ReserveFraction of a disk, but at most MaxReserve, is kept free of appends and of incoming shards, so that
 	// a full disk can still compact its volumes. The reserve should exceed the size of a volume.
 	ReserveFraction float64     `toml:"reserve_fraction"`
@@ -37,7 +43,7 @@ type Config struct {
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
-		CacheSize:       64 * units.GiB,
+		CacheSize: 64 * units.GiB, FlashCacheShare: 0.1,
 		ReserveFraction: 0.01, MaxReserve: 64 * units.GiB,
 		MaxPendingReads: 256, MaxPendingReadBytes: 256 * units.MiB,
 		MaxOpenVolumes: 1024, MaxPendingAppendBytes: units.GiB,
@@ -49,6 +55,7 @@ func DefaultConfig() Config {
 func (c Config) Validate() error {
 	return errors.Join(
 		validation.Check(c.ReserveFraction >= 0 && c.ReserveFraction < 1, "reserve_fraction", c.ReserveFraction, "at least 0 and less than 1"),
+		validation.Check(c.FlashCacheShare >= 0 && c.FlashCacheShare <= maxFlashCacheShare, "flash_cache_share", c.FlashCacheShare, fmt.Sprint("0 to ", maxFlashCacheShare)),
 		validation.CheckMinimum("max_pending_reads", c.MaxPendingReads, 1),
 		validation.CheckMinimum("max_pending_read_bytes", c.MaxPendingReadBytes, MinPendingReadBytes),
 		validation.CheckMinimum("max_open_volumes", c.MaxOpenVolumes, 1),

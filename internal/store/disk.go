@@ -65,6 +65,7 @@ type Disk struct {
 	removalPermits               removalPermits
 	tombstones                   tombstoneSaver
 	purgeReserve                 purgeReserve
+	flashCache                   flashCache
 
 	pendingReads, openVolumes, pendingAppendBytes quota.Quota
 	// replyMemory holds other nodes' reads from their wait for the disk until they have been sent.
@@ -98,6 +99,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	}
 	d.files, d.unverifiedEnd = d.newVolumeDisk(), loadUnverifiedEnd(fileSystem, path, s.directory.Client.GetIdentity())
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Shard]struct{}{}}
+	d.initializeFlashCache()
 	d.pendingReads.Limit = int64(s.config.MaxPendingReads)
 	d.replyMemory = s.memory.AddSizeClasses(memory.Options{Name: "reply_memory", Limit: int64(s.config.MaxPendingReadBytes), Reserve: memory.MaxSegmentBytes})
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
@@ -127,6 +129,7 @@ func (d *Disk) runLoops(ctx context.Context) {
 	loops.Go(func() { d.retryUnreadFiles(ctx) })
 	loops.Go(func() { d.runAttemptReports(ctx) })
 	loops.Go(func() { d.purgeTornTails(ctx) })
+	loops.Go(func() { d.runFlashCache(ctx) })
 	d.queueRecoveredGaps(ctx)
 }
 
@@ -138,6 +141,7 @@ func (d *Disk) closeFiles() error {
 	if d.tombstones.file != nil {
 		d.tombstones.file.Close()
 	}
+	d.flashCache.Close()
 	return errors.Join(append(errs, d.lock.Close())...)
 }
 

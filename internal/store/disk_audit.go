@@ -17,7 +17,7 @@ import (
 // diskEntryNames lists what belongs in a disk's directory.
 var diskEntryNames = []string{
 	identityFileName, identityBackupFileName, lockFileName, probeFileName, volumesDirectoryName, lostAndFoundName,
-	ScrubFileName, verificationFileName, tombstonefile.Name, purgeReserveFileName,
+	ScrubFileName, verificationFileName, tombstonefile.Name, purgeReserveFileName, cacheKeysFileName, cacheDirectoryName,
 }
 
 // confirmShards serves protocol.ConfirmShards.

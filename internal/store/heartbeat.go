@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -30,6 +31,7 @@ func (s *Store) FillHeartbeat(request *protocol.HeartbeatRequest) {
 // HandleHeartbeat passes the directory's reply to each disk's goroutines. It does not block.
 func (s *Store) HandleHeartbeat(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	s.isAtPeak.Store(response.IsAtPeak)
+	s.hasVersion6.Store(response.ClusterVersion >= cluster.Version6)
 	for _, disk := range s.ListDisks() {
 		disk.setContested(slices.Contains(response.ClonedDisks, disk.ID))
 		disk.reporter.setInventoryNeeded(slices.Contains(response.InventoryNeeded, disk.ID))

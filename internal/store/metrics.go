@@ -13,6 +13,7 @@ type metrics struct {
 	busyRefusals                             prometheus.Counter
 	appends, appendBytes                     prometheus.Counter
 	badNeedles, diskErrors, removals         prometheus.Counter
+	flashCacheWrittenBytes, flashCacheErrors prometheus.Counter
 	syncSeconds                              prometheus.Histogram
 	diskReadsByTier                          diskReadMetrics
 }
@@ -26,19 +27,21 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		Name: "haystore_store_read_refusals_total", Help: "Needle reads that were refused, by reason.",
 	}, []string{"reason"})
 	return metrics{
-		diskReadsByTier:  newDiskReadMetrics(factory),
-		reads:            newCounter("haystore_store_reads_total", "Needle reads that returned bytes."),
-		readBytes:        newCounter("haystore_store_read_bytes_total", "Bytes that needle reads returned."),
-		diskReads:        newCounter("haystore_store_disk_reads_total", "File reads for needle reads, whether or not the page cache served them."),
-		cacheMisses:      newCounter("haystore_store_page_cache_misses_total", "File reads for needle reads that waited for the disk."),
-		noLeaseRefusals:  refusals.WithLabelValues("no_lease"),
-		overloadRefusals: refusals.WithLabelValues("overloaded"),
-		busyRefusals:     refusals.WithLabelValues("busy"),
-		appends:          newCounter("haystore_store_appends_total", "Needles appended and synced."),
-		appendBytes:      newCounter("haystore_store_append_bytes_total", "Bytes appended and synced."),
-		badNeedles:       newCounter("haystore_store_bad_needle_reports_total", "Reports of needles that failed a read or a reader's check."),
-		diskErrors:       newCounter("haystore_store_disk_errors_total", "I/O errors on all disks."),
-		removals:         newCounter("haystore_store_removals_total", "Removal orders executed."),
+		diskReadsByTier:        newDiskReadMetrics(factory),
+		reads:                  newCounter("haystore_store_reads_total", "Needle reads that returned bytes."),
+		readBytes:              newCounter("haystore_store_read_bytes_total", "Bytes that needle reads returned."),
+		diskReads:              newCounter("haystore_store_disk_reads_total", "File reads for needle reads, whether or not the page cache served them."),
+		cacheMisses:            newCounter("haystore_store_page_cache_misses_total", "File reads for needle reads that waited for the disk."),
+		noLeaseRefusals:        refusals.WithLabelValues("no_lease"),
+		overloadRefusals:       refusals.WithLabelValues("overloaded"),
+		busyRefusals:           refusals.WithLabelValues("busy"),
+		appends:                newCounter("haystore_store_appends_total", "Needles appended and synced."),
+		appendBytes:            newCounter("haystore_store_append_bytes_total", "Bytes appended and synced."),
+		badNeedles:             newCounter("haystore_store_bad_needle_reports_total", "Reports of needles that failed a read or a reader's check."),
+		diskErrors:             newCounter("haystore_store_disk_errors_total", "I/O errors on all disks."),
+		removals:               newCounter("haystore_store_removals_total", "Removal orders executed."),
+		flashCacheWrittenBytes: newCounter("haystore_store_flash_cache_written_bytes_total", "Bytes that the flash cache has written."),
+		flashCacheErrors:       newCounter("haystore_store_flash_cache_errors_total", "Reads and writes of the flash cache that failed."),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "haystore_store_sync_seconds", Help: "Duration of group commits and of idle disks' probes.",
 			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
@@ -67,6 +70,13 @@ func (s *Store) registerDiskGauges(registerer prometheus.Registerer) {
 		s.diskMutex.RLock()
 		defer s.diskMutex.RUnlock()
 		return float64(len(s.refusedDisks))
+	})
+	options = prometheus.GaugeOpts{Name: "haystore_store_flash_cache_entries", Help: "Images in the flash cache."}
+	promauto.With(registerer).NewGaugeFunc(options, func() (entryCount float64) {
+		for _, disk := range s.ListDisks() {
+			entryCount += float64(disk.flashCache.GetEntryCount())
+		}
+		return entryCount
 	})
 	for _, gauge := range []struct {
 		name, help string

@@ -62,6 +62,7 @@ func (d *Disk) mountShards(ctx context.Context) error {
 		d.recordWriteError(err)
 		wakeup.Sleep(ctx, mountBackoff)
 	}
+	d.loadFlashCache()
 	close(d.mounted)
 	d.logger.Info("disk mounted", "id", d.ID, "copy_count", len(d.ListShards()), "duration", time.Since(startedAt))
 	return nil

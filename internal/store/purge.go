@@ -34,10 +34,16 @@ func (s *Store) BeginPurge(ctx context.Context, address metadata.ShardAddress) (
 	return shard, nil
 }
 
-// PurgeNeedles is that of volume.Shard, and also drops the needles from the cache. errcode.Corrupt means that only a
+// PurgeNeedles is that of volume.Shard, and also drops the needles from both caches. errcode.Corrupt means that only a
 // rewrite can purge them.
 func (s *Shard) PurgeNeedles(ctx context.Context, needles *roaring.Bitmap, parity []volume.Patch, pace volume.Pacer) error {
-	err := s.Shard.PurgeNeedles(ctx, needles, parity, pace)
+	resumeCaching, err := s.Disk.flashCache.Erase(s.GetInfo().Volume, func(key cluster.NeedleKey) bool { return needles.Contains(uint32(key.Sequence)) })
+	defer resumeCaching()
+	if err != nil {
+		s.Disk.recordBuildError(err)
+		return addErrorCode(err)
+	}
+	err = s.Shard.PurgeNeedles(ctx, needles, parity, pace)
 	if isOutOfSpace(err) {
 		err = s.Disk.runWithPurgeReserve(func() error {
 			return s.Shard.PurgeNeedles(ctx, roaring.AndNot(needles, s.ListPurgedNeedles()), parity, pace)

@@ -42,6 +42,12 @@ func (s *Shard) readFromDisk(ctx context.Context, request protocol.ReadRequest) 
 	}
 	store := s.Disk.store
 	startedAt := time.Now()
+	if record := s.readFromFlashCache(ctx, request); len(record.Bytes) > 0 {
+		if isFirstRange {
+			s.recordDiskRead(record.Bytes, "flash_cache", time.Since(startedAt))
+		}
+		return record.Slice(request.Offset, request.Offset+request.Length), nil
+	}
 	data, err := s.readThroughQueue(ctx, offset-int64(headerBytes), headerBytes+request.Length, request.MaxWait)
 	if err != nil {
 		return data, err
@@ -51,7 +57,8 @@ func (s *Shard) readFromDisk(ctx context.Context, request protocol.ReadRequest) 
 	store.metrics.diskReads.Inc()
 	store.metrics.cacheMisses.Inc()
 	if isFirstRange {
-		s.recordDiskRead(data.Bytes, latency)
+		s.recordDiskRead(data.Bytes, s.Disk.getTierName(), latency)
+		s.recordFlashCacheMiss(request)
 	}
 	return data.Slice(headerBytes, len(data.Bytes)), nil
 }

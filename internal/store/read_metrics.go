@@ -28,20 +28,24 @@ func newDiskReadMetrics(factory promauto.Factory) diskReadMetrics {
 	}
 }
 
+func (d *Disk) getTierName() string {
+	if d.IsFlash {
+		return "flash"
+	}
+	return "hard_disk"
+}
+
 // recordDiskRead takes bytes that begin with a needle's header. The reader verifies them, so damage is ignored here.
-func (s *Shard) recordDiskRead(record []byte, latency time.Duration) {
+func (s *Shard) recordDiskRead(record []byte, tier string, latency time.Duration) {
 	header, err := needle.ParseHeader(record, s.GetInfo().Salt)
 	if err != nil {
 		return
 	}
-	store, class, tier := s.Disk.store, "image", "hard_disk"
+	store, class := s.Disk.store, "image"
 	if header.Layout.ContentLength > needle.MaxImageLength {
 		class = "clip"
 	} else {
 		s.Disk.imageReads.countRead(s.GetInfo().Volume)
-	}
-	if s.Disk.IsFlash {
-		tier = "flash"
 	}
 	age := max(store.clock.GetWallTime().Sub(time.UnixMilli(header.UploadUnixMilli)), 0)
 	store.metrics.diskReadsByTier.ages.WithLabelValues(class, tier).Observe(age.Seconds())

@@ -154,7 +154,11 @@ func (s *Store) removeShard(ctx context.Context, request protocol.RemoveShardReq
 	}) {
 		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "removal permit of copy %s has expired or was cancelled", name.Shard)
 	}
-	if shard != nil {
+	if err = disk.eraseUnstoredEntries(name.Volume); err != nil {
+		if shard != nil {
+			_ = shard.Close() // it takes no appends, so this performs no I/O
+		}
+	} else if shard != nil {
 		err = shard.Remove()
 		disk.logger.Debug("copy removed", "volume", name.Volume, "copy", name.Shard, "error", err)
 	} else {

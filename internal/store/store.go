@@ -3,6 +3,7 @@
 //
 // A disk is a directory:
 //
+//	cache-keys     the key table of a hard disk's flash cache (package flashcache); its ring is in cache/ on a flash disk
 //	identity.json  format version, cluster, site and disk ID, under a checksum; identity-backup.json repeats it
 //	lock           locked by the one process that uses the disk
 //	probe          overwritten to measure an idle disk
@@ -53,6 +54,8 @@ type Options struct {
 	DiskPaths  []string
 	// FlashDiskPaths is the subset of DiskPaths that belongs to the flash tier.
 	FlashDiskPaths []string
+	// FlashCacheMemory bounds the index of the flash cache, in bytes.
+	FlashCacheMemory int64
 	// RegistryPath is a file outside the disks that remembers their mount points. It may be empty.
 	RegistryPath string
 	// Node describes this process, without its Disks.
@@ -99,6 +102,9 @@ type Store struct {
 	// hasStarted is set once the shards that the disks held at start have been mounted and leased.
 	hasStarted atomic.Bool
 	isAtPeak   atomic.Bool
+	// hasVersion6 follows the committed cluster version.
+	hasVersion6      atomic.Bool
+	flashCacheMemory int64
 }
 
 var _ protocol.LocalStore = (*Store)(nil)
@@ -123,8 +129,8 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		config: options.Config, memory: options.Memory, node: options.Node, directory: options.Directory, logger: options.Logger,
 		metrics: newMetrics(options.Registerer), leases: leases, clock: options.Clock, getCPULoad: options.GetCPULoad,
-		catalog:      catalog{leases: leases},
-		cache:        cache,
+		catalog: catalog{leases: leases},
+		cache:   cache, flashCacheMemory: options.FlashCacheMemory,
 		disksChanged: make(chan struct{}),
 		claims:       newClaimTable(),
 		badNeedles:   badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},

@@ -36,7 +36,7 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 			}
 			indexes, hasKinds = stripeIndexes[:], false
 		}
-		if shard.GetState().IsIncomplete {
+		if shard.GetState().IsIncomplete || !shard.Disk.isMounted() { // the mount ends with the check of the flash cache
 			continue // the caller takes a shard that is not listed to have every needle
 		}
 		response.Shards = append(response.Shards, shard.GetInfo().Shard)

@@ -27,6 +27,9 @@ var seededBugs = map[string][]overlay.Mutation{
 	"skip-sync":           {replaceText("internal/engine/volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
 	"lease-never-expires": {replaceText("internal/store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
 
+	"purge-skips-flash-cache":   {replaceText("internal/store/purge.go", "return needles.Contains(", "return !BUG && needles.Contains(")},
+	"removal-skips-flash-cache": {replaceText("internal/store/flash_cache.go", "return d.findCacheableShard(key) == nil", "return !BUG && d.findCacheableShard(key) == nil")},
+
 	"adopt-for-another-address": {replaceText("internal/transport/rpc/duplex.go", "	s.client.peers.adoptMultiplexed(", "if BUG { caller.address = s.address }; s.client.peers.adoptMultiplexed(")},
 	"shared-call-ids-collide":   {replaceText("internal/transport/rpc/multiplexed.go", "	m.lifetime, m.fail = ", "if BUG { m.lastCallID = 0 }; m.lifetime, m.fail = ")},
 

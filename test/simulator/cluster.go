@@ -201,6 +201,9 @@ func (s *simulation) getDirectoryConfig(m *machine) node.DirectoryConfig {
 	settings.MemberNames = mapMachines(s.listSiteMembers(m), (*machine).String)
 	settings.VolumeSize, settings.ConvertMinSize = s.layout.volumeSize, 16*units.KiB
 	settings.WriteReplicasPerSite = s.layout.writeReplicaCounts[m.site]
+	if slices.Contains(s.kinds, flashCacheKind) {
+		settings.FlashFreeShare = 1
+	}
 	settings.TrashRetention = units.Duration(s.layout.getTrashRetention())
 	settings.ConvertAfter, settings.EraseDeadline = units.Duration(s.layout.convertAfter), units.Duration(s.layout.eraseDeadline)
 	return config

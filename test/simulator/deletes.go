@@ -110,8 +110,16 @@ func checkErasureStatus(f *fault) {
 			remaining := filterShards(shards, func(h shard) bool {
 				return h.machine != nil && h.machine.process != nil && !h.disk.isClone && !needsRestart(h.machine, status.Sites[h.machine.site].Nodes) && slices.Contains(h.intactNeedles, id.Needle.Sequence)
 			})
-			if err == nil && outcome.State == protocol.ObjectErased && len(remaining) > 0 && f.changedAt.Before(requestedAt) && upload.End.Before(requestedAt) {
+			if err != nil || outcome.State != protocol.ObjectErased || !f.changedAt.Before(requestedAt) || !upload.End.Before(requestedAt) {
+				continue
+			}
+			if len(remaining) > 0 {
 				f.failf(`%s is "erased", but %s is in %v`, outcome.ID, upload.ID, remaining)
+			}
+			for _, m := range f.listNodes(bothSites...) {
+				if disks := m.listCachingDisks(id.Needle); len(disks) > 0 && !needsRestart(m, status.Sites[m.site].Nodes) {
+					f.failf(`%s is "erased", but %s is in the flash cache of %v on %s`, outcome.ID, upload.ID, disks, m)
+				}
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
@@ -29,6 +30,14 @@ func (s *simulation) checkPurge() error {
 		}
 	}
 	return s.checkFiles(func(_ *machine, mounted *disk, path string) error {
+		if path == cacheKeysPath {
+			cached := mounted.listCachedNeedles()
+			for _, text := range deletedIDs {
+				if id, _ := objectid.Parse(text); slices.Contains(cached, id.Needle) {
+					return fmt.Errorf("deleted or expired object %s is in the flash cache", text)
+				}
+			}
+		}
 		content, err := vfs.ReadFile(mounted.files, path)
 		for ; len(content) >= 8; content = content[1:] {
 			if value := binary.LittleEndian.Uint64(content); filter[uint16(value)] && value != 0 && deletedIDs[value] != "" && !s.mayBeDuplicate(uploads[deletedIDs[value]], path) {

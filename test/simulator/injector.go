@@ -66,6 +66,7 @@ var faultKinds = map[string]func(*fault){
 	migrationKind:          rollBackNames,
 	returningDisksKind:     returnCurrentDisks,
 
+	flashCacheKind:   fillFlashCaches,
 	"remove-node":    removeNode,
 	"drain":          drainNode,
 	"operation":      startOperation,
@@ -146,7 +147,7 @@ func drawKinds(list string) []string {
 		return kinds
 	}
 	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
-		return kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == substitutionKind
+		return kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind
 	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))

@@ -62,6 +62,7 @@ func newSimulation(o options) *simulation {
 	// These are drawn before any process runs, so that a change of the product leaves a seed its scenario.
 	s.layout, s.kinds = drawLayout(), drawKinds(o.kinds)
 	s.layout.writeReplicaCounts = chooseWriteReplicaCounts(o)
+	s.applyFlashCacheLayout()
 	s.load = drawLoad(s.kinds)
 	if o.isVerbose {
 		s.log = os.Stderr

@@ -41,6 +41,9 @@ func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o.kinds = isolatedRestartKind
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
+	o.kinds = flashCacheKind + ",erasure-status,power-loss,io-errors"
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	o.kinds = returningDisksKind
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
@@ -104,6 +107,8 @@ var bugSearches = map[string]struct {
 	isSlow          bool
 }{
 	"acknowledge-one-site":          {"cut-link", "lacks redundancy|P4", false},
+	"purge-skips-flash-cache":       {flashCacheKind + ",erasure-status", "flash cache", true},
+	"removal-skips-flash-cache":     {flashCacheKind + ",erasure-status,operation", "flash cache", true},
 	"adopt-for-another-address":     {"none", "until the cluster has converged", true},
 	"shared-call-ids-collide":       {"none", "until the cluster has converged", true},
 	"claim-hides-first-attempt":     {"none", "erased", true},

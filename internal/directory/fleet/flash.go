@@ -58,11 +58,14 @@ func (f *Fleet) ListFlashExcess(freeShare float64) (excessByDisk map[cluster.Dis
 	return excessByDisk, machineCount
 }
 
-// SumImageReads returns the site's total of protocol.DiskReport.ImageReadCounts.
+// SumImageReads returns the flash disks' total of protocol.DiskReport.ImageReadCounts. The reads of hard disks, such as
+// an export's, say nothing about the images that are still on flash.
 func (f *Fleet) SumImageReads() (counts [2]int64) {
 	f.readSite(func(*replicated.Topology, time.Time) {
 		for _, report := range f.diskReports {
-			counts[0], counts[1] = counts[0]+report.ImageReadCounts[0], counts[1]+report.ImageReadCounts[1]
+			if report.IsFlash {
+				counts[0], counts[1] = counts[0]+report.ImageReadCounts[0], counts[1]+report.ImageReadCounts[1]
+			}
 		}
 	})
 	return counts
