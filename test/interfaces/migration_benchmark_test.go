@@ -102,7 +102,7 @@ func startOpenLoop(requestsPerSecond int, sendRequest func()) (stop func() time.
 }
 
 // BenchmarkBackfill compares a verified backfill of 15 KB objects with closed-loop PUTs of them, each beside open-loop
-// reads of images. Run it with -benchtime 1x.
+// reads of images. A second backfill runs alone. Run it with -benchtime 1x.
 func BenchmarkBackfill(b *testing.B) {
 	const objectCount, objectSize, callerCount, imageCount, readRate = 100_000, 15_000, 768, 200, 1000
 	c := harness.StartCluster(b, harness.Options{Settings: []string{harness.NoCache}})
@@ -116,17 +116,19 @@ func BenchmarkBackfill(b *testing.B) {
 	sendRequest("PUT", gateways[0]+"/written", nil)
 	sendRequest("PUT", gateways[0]+"/copied", nil)
 	source := attachGeneratedSource(b, c, "copied", objectCount, objectSize)
-	measurePhase := func(name string, run func()) (rate float64) {
-		stop := startOpenLoop(readRate, func() { sendRequest("GET", gateways[rand.N(len(gateways))]+imagePaths[rand.N(imageCount)], nil) })
+	measurePhase := func(name string, hasReads bool, run func()) (rate float64) {
+		if hasReads {
+			stop := startOpenLoop(readRate, func() { sendRequest("GET", gateways[rand.N(len(gateways))]+imagePaths[rand.N(imageCount)], nil) })
+			defer func() { b.ReportMetric(stop().Seconds()*1e3, name+"-read-p99-ms") }()
+		}
 		initialSeconds, start := sumCPUSeconds(b, c), time.Now()
 		run()
 		rate = objectCount / time.Since(start).Seconds()
 		b.ReportMetric(rate, name+"/s")
 		b.ReportMetric((sumCPUSeconds(b, c)-initialSeconds)*1e6/objectCount, name+"-cpu-us")
-		b.ReportMetric(stop().Seconds()*1e3, name+"-read-p99-ms")
 		return rate
 	}
-	putRate := measurePhase("put", func() {
+	putRate := measurePhase("put", true, func() {
 		var callers sync.WaitGroup
 		for caller := range callerCount {
 			callers.Go(func() {
@@ -137,8 +139,11 @@ func BenchmarkBackfill(b *testing.B) {
 		}
 		callers.Wait()
 	})
-	copyRate := measurePhase("copy", func() { c.GetShell().RunCommand("admin", "source", "copy", "copied", "--wait") })
+	copyRate := measurePhase("copy", true, func() { c.GetShell().RunCommand("admin", "source", "copy", "copied", "--wait") })
 	b.ReportMetric(copyRate/putRate, "ratio")
+	sendRequest("PUT", gateways[0]+"/alone", nil)
+	attachGeneratedSource(b, c, "alone", objectCount, objectSize)
+	b.ReportMetric(measurePhase("alone", false, func() { c.GetShell().RunCommand("admin", "source", "copy", "alone", "--wait") })/putRate, "alone-ratio")
 	for range 1000 {
 		index := rand.N(objectCount)
 		require.Equal(b, source.getContent(index), sendRequest("GET", gateways[0]+"/copied/"+formatSourceKey(index), nil))

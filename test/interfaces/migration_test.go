@@ -36,7 +36,8 @@ func TestMigration(t *testing.T) {
 		check func(*testing.T, *migrationFixture)
 	}{
 		{"objects", checkMigratedObjects}, {"writes", checkWritesOfUncopiedKeys}, {"faults", checkSourceFaults}, {"failed-keys", checkFailedBackfill},
-		{"takedown", checkTakedownOfUncopiedKeys}, {"races", checkBackfillThroughFaults},
+		{"takedown", checkTakedownOfUncopiedKeys}, {"quota", checkBackfillBeyondQuota}, {"races", checkBackfillThroughFaults},
+		{"restore", checkMigrationAfterRestore},
 	} {
 		t.Run(subtest.name, func(t *testing.T) { subtest.check(t, newMigrationFixture(t, target, source, subtest.name)) })
 	}
@@ -164,7 +165,7 @@ func checkWritesOfUncopiedKeys(t *testing.T, f *migrationFixture) {
 
 func checkSourceFaults(t *testing.T, f *migrationFixture) {
 	clip := generateS3Content(3 << 20)
-	f.source.putKeys("image")
+	f.source.putKeys("image", "stalled")
 	f.source.putText("clip", string(clip))
 	f.setFault(answerError(403, "InvalidAccessKeyId"))
 	_, err := f.shell.TryCommand(f.listSetArguments()...)
@@ -202,6 +203,16 @@ func checkSourceFaults(t *testing.T, f *migrationFixture) {
 		_, err = io.ReadAll(response.Body)
 		require.Error(t, err, "corrupt content was complete")
 	}
+	f.setFault(func(w http.ResponseWriter, r *http.Request) { // stalls after the first byte
+		if r.Header.Get("Range") != "" {
+			f.forward.ServeHTTP(w, r)
+			return
+		}
+		f.editContent(func(body []byte) []byte { return body[:1] })(w, r)
+		_ = http.NewResponseController(w).Flush() // the client may be gone
+		<-r.Context().Done()
+	})
+	f.sendSigned("GET", "/stalled", "").requireResult(200, "stalled")
 	f.setFault(f.editContent(func(body []byte) []byte { return body[:min(len(body), 700_000)] }))
 	f.sendSigned("GET", "/clip", "").requireResult(200, string(clip))
 	f.setFault(nil)
@@ -328,4 +339,40 @@ func checkBackfillThroughFaults(t *testing.T, f *migrationFixture) {
 	for key, content := range expected {
 		require.Equal(t, content, f.getText(key))
 	}
+}
+
+func checkBackfillBeyondQuota(t *testing.T, f *migrationFixture) {
+	f.source.putKeys("uncopied")
+	f.setSource()
+	f.runCommand("admin", "tenant", "set", "default", "--quota", "1")
+	harness.WaitUntil(t, "every gateway has the quota", func() error {
+		for _, node := range f.cluster.ListNodes() {
+			if response := f.sendSigned("PUT", node.URL+"/"+*f.bucket+"/uncopied-not", "text", "If-Match", "*"); response.status != 403 {
+				return errors.New(response.body)
+			}
+		}
+		return nil
+	})
+	f.shell.RequireRefusal("quota exceeded", "admin", "source", "copy", *f.bucket, "--wait")
+	f.sendSigned("PUT", "/uncopied", "shorter").requireResult(403, "QuotaExceeded")
+	require.Equal(t, "uncopied", f.getText("uncopied"))
+	f.runCommand("admin", "tenant", "set", "default", "--quota", "1TB")
+	f.finishMigration()
+	require.Equal(t, "uncopied", f.getText("uncopied"))
+}
+
+func checkMigrationAfterRestore(t *testing.T, f *migrationFixture) {
+	f.source.putKeys("kept", "deleted-before", "deleted-after")
+	f.setSource()
+	f.sendSigned("DELETE", "/deleted-before", "").requireResult(204, "")
+	f.cluster.SaveBackup()
+	f.sendSigned("DELETE", "/deleted-after", "").requireResult(204, "")
+	f.cluster.DestroyDirectories()
+	f.cluster.RestoreBackup()
+	f.cluster.AcceptNameLoss()
+	f.sendSigned("GET", "/deleted-after", "").requireResult(404, "NoSuchKey")
+	require.Equal(t, []string{"kept"}, slices.Collect(maps.Keys(f.listEntries("", "", 1000))))
+	f.finishMigration()
+	require.Equal(t, []string{"kept"}, slices.Collect(maps.Keys(f.listEntries("", "", 1000))))
+	require.Equal(t, "kept", f.getText("kept"))
 }

@@ -24,15 +24,12 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 )
 
 const (
-	// callTimeout bounds a call with its retries, up to the start of an object's content.
-	callTimeout = 10 * time.Second
-	// silenceTimeout bounds the wait of one attempt for its connection, its header or further content.
-	silenceTimeout = 4 * time.Second
-	maxAttempts    = 4
-	retryDelay     = 50 * time.Millisecond
+	maxAttempts = 4
+	retryDelay  = 50 * time.Millisecond
 	// maxIdleConnections covers a backfill's concurrency.
 	maxIdleConnections = 256
 	codeNoSuchKey      = "NoSuchKey"
@@ -52,10 +49,38 @@ type Client struct {
 	credentials Credentials
 }
 
-// transport is shared by all sources. It uses no proxy of the environment, and leaves Content-Encoding alone.
-var transport = &http.Transport{
-	DialContext: (&net.Dialer{Timeout: silenceTimeout}).DialContext, TLSHandshakeTimeout: silenceTimeout, ResponseHeaderTimeout: silenceTimeout,
-	DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 15 * time.Second,
+// priority has the timeouts of a class of traffic, and its connections to all sources.
+type priority struct {
+	// callTimeout bounds a call with its retries, up to the start of an object's content. silenceTimeout bounds the wait
+	// of one attempt for its connection, its header or further content.
+	callTimeout, silenceTimeout time.Duration
+	http                        *http.Client
+}
+
+// A backfill must also finish with a source that is too slow for clients.
+var ordinaryPriority, batchPriority = newPriority(10*time.Second, 4*time.Second), newPriority(time.Minute, 25*time.Second)
+
+// newPriority uses no proxy of the environment, follows no redirect, and leaves Content-Encoding alone.
+func newPriority(callTimeout, silenceTimeout time.Duration) priority {
+	transport := &http.Transport{
+		DialContext: (&net.Dialer{Timeout: silenceTimeout}).DialContext, TLSHandshakeTimeout: silenceTimeout, ResponseHeaderTimeout: silenceTimeout,
+		DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 15 * time.Second,
+	}
+	return priority{callTimeout, silenceTimeout, &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}}
+}
+
+func getPriority(ctx context.Context) priority {
+	if requesttrace.IsBatch(ctx) {
+		return batchPriority
+	}
+	return ordinaryPriority
+}
+
+// prioritizedClient sends each request with the priority of its context.
+type prioritizedClient struct{}
+
+func (prioritizedClient) Do(request *http.Request) (*http.Response, error) {
+	return getPriority(request.Context()).http.Do(request)
 }
 
 // CheckEndpoint accepts an HTTP or HTTPS URL without a user or a query. Its error does not quote the URL.
@@ -67,13 +92,13 @@ func CheckEndpoint(endpoint string) error {
 	return nil
 }
 
-// NewClient returns a client that calls only source.Endpoint. It reads neither the environment nor any file, and follows no redirect.
+// NewClient returns a client that calls only source.Endpoint. It reads neither the environment nor any file.
 func NewClient(source names.Source, credentials Credentials) *Client {
 	key := aws.Credentials{AccessKeyID: credentials.AccessKey, SecretAccessKey: credentials.SecretKey, SessionToken: credentials.SessionToken}
 	return &Client{source: source, credentials: credentials, api: s3.New(s3.Options{
 		BaseEndpoint: &source.Endpoint, Region: source.Region, UsePathStyle: true, DisableS3ExpressSessionAuth: new(true), Logger: logging.Nop{},
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return key, nil }),
-		HTTPClient:  &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
+		HTTPClient:  prioritizedClient{},
 		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
 			options.MaxAttempts, options.RateLimiter = maxAttempts, ratelimit.None
 			options.Backoff = retry.BackoffDelayerFunc(func(attempt int, _ error) (time.Duration, error) { return retryDelay << attempt, nil })

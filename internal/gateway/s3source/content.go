@@ -48,7 +48,7 @@ func (c *Client) OpenRange(ctx context.Context, object names.Object, start, end 
 func (c *Content) sendRequest(input s3.GetObjectInput) (*s3.GetObjectOutput, error) {
 	c.Close()
 	ctx, abort := context.WithCancelCause(c.ctx)
-	defer time.AfterFunc(callTimeout, func() { abort(errSilent) }).Stop()
+	defer time.AfterFunc(getPriority(ctx).callTimeout, func() { abort(errSilent) }).Stop()
 	if input.Bucket, input.Key = &c.client.source.Bucket, &c.name; input.Range == nil {
 		input.ChecksumMode = types.ChecksumModeEnabled
 	}
@@ -88,7 +88,7 @@ func (c *Content) requestRest() error {
 // readBody returns at least one byte or an error.
 func (c *Content) readBody(destination []byte) (int, error) {
 	abort := c.abort
-	defer time.AfterFunc(silenceTimeout, func() { abort(errSilent) }).Stop()
+	defer time.AfterFunc(getPriority(c.ctx).silenceTimeout, func() { abort(errSilent) }).Stop()
 	for {
 		if count, err := c.body.Read(destination); count > 0 || err != nil {
 			return count, err

@@ -16,7 +16,7 @@ import (
 // ListObjects returns a page in the source's order, which has at least one entry if it is truncated. The objects have only
 // what a listing shows.
 func (c *Client) ListObjects(ctx context.Context, query names.ListQuery) (page names.Page[names.Object], _ error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getPriority(ctx).callTimeout)
 	defer cancel()
 	input := s3.ListObjectsV2Input{
 		Bucket: &c.source.Bucket, Prefix: omitEmpty(query.Prefix), Delimiter: omitEmpty(query.Delimiter), StartAfter: omitEmpty(query.After),

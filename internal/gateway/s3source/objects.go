@@ -115,7 +115,7 @@ func encodeAttributes(output *s3.GetObjectOutput) (attributes []byte) {
 // fetchProperties asks for the tags only if output announces some.
 func (c *Client) fetchProperties(ctx context.Context, name string, output *s3.GetObjectOutput) (names.Properties, error) {
 	properties := names.Properties{StorageClass: convertStorageClass(string(output.StorageClass))}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getPriority(ctx).callTimeout)
 	defer cancel()
 	if aws.ToInt32(output.TagCount) > 0 {
 		tagging, err := c.api.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &c.source.Bucket, Key: &name})
