@@ -85,7 +85,7 @@ type Client struct {
 
 	gatewayLimits              sync.Map // URL to *gatewayLimit
 	uploadHedges, deleteHedges *writeHedges
-	tokens                     tokenCache
+	tokens                     tokenPools
 	// retries is the budget of retries in an overload, and answerCount counts the requests that got a final answer.
 	retries     hedge.Policy
 	answerCount atomic.Uint64

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/sys/contextio"
 )
 
@@ -72,10 +71,7 @@ type upload struct {
 // buildHeader returns the header of the next attempt.
 func (u *upload) buildHeader(gateway gateway) http.Header {
 	header := u.settings.header.Clone()
-	if attempt := u.formatAttempt(gateway); attempt != "" {
-		header.Set(uploadtoken.AttemptHeader, attempt)
-	}
-	if u.settings.idempotencyKey != "" {
+	if u.setTokenHeaders(header, gateway); u.settings.idempotencyKey != "" {
 		header.Set("Idempotency-Key", u.settings.idempotencyKey)
 	}
 	if u.source.stream == nil {
@@ -94,7 +90,7 @@ func (u *upload) runAttempt(ctx, attemptCtx context.Context, gateway gateway) er
 	isBodySent := sentBytes >= u.source.getSize()
 	if err != nil {
 		call.client.gateways.keys.recordRefusal(u.settings.idempotencyKey, err)
-		u.recordTokenFailure(gateway, err, !isBodySent && attemptCtx.Err() == nil) // a canceled HTTP/2 stream may still be sending
+		u.recordTokenFailure(err, !isBodySent && attemptCtx.Err() == nil) // a canceled HTTP/2 stream may still be sending
 	}
 	if call.hasFreeRetry = u.keys.replaceRefusedKey(&u.settings, err, isBodySent); !call.hasFreeRetry {
 		err = call.recordOutcome(gateway, err)
@@ -121,8 +117,8 @@ func (u *upload) sendAttempt(ctx, attemptCtx context.Context, gateway gateway, c
 		body: contextio.NewReader(attemptCtx, content), size: u.source.getSize(),
 	}
 	reply, err := c.fetchUploadReply(attemptCtx, gateway, post)
-	if err == nil && u.settings.idempotencyKey != "" && !u.settings.hasUploadURL {
-		c.tokens.recordToken(gateway.url, reply.token, u.tokens.isFirst && reply.token == "")
+	if err == nil {
+		u.tokens.recordToken(reply.token)
 	}
 	size, checksum, readError := content.getProgress()
 	switch status, isStatus := errors.AsType[*StatusError](err); {

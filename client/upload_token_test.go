@@ -31,12 +31,12 @@ func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 		replies, expectedAttempts []string
 	}{
 		"gateway of version 5":         {nil, []string{noToken, lost, noToken, noToken}, []string{none, none, none, none}},
-		"lost responses":               {nil, []string{token, lost, lost, token, token}, []string{none, first, retry, retry, first}},
+		"lost responses":               {nil, []string{token, lost, lost, token, token}, []string{none, first, retry, retry, none}},
 		"overloaded first attempt":     {nil, []string{token, overloaded, token, token}, []string{none, first, retry, first}},
 		"overloaded retry":             {nil, []string{token, lost, overloaded, token}, []string{none, first, retry, retry}},
 		"refused key of a retry":       {nil, []string{token, lost, refused, token}, []string{none, first, retry, retry}},
 		"refused key":                  {nil, []string{token, refused, token}, []string{none, first, retry}},
-		"balancer":                     {nil, []string{token, noToken, token, token}, []string{none, first, none, none}},
+		"another process":              {nil, []string{token, noToken, token, token}, []string{none, first, none, first}},
 		"caller's key":                 {[]client.PutOption{client.WithIdempotencyKey("key")}, []string{token, token}, []string{none, none}},
 		"ttl below the key's lifetime": {[]client.PutOption{client.WithTTL(uploadtoken.MinTTL / 2)}, []string{token, token}, []string{none, none}},
 	} {
@@ -52,6 +52,7 @@ func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				attempts = append(attempts, regexp.MustCompile(`\d+`).ReplaceAllString(r.Header.Get(uploadtoken.AttemptHeader), "N"))
+				assert.Equal(t, test.options == nil && (len(attempts) == 1 || strings.HasSuffix(test.replies[len(attempts)-2], token)), r.Header.Get(uploadtoken.AffinityHeader) != "", "a retry may go to any gateway")
 				switch reply := test.replies[len(attempts)-1]; reply {
 				case lost:
 					panic(http.ErrAbortHandler)

@@ -22,7 +22,7 @@ func parseAttempt(header *fasthttp.RequestHeader, terms uploadTerms) (attempt up
 	return attempt, nil
 }
 
-// addUploadToken omits the token after a first attempt for another process, so that a client behind a balancer stops sending tokens.
+// addUploadToken omits the token after a first attempt for another process, so that the client drops its stale tokens, or stops sending any.
 func (g *Gateway) addUploadToken(request *fasthttp.RequestCtx, parsed parsedUpload) {
 	if attempt := parsed.attempt; !parsed.terms.idempotency.IsKey || attempt.HasToken() && !attempt.IsRetry && attempt.Token.Process != g.Node.Process {
 		return

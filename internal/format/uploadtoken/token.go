@@ -19,6 +19,8 @@ const (
 	TokenHeader = "Haystore-Upload-Token"
 	// AttemptHeader of a request has the result of FormatFirstAttempt or FormatRetry.
 	AttemptHeader = "Haystore-Attempt"
+	// AffinityHeader of a request has any text. A balancer sends equal ones to one gateway, which ignores it.
+	AffinityHeader = "Haystore-Affinity"
 
 	// MaxObjectSize and MinTTL select the uploads that can skip the register. So does a declared size above zero.
 	MaxObjectSize = 16 << 20
@@ -49,7 +51,7 @@ type Token struct {
 }
 
 // String returns, in base64url, the version (1), the site (1), the process (8) and the time (8), little-endian. A dot and the
-// percent-encoded Node follow, by which a balancer can route.
+// percent-encoded Node follow.
 func (t Token) String() string {
 	encoded := append(make([]byte, 0, 18), formatVersion, byte(t.Site))
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(t.Process))

@@ -21,6 +21,7 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/format/uploadtoken"
 	"github.com/mipic/haystore/internal/sys/socket"
 )
 
@@ -39,8 +40,8 @@ type Request struct {
 	Payload *Payload
 	// callerKey repeats the Idempotency-Key of Header if the Go client should send it instead of its own.
 	callerKey string
-	// onSuccess, if set, reads the response's header for Server.Call.
-	onSuccess func(*fasthttp.ResponseHeader)
+	// onResponse, if set, reads the response's header for Server.Call.
+	onResponse func(*fasthttp.ResponseHeader)
 }
 
 // StatusError is an unexpected HTTP status.
@@ -60,9 +61,9 @@ type Server struct {
 	// isAvoided is set while the server is excluded or fails health checks.
 	isAvoided atomic.Bool
 	// goClient, if set, sends the requests instead, to gateways of its choice.
-	goClient    *client.Client
-	dialer      Dialer
-	uploadToken serverToken
+	goClient     *client.Client
+	dialer       Dialer
+	uploadTokens uploadtoken.Pool
 
 	mutex sync.Mutex
 	idle  []idleConnection // most recently used last
@@ -107,8 +108,8 @@ func (s *Server) fetchBody(request Request) ([]byte, error) {
 	var body limitedBuffer
 	var status int
 	err := s.send(request, func(header *fasthttp.ResponseHeader) (io.Writer, error) {
-		if status = header.StatusCode(); request.onSuccess != nil && status/100 == 2 {
-			request.onSuccess(header)
+		if status = header.StatusCode(); request.onResponse != nil {
+			request.onResponse(header)
 		}
 		return &body, nil
 	})

@@ -62,11 +62,7 @@ func (t *HaystoreTarget) newUploadRequest(gateway *Server, payload *Payload) (Re
 		request.callerKey = t.generateLocalKey(gateway)
 	default:
 		if request.Header += "Idempotency-Key: " + t.generateLocalKey(gateway) + "\r\n"; uploadtoken.IsEligible(payload.Size, 0) {
-			line := gateway.uploadToken.formatHeaderLine()
-			request.Header += line
-			request.onSuccess = func(header *fasthttp.ResponseHeader) {
-				gateway.uploadToken.recordResponse(header.Peek(uploadtoken.TokenHeader), line != "")
-			}
+			addTokenHeaders(&request, &gateway.uploadTokens)
 		}
 		return request, nil
 	}
@@ -78,4 +74,21 @@ func (t *HaystoreTarget) newUploadRequest(gateway *Server, payload *Payload) (Re
 func (t *HaystoreTarget) generateLocalKey(gateway *Server) string {
 	site, _ := t.gatewaySites.LoadOrStore(gateway, cluster.SiteA)
 	return registerkey.GenerateIdempotencyKey(site.(cluster.Site))
+}
+
+func addTokenHeaders(request *Request, pool *uploadtoken.Pool) {
+	slot := pool.TakeSlot()
+	if slot.Affinity != "" {
+		request.Header += uploadtoken.AffinityHeader + ": " + slot.Affinity + "\r\n"
+	}
+	if attempt := slot.FormatFirstAttempt(); attempt != "" {
+		request.Header += uploadtoken.AttemptHeader + ": " + attempt + "\r\n"
+	}
+	request.onResponse = func(header *fasthttp.ResponseHeader) {
+		if header.StatusCode() == http.StatusCreated {
+			pool.RecordResponse(slot, string(header.Peek(uploadtoken.TokenHeader)))
+		} else {
+			pool.ReturnSlot(slot)
+		}
+	}
 }
