@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sort"
 )
 
@@ -167,20 +168,25 @@ func (g *Generator) SetAging(aging Aging) {
 
 // SendDeletes sends deleteCount deletes of the workload, and stops at the first failure.
 func (g *Generator) SendDeletes(ctx context.Context, deleteCount int) error {
-	return g.executeUnmeasured(ctx, deleteCount, g.workload.drawDelete)
+	return g.executeUnmeasured(ctx, g.drawOperations(deleteCount, g.workload.drawDelete))
 }
 
-// SendReads sends readCount reads of the workload, and stops at the first failure.
+// SendReads draws readCount reads of the workload, and stops at the first failure. It omits the cold objects that are
+// read in turn: they stand for objects that are never read again, so no cache may learn them.
 func (g *Generator) SendReads(ctx context.Context, readCount int) error {
-	return g.executeUnmeasured(ctx, readCount, g.workload.drawRead)
+	return g.executeUnmeasured(ctx, slices.DeleteFunc(g.drawOperations(readCount, g.workload.drawRead), func(read operation) bool { return read.coldSite != nil }))
 }
 
-func (g *Generator) executeUnmeasured(ctx context.Context, count int, drawOperation func(*rand.Rand) operation) error {
+func (g *Generator) drawOperations(count int, drawOperation func(*rand.Rand) operation) []operation {
 	operations := make([]operation, count)
 	for index := range operations {
 		operations[index] = drawOperation(g.random)
 	}
-	return g.runInParallel(ctx, count, func(index int) error {
+	return operations
+}
+
+func (g *Generator) executeUnmeasured(ctx context.Context, operations []operation) error {
+	return g.runInParallel(ctx, len(operations), func(index int) error {
 		return retryRefusals(ctx, func() error { return g.executeOperation(operations[index]).err })
 	})
 }

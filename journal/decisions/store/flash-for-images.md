@@ -77,7 +77,7 @@ Sigma is that of the log-normal popularity.
 | f4, slower curve | 63 | 60 | 50 | 38 |
 
 A cache that only misses fill loses on the steep curve (15 to 33%). So the cache is an addition to the stripes, and no replacement. It ties at sigma 1 and wins from 1.5 on, and nobody has measured Mipic's sigma.
-It is not built. Its entries stay for weeks or months, so it must survive restarts, which makes it a stored format and part of every proof of erasure. It is the next step if a trace shows such a skew.
+It was not built at first, because it is a stored format and part of every proof of erasure. [flash-cache](flash-cache.md) has the one that was built later.
 
 ## What failed
 
