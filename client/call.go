@@ -83,7 +83,7 @@ func (c *call) pickGateway() gateway {
 		return c.markUsed(preferred)
 	}
 	isOtherHealthy = isOtherHealthy && (share == 0 || c.client.getSiteShare(fallbackSite) > 0)
-	if share == 0 || count == 0 && !c.isRerouted && rand.Float64() >= share || count > 0 && count%2 == 0 {
+	if share == 0 || count == 0 && !c.isRerouted && (rand.Float64() >= share || !c.client.sites[nearestSite].hasRoom(share)) || count > 0 && count%2 == 0 {
 		preferred, isPreferredHealthy, other, isOtherHealthy = other, isOtherHealthy, preferred, isPreferredHealthy && share > 0
 	}
 	if isOtherHealthy && (!isPreferredHealthy || c.getDelay(other) < c.getDelay(preferred)) {

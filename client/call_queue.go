@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -31,7 +32,10 @@ const (
 	// 1+limitGain/2 if none is delayed, and by down to 1-limitGain/2 if all are.
 	minRoundTime, maxRoundTime = 50 * time.Millisecond, 200 * time.Millisecond
 	limitGain                  = 0.6
-	minCallLimit               = 16
+	// The limit stays above minCallLimit times the square root of the mean delay over ownDelay. A long delay that
+	// remains at a low limit is that of other clients, which would otherwise displace this one.
+	ownDelay     = 40 * time.Millisecond
+	minCallLimit = 16
 	// The gateways count as congested for congestionTime after a round with 1/congestedDivisor of its responses delayed.
 	// Afterwards the limit is lifted.
 	congestedDivisor = 8
@@ -60,6 +64,7 @@ type callQueue struct {
 	// The counts are those since roundStart.
 	roundStart                  time.Time
 	responseCount, delayedCount int
+	delaySum                    time.Duration
 }
 
 type queuedCall struct {
@@ -163,6 +168,7 @@ func (q *callQueue) recordResponse(header http.Header, sentAt time.Time) {
 	now, delay := time.Now(), backlog.ParseQueueDelay(header.Get(backlog.HeaderServerTiming))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.delaySum += delay
 	if q.responseCount++; delay > now.Sub(sentAt)/delayedLatencyDivisor {
 		q.delayedCount++
 	}
@@ -177,7 +183,9 @@ func (q *callQueue) recordResponse(header http.Header, sentAt time.Time) {
 	if factor < 1 {
 		limit = min(limit, q.usedCount)
 	}
-	q.startRoundLocked(now, int(float64(limit)*factor+0.5))
+	meanDelay := q.delaySum / time.Duration(q.responseCount)
+	minLimit := minCallLimit * math.Sqrt(max(float64(meanDelay)/float64(ownDelay), 1))
+	q.startRoundLocked(now, int(math.Round(max(float64(limit)*factor, minLimit))))
 }
 
 func (q *callQueue) refuseExpiredLocked(now time.Time) {
@@ -203,7 +211,7 @@ func (q *callQueue) isCongested() bool {
 }
 
 func (q *callQueue) startRoundLocked(now time.Time, limit int) {
-	q.limit, q.roundStart, q.responseCount, q.delayedCount = min(max(limit, minCallLimit), q.maxLimit), now, 0, 0
+	q.limit, q.roundStart, q.responseCount, q.delayedCount, q.delaySum = min(limit, q.maxLimit), now, 0, 0, 0
 	q.grantSlotsLocked()
 }
 

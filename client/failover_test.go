@@ -27,8 +27,10 @@ type virtualFleet struct {
 	// Hosts with darkPrefix never answer, and those with refusingPrefix answer 503.
 	darkPrefix, refusingPrefix atomic.Value
 	nearestCount, refusedCount atomic.Int64
-	store                      *client.Client
-	screenSize                 int
+	// nearestDelay is added to the reads of the hosts a-N.
+	nearestDelay atomic.Int64
+	store        *client.Client
+	screenSize   int
 }
 
 func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -58,6 +60,7 @@ func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 	case isRead && r.Host[0] == 'a':
 		f.nearestCount.Add(1)
+		time.Sleep(time.Duration(f.nearestDelay.Load()))
 	}
 	return response, nil
 }
@@ -118,6 +121,27 @@ func TestDarkSiteIsLeftAtOnceAndRejoinedGradually(t *testing.T) {
 			require.Less(t, counts[0], counts[3]/4)
 		})
 	}
+}
+
+func TestSiteThatReturnsGetsReadsOnlyAsFastAsItAnswers(t *testing.T) {
+	runOnFleet(t, 100, func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration) {
+		fleet.darkPrefix.Store("a")
+		loadScreens(time.Minute)
+		fleet.darkPrefix.Store("none")
+		loadScreens(4 * time.Second)
+		fleet.nearestDelay.Store(int64(200 * time.Millisecond))
+		fleet.nearestCount.Store(0)
+		var reads sync.WaitGroup
+		for range 1000 {
+			reads.Go(func() {
+				_, err := fleet.store.Head(t.Context(), client.ID(fakegateway.FormatID(0, nil)))
+				assert.NoError(t, err)
+			})
+			time.Sleep(20 * time.Microsecond)
+		}
+		require.Less(t, fleet.nearestCount.Load(), int64(100), "its share by time is 200")
+		reads.Wait()
+	})
 }
 
 func TestRefusingGatewaysAreAvoided(t *testing.T) {

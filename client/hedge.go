@@ -84,6 +84,8 @@ func (h *hedgedRead) runAttempt(attempt *readAttempt, queuedAt time.Time) {
 		}
 	}()
 	client := h.call.client
+	client.sites[attempt.gateway.site].readCount.Add(1)
+	defer client.sites[attempt.gateway.site].readCount.Add(-1)
 	if h.isPaced {
 		key := attempt.gateway.getHealthKey()
 		limit, previousState := client.getGatewayLimit(key.url), attempt.gateway.state

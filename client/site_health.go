@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,10 +15,15 @@ const (
 	probeInterval      = 250 * time.Millisecond
 	// rampDuration is the time over which calls return to a site that has recovered, whose caches are cold.
 	rampDuration = 20 * time.Second
+	// Meanwhile it gets no call while it has minRampReadCount reads in flight, plus its share of maxRampReadCount.
+	minRampReadCount, maxRampReadCount = 4, 256
 )
 
 // siteHealth learns that a whole site is down, which trying its gateways one by one would take minutes to show.
 type siteHealth struct {
+	// readCount reads have been sent to the site, or are queued for one of its gateways, and have no response.
+	readCount atomic.Int64
+
 	mutex sync.Mutex
 	// unansweredCount requests have failed or been overdue since unansweredSince, which follows the last success.
 	unansweredCount       int
@@ -71,6 +77,11 @@ func (h *siteHealth) getShare(hedgeDelay time.Duration) (share float64, needsPro
 		h.probedAt = time.Now()
 	}
 	return 0, needsProbe
+}
+
+// hasRoom keeps a site that has returned to the rate at which it answers, so that its reads do not take all slots.
+func (h *siteHealth) hasRoom(share float64) bool {
+	return share == 1 || float64(h.readCount.Load()) < minRampReadCount+share*maxRampReadCount
 }
 
 // getNearestShare returns the share of calls that start in the nearest site. They return to it gradually only while

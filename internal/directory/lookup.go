@@ -96,6 +96,11 @@ func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesR
 	slices.SortStableFunc(candidates, compareRanks)
 
 	var response protocol.SampleNodesResponse
+	for _, counted := range candidates {
+		if counted.rank&^rankRepeatedMachine == candidates[0].rank&^rankRepeatedMachine {
+			response.PreferredCount++
+		}
+	}
 	for _, chosen := range candidates {
 		// Suspect nodes are only a fallback for the others.
 		if len(response.Nodes) >= request.Count || chosen.rank >= rankUnhealthy && candidates[0].rank < rankUnhealthy {

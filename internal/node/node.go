@@ -78,7 +78,10 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
 	n.heartbeater.retire, p.server.GetClusterVersion = n.retireRoles, n.heartbeater.getClusterVersion
-	p.server.ShareConnections(p.client, p.endpoint.Address)
+	p.server.ShareConnections(p.client, p.endpoint.Address, p.members.GetClusterVersion)
+	n.heartbeater.handlers = append(n.heartbeater.handlers, func(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+		p.members.RecordClusterVersion(response.ClusterVersion)
+	})
 	waitUntilIdle, err := p.NewIdleWait()
 	if err != nil {
 		return err

@@ -325,6 +325,8 @@ type SampleNodesRequest struct {
 // SampleNodesResponse gives a gateway its peers in the other site.
 type SampleNodesResponse struct {
 	Nodes []cluster.Node `cbor:"Nodes"`
+	// PreferredCount is the number of nodes whose health and role equal the first one's. Older builds leave it zero.
+	PreferredCount int `cbor:"PreferredCount,omitempty"`
 }
 
 // RenewLeaseRequest advances a store's session with one directory member of either site. A session is the
@@ -394,4 +396,6 @@ type MemberAddresses struct {
 	Sites [2][]string `cbor:"Sites"`
 	// PeerGeneration is the generation of the other site that the sender accepts. It is nil before any substitution.
 	PeerGeneration *cluster.SiteGeneration `cbor:"PeerGeneration,omitempty"`
+	// ClusterVersion is set only in a node's file, from the commit of version 6.
+	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty" since:"6"`
 }

@@ -44,8 +44,9 @@ type fixture struct {
 	t             *testing.T
 	first, second *fakePeer
 	// sample is the directory's answer, or nil for a failure.
-	sample  atomic.Pointer[[]cluster.Node]
-	running sync.WaitGroup
+	sample         atomic.Pointer[[]cluster.Node]
+	preferredCount atomic.Int32
+	running        sync.WaitGroup
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -65,7 +66,7 @@ func newFixtureInCluster(t *testing.T, servers *rpctest.Cluster) *fixture {
 	directory, _ := servers.StartServer(cluster.SiteB, cluster.DirectoryRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.SampleNodes, func(context.Context, protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {
 			if sample := f.sample.Load(); sample != nil {
-				return protocol.SampleNodesResponse{Nodes: *sample}, nil
+				return protocol.SampleNodesResponse{Nodes: *sample, PreferredCount: int(f.preferredCount.Load())}, nil
 			}
 			return protocol.SampleNodesResponse{}, errcode.Errorf(errcode.Unavailable, "injected failure")
 		})

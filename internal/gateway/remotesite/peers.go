@@ -2,6 +2,7 @@ package remotesite
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ const (
 	peerCount = 4
 	// A sample after a start or a failure may name only the first nodes of a site that is starting, and every gateway
 	// would then use the same few. So the interval between samples doubles from peerTimeout to maxResampleInterval.
+	// The peers are replaced after that time, or once there are half as many nodes again to choose from.
 	maxResampleInterval = 5 * time.Minute
 )
 
@@ -48,6 +50,8 @@ func (m *Monitor) ReportPeerFailure(name string) {
 }
 
 func (m *Monitor) runSampler(ctx context.Context) {
+	// The peers in use were chosen from nodeCount nodes.
+	nodeCount, isDue := math.MaxInt32, false
 	for interval := peerTimeout; ctx.Err() == nil; {
 		sentAt := m.getTimestamp()
 		callCtx, cancel := context.WithTimeout(ctx, peerTimeout/2)
@@ -59,6 +63,11 @@ func (m *Monitor) runSampler(ctx context.Context) {
 			wakeup.Sleep(ctx, pollInterval)
 			continue
 		}
+		if isDue || 2*sample.PreferredCount >= 3*nodeCount {
+			nodeCount = sample.PreferredCount
+		} else {
+			sample.Nodes, nodeCount = m.prependWorkingPeers(sample.Nodes), min(nodeCount, sample.PreferredCount)
+		}
 		m.peers.Store(new(m.moveFailedPeersLast(sample.Nodes)))
 		m.peersChanged.Notify()
 		m.sampled.Notify()
@@ -69,18 +78,45 @@ func (m *Monitor) runSampler(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-m.resample:
-			interval = peerTimeout
+			interval, isDue = peerTimeout, false
 		case <-time.After(interval):
-			interval = min(2*interval, maxResampleInterval)
+			interval, isDue = min(2*interval, maxResampleInterval), interval == maxResampleInterval
 		}
 	}
+}
+
+// prependWorkingPeers keeps the gateways in use that have not failed, since each new peer costs both sites handshakes, which
+// delay the probes further. During an outage one of them gives way, because a paused peer fails only after peerTimeout.
+func (m *Monitor) prependWorkingPeers(sample []cluster.Node) (merged []cluster.Node) {
+	for _, peer := range m.ListPeers() {
+		if index := slices.IndexFunc(sample, func(node cluster.Node) bool { return node.Name == peer.Name }); index >= 0 {
+			peer = sample[index] // its address may have changed
+		}
+		if peer.URL != "" && !m.hasFailedRecently(peer.Name) {
+			merged = append(merged, peer)
+		}
+	}
+	if len(merged) == peerCount && m.hasOutage() {
+		merged = merged[1:]
+	}
+	for _, node := range sample {
+		if len(merged) < 2*peerCount && !slices.ContainsFunc(merged, func(peer cluster.Node) bool { return peer.Name == node.Name }) {
+			merged = append(merged, node)
+		}
+	}
+	return merged
+}
+
+func (m *Monitor) hasFailedRecently(name string) bool {
+	failedAt, exists := m.failures.Load(name)
+	return exists && m.getTimestamp()-failedAt.(time.Duration) < 2*peerTimeout
 }
 
 // moveFailedPeersLast is needed because the directory takes seconds to notice a dead node.
 func (m *Monitor) moveFailedPeersLast(sample []cluster.Node) (ordered []cluster.Node) {
 	var failed []cluster.Node
 	for _, node := range sample {
-		if failedAt, exists := m.failures.Load(node.Name); exists && m.getTimestamp()-failedAt.(time.Duration) < 2*peerTimeout {
+		if m.hasFailedRecently(node.Name) {
 			failed = append(failed, node)
 		} else {
 			m.failures.Delete(node.Name)

@@ -18,6 +18,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -58,6 +59,8 @@ type Tracker struct {
 
 	mutex sync.Mutex
 	saved []byte
+	// clusterVersion is zero before cluster.Version6.
+	clusterVersion atomic.Uint32
 }
 
 type trackedSite struct {
@@ -77,12 +80,26 @@ func Open(options Options) *Tracker {
 		options.Logger.Warn("ignoring the saved directory members", "error", err)
 	}
 	t.getCredentials().RaisePeerGeneration(stored.PeerGeneration)
+	t.RecordClusterVersion(stored.ClusterVersion)
 	for _, client := range []*rpc.DirectoryClient{options.Directory, options.PeerDirectory} {
 		t.sites[client.Site] = &trackedSite{client: client, seeds: client.ListAddresses()}
 		// The seeds may be newer than the file.
 		client.SetAddresses(mergeAddresses(stored.Sites[client.Site], client.ListAddresses()))
 	}
 	return t
+}
+
+// RecordClusterVersion takes the committed version, which the next refresh saves.
+func (t *Tracker) RecordClusterVersion(version cluster.Version) {
+	if version < cluster.Version6 { // older builds refuse a file with the field
+		version = 0
+	}
+	t.clusterVersion.Store(uint32(version))
+}
+
+// GetClusterVersion returns the last recorded version, also of an earlier process, or zero before cluster.Version6.
+func (t *Tracker) GetClusterVersion() cluster.Version {
+	return cluster.Version(t.clusterVersion.Load())
 }
 
 func (t *Tracker) getCredentials() *identity.Credentials {
@@ -233,7 +250,7 @@ func readFile(fileSystem vfs.FS, path string, expectedPrefix []byte) (stored pro
 }
 
 func (t *Tracker) saveFile() error {
-	current := protocol.MemberAddresses{PeerGeneration: t.getCredentials().ExportPeerGeneration()}
+	current := protocol.MemberAddresses{PeerGeneration: t.getCredentials().ExportPeerGeneration(), ClusterVersion: t.GetClusterVersion()}
 	for index, site := range t.sites {
 		current.Sites[index] = site.client.ListAddresses()
 	}

@@ -95,6 +95,16 @@ func TestMembersAreLearnedFromOneSeedAndSurviveARestart(t *testing.T) {
 	f.awaitMembers(tracker, successor, memberB)
 }
 
+func TestClusterVersionSurvivesARestartFromVersion6On(t *testing.T) {
+	f := newFixture(t)
+	for version, expected := range map[cluster.Version]cluster.Version{cluster.Version5: 0, cluster.Version6: cluster.Version6} {
+		tracker := f.openTracker("a", "b")
+		tracker.RecordClusterVersion(version)
+		require.NoError(t, tracker.saveFile())
+		require.Equal(t, expected, f.openTracker("a", "b").GetClusterVersion())
+	}
+}
+
 func TestDirectoryThatMovedUnseenAnnouncesItself(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

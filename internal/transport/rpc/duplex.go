@@ -21,9 +21,9 @@ const (
 )
 
 // ShareConnections lets s and client, which belong to the node at address, use each other's connections during Serve,
-// from the commit of cluster.Version6. GetClusterVersion must be set.
-func (s *Server) ShareConnections(client *Client, address string) {
-	s.client, s.address = client, address
+// from the commit of cluster.Version6. getVersion may return the version that an earlier process has seen.
+func (s *Server) ShareConnections(client *Client, address string, getVersion func() cluster.Version) {
+	s.client, s.address, s.getSharingVersion = client, address, getVersion
 }
 
 // runningServer is a Server during Serve.
@@ -37,7 +37,7 @@ type runningServer struct {
 // getOwnServer returns nil unless a connection to key can use protocolQuiet.
 func (c *Client) getOwnServer(key peerKey) *runningServer {
 	own := c.server.Load()
-	if own == nil || own.lifetime.Err() != nil || key.role != cluster.NodeRole || own.GetClusterVersion() < cluster.Version6 {
+	if own == nil || own.lifetime.Err() != nil || key.role != cluster.NodeRole || own.getSharingVersion() < cluster.Version6 {
 		return nil
 	}
 	return own

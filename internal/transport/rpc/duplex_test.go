@@ -137,7 +137,7 @@ func startWrappedNode(t *testing.T, testCluster *rpctest.Cluster, listener net.L
 	t.Cleanup(client.Close)
 	testCluster.ServeListener(listener, cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		server.GetClusterVersion = getNewestVersion
-		server.ShareConnections(client, address)
+		server.ShareConnections(client, address, server.GetClusterVersion)
 	})
 	return rpctest.Node{Client: client}
 }

@@ -38,9 +38,10 @@ type Server struct {
 	handlers     map[string]handler
 	hungHandlers hungHandlerCounts
 	refusal      atomic.Pointer[errcode.Error]
-	// client and address are set by ShareConnections.
-	client  *Client
-	address string
+	// These are set by ShareConnections.
+	client            *Client
+	address           string
+	getSharingVersion func() cluster.Version
 }
 
 type handler struct {

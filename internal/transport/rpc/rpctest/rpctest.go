@@ -115,7 +115,7 @@ func (c *Cluster) StartNode(site cluster.Site, getVersion func() cluster.Version
 	node := Node{Client: c.NewClient(site, cluster.NodeRole), Endpoint: endpoint}
 	node.Stop = c.ServeListener(listener, site, cluster.NodeRole, func(server *rpc.Server) {
 		server.GetClusterVersion = getVersion
-		server.ShareConnections(node.Client, endpoint.Address)
+		server.ShareConnections(node.Client, endpoint.Address, getVersion)
 		register(server)
 	})
 	return node
