@@ -177,7 +177,7 @@ func (s *adminSession) recoverObjects(ctx context.Context, ids []string, version
 			case outcome.State == protocol.ObjectRecovered:
 				missingCount--
 				return writeRow(text, outcome.Detail)
-			case outcome.State == protocol.ObjectLive && protocol.IsObjectName(text) && !options.since.IsZero():
+			case outcome.State != protocol.ObjectRefused && protocol.IsObjectName(text) && !options.since.IsZero():
 				missingCount--
 				fmt.Fprintf(s.progress, "%s: skipped, because %s\n", text, outcome.Detail)
 			default:

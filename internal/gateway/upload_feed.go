@@ -83,7 +83,9 @@ func (s *Service) listRangeUploads(ctx context.Context, reader *headers.Reader, 
 	if err != nil {
 		return nil, fmt.Errorf("decode tombstones: %w", err)
 	}
-	if volume.IsLengthConfirmed() {
+	// Those needles may have no holder, which would block the feed for good.
+	tombstones.Or(volume.AcceptedLoss.ToBitmap())
+	if volume.Tombstones = metadata.EncodeBitmap(tombstones); volume.IsLengthConfirmed() {
 		needles.End = min(needles.End, volume.FinalLength)
 	}
 	volume.MinLength = max(volume.MinLength, needles.End) // a holder with fewer needles fails, in place of omitting them

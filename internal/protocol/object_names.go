@@ -57,6 +57,7 @@ type FoundVersion struct {
 }
 
 // KeyRecovery writes a FoundVersion again. Unless ReplacesNewer is set, a key that was written since gives ObjectLive.
+// A version that is taken down gives ObjectDeleted.
 type KeyRecovery struct {
 	Name          string `json:"name"`
 	Position      []byte `json:"position"`

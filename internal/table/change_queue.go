@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
@@ -72,14 +74,21 @@ func (s *versionSamples) addSample(version uint64) (overdueVersion, settledVersi
 func (l *leader) runChangePublisher() {
 	var start []byte
 	var samples versionSamples
+	warnings := rate.Sometimes{Interval: time.Minute}
 	for rescannedAt := time.Now(); l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, changeInterval) {
 		if time.Since(rescannedAt) >= rescanInterval {
 			start, rescannedAt = nil, time.Now()
 		}
 		_, settledVersion := samples.addSample(l.machine.GetMeta().Version)
-		if err := l.publishOwnChanges(start); err == nil {
+		err := l.publishOwnChanges(start)
+		if err == nil {
 			start = makeChangeKey(l.options.Endpoint.Site, settledVersion)
-		} else if errors.Is(err, errChangesUnconfirmed) {
+		} else if l.lifetime.Err() == nil && l.sender.CheckLink() == nil {
+			warnings.Do(func() {
+				l.options.Logger.Warn("cannot add the changes of S3 keys to both sites' feeds; retrying", "error", err)
+			})
+		}
+		if errors.Is(err, errChangesUnconfirmed) {
 			wakeup.Sleep(l.lifetime, publishPause)
 		}
 	}

@@ -2,6 +2,7 @@ package interfaces
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -65,9 +66,8 @@ func checkKeyRecovery(t *testing.T, f *s3Fixture) {
 
 	require.NotContains(t, shell.RunCommand("admin", "recover", "--since", since, "--deleted-by", "nobody", "--dry-run"), "s3://")
 	require.Contains(t, shell.RunCommand("admin", "recover", "--since", since, "--dry-run"), "s3://recover/other\n")
-	output, err := shell.TryCommand("admin", "recover", "--since", since, "--recursive", "s3://recover/u/")
-	require.Error(t, err)
-	require.Contains(t, output+err.Error(), "s3://recover/u/taken-down: refused it was taken down")
+	shell.RunCommand("admin", "recover", "--since", since, "--recursive", "s3://recover/u/")
+	shell.RequireRefusal("it was taken down", "admin", "recover", "s3://recover/u/taken-down")
 	response := f.sendSigned("GET", "/u/deleted", "").requireResult(200, "kept")
 	require.Equal(t, []string{"image/png", "7"}, []string{response.header.Get("Content-Type"), response.header.Get("X-Amz-Meta-Owner")})
 	for key, expected := range map[string]string{"u/parts": firstPart + "end", "u/empty": "", "u/rewritten": "newer", "u/overwritten": "third"} {
@@ -152,6 +152,11 @@ func checkUploadFeed(t *testing.T, f *s3Fixture) {
 	for _, size := range []int{0, 100, 17 << 20} {
 		addUpload(stores[1].Put(t.Context(), bytes.NewReader(generateS3Content(size)), ""))
 	}
+	signedPath, err := stores[1].CreateUploadURL(t.Context(), client.UploadLimits{MaxSize: 4, ContentType: "image/png"}, time.Hour)
+	require.NoError(t, err)
+	var signed client.Info
+	err = json.Unmarshal([]byte(f.sendAnonymous("POST", f.urls[1]+signedPath, "abcd", "Content-Type", "image/png").body), &signed)
+	addUpload(signed, err)
 	tus := f.sendAnonymous("POST", f.urls[1]+"/v1/uploads", "", "Authorization", "Bearer "+f.cluster.GetDescription().Token, "Tus-Resumable", "1.0.0", "Upload-Length", "4")
 	for _, offset := range []string{"0", "2"} {
 		tus.header.Set("Haystore-Object-Id", f.sendAnonymous("PATCH", f.urls[1]+tus.header.Get("Location"), "ab", "Tus-Resumable", "1.0.0", "Upload-Offset", offset,

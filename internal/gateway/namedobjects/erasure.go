@@ -21,8 +21,8 @@ import (
 // maxErasedIDs bounds the IDs of one check, and the versions of one page.
 const maxErasedIDs = 200
 
-// erasureTokenName identifies the deletes of an erasure in the versions.
-const erasureTokenName = "admin-erase"
+// takedownTokenName identifies the deletes of a takedown or an erasure in the versions.
+const takedownTokenName = "admin takedown"
 
 func parseKeySelection(selection protocol.KeySelection) (query names.VersionQuery, _ error) {
 	query = names.VersionQuery{IsPrefix: selection.IsRecursive, After: selection.Cursor}
@@ -61,7 +61,7 @@ func (t Trash) DeletePrefix(ctx context.Context, selection protocol.KeySelection
 	} else if err != nil {
 		return page, err
 	}
-	err = t.Names.RunWrite(names.WithTokenName(ctx, erasureTokenName), func(ctx context.Context) (err error) {
+	err = t.Names.RunWrite(names.WithTokenName(ctx, takedownTokenName), func(ctx context.Context) (err error) {
 		page, err = t.deletePrefixPage(ctx, bucket, query)
 		return err
 	})

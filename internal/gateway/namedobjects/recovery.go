@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/ledger"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -42,7 +43,7 @@ func (t Trash) SearchVersions(ctx context.Context, search protocol.VersionSearch
 func matchesSearch(change protocol.KeyChange, search protocol.VersionSearch) bool {
 	return change.UnixMilli >= search.SinceUnixMilli && (search.BeforeUnixMilli == 0 || change.UnixMilli < search.BeforeUnixMilli) &&
 		(search.TokenName == "" || search.TokenName == change.TokenName) && (search.Tenant == "" || search.Tenant == change.Tenant) &&
-		(search.Site == nil || *search.Site == change.Site) && change.TokenName != erasureTokenName
+		(search.Site == nil || *search.Site == change.Site) && (search.SinceUnixMilli == 0 || change.TokenName != takedownTokenName)
 }
 
 // RecoverKey copies the content of a version, and writes its key again. It reports any error after the first copy in the outcome.
@@ -57,6 +58,8 @@ func (t Trash) RecoverKey(ctx context.Context, request protocol.KeyRecovery) (pr
 		return protocol.ObjectOutcome{ID: request.Name, State: protocol.ObjectRecovered, Detail: request.Name}, nil
 	case errors.Is(err, errWrittenSince), errors.Is(err, names.ErrPreconditionFailed):
 		return protocol.ObjectOutcome{ID: request.Name, State: protocol.ObjectLive, Detail: errWrittenSince.Error()}, nil
+	case errors.Is(err, trash.ErrTakenDown), errors.Is(err, trash.ErrEraseRequested):
+		return protocol.ObjectOutcome{ID: request.Name, State: protocol.ObjectDeleted, Detail: err.Error()}, nil
 	}
 	return protocol.ObjectOutcome{ID: request.Name, State: protocol.ObjectRefused, Detail: err.Error()}, nil
 }
@@ -74,11 +77,14 @@ func (t Trash) recoverVersion(ctx context.Context, query names.VersionQuery, req
 	} else if version.Change.Tenant != bucket.Tenant {
 		return errors.New("its bucket now belongs to another tenant")
 	}
+	if version.Change.TokenName == takedownTokenName { // an erasure may have yet to mark its objects
+		return trash.ErrTakenDown
+	}
 	if len(version.Object.IDs) == 0 { // an empty object has no ID with a takedown mark
 		if idsByName, err := t.ListTakenDownIDs(ctx, []string{request.Name}); err != nil {
 			return err
 		} else if len(idsByName) > 0 {
-			return errors.New("its key was taken down")
+			return trash.ErrTakenDown
 		}
 	}
 	return t.copyAndBind(ctx, bucket, version.Object, names.Condition{IfAbsent: !request.ReplacesNewer})

@@ -37,7 +37,7 @@ type Trash struct {
 // TakeDownObjects takes IDs, and names of the form s3://BUCKET/KEY. The outcome of a name also has the IDs of its earlier
 // versions and takedowns, because the key may have been replaced or deleted before any response had those.
 func (t Trash) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	rowCtx, cancel := context.WithTimeout(ctx, rowDeletionTimeout)
+	rowCtx, cancel := context.WithTimeout(names.WithTokenName(ctx, takedownTokenName), rowDeletionTimeout)
 	defer cancel()
 	outcomes, err := t.Service.TakeDownObjects(ctx, slices.DeleteFunc(slices.Clone(texts), protocol.IsObjectName))
 	if err != nil {

@@ -31,10 +31,14 @@ const readTimeout = 20 * time.Second
 const namedMediaType = "application/octet-stream"
 
 var (
-	errLive           = errors.New("it is not deleted")
-	errErased         = errors.New("its bytes have been erased")
-	errEraseRequested = errors.New("an administrator has erased it")
-	errTakenDown      = errors.New("it was taken down")
+	errLive   = errors.New("it is not deleted")
+	errErased = errors.New("its bytes have been erased")
+)
+
+// The refusals of CopyObject that an administrator has intended.
+var (
+	ErrEraseRequested = errors.New("an administrator has erased it")
+	ErrTakenDown      = errors.New("it was taken down")
 )
 
 // RecoverObjects stores deleted objects again under new IDs. The old IDs stay deleted.
@@ -114,9 +118,9 @@ func (s *Service) checkRecoverable(ctx context.Context, id objectid.ID, mayBeLiv
 	case err != nil:
 		return nil, err
 	case located.Deleted.ToBitmap().Contains(mark):
-		return nil, errTakenDown
+		return nil, ErrTakenDown
 	case located.Deleted.ToBitmap().Contains(eraseMark):
-		return nil, errEraseRequested
+		return nil, ErrEraseRequested
 	case clockErr != nil:
 		return nil, clockErr
 	case isExpired:
@@ -134,10 +138,10 @@ func (s *Service) checkTakedownMark(ctx context.Context, key cluster.NeedleKey) 
 	mark, eraseMark := uint32(key.WithFlag(cluster.TakedownMark).Sequence), uint32(key.WithFlag(cluster.EraseMark).Sequence)
 	located, err := s.locateDeleted(ctx, key.Volume, roaring.BitmapOf(mark, eraseMark))
 	if located.Deleted.ToBitmap().Contains(mark) {
-		return errTakenDown
+		return ErrTakenDown
 	}
 	if located.Deleted.ToBitmap().Contains(eraseMark) {
-		return errEraseRequested
+		return ErrEraseRequested
 	}
 	return err
 }
