@@ -146,3 +146,22 @@ func TestDecoderWithAShortQueueRelievesAHolderThatHasRefused(t *testing.T) {
 		require.Equal(t, hedgeBurst-cluster.DataFragments, site.takeAllTokens(), "the first decode succeeds")
 	})
 }
+
+func TestDecodeHedgesStopWhileTheyLoseAndResumeOnceTheyWin(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		const slowSeekTime = 3 * seekTime
+		site.decoder.predicted, site.decoder.latency, site.peers = 0, 3*seekTime, nil
+		for round := range 20 {
+			site.first.latency = 0
+			site.runReads(t, 40, 0)
+			site.first.latency = slowSeekTime - time.Duration(round)*time.Microsecond
+			site.runReads(t, 1, 0)
+		}
+		require.EqualValues(t, 1, site.countDegradedReads())
+
+		site.first.latency, site.decoder.latency = stallTimeout/2, 0
+		require.Equal(t, slowSeekTime, site.runReads(t, 1, 0))
+		site.runReads(t, 1, 0)
+		require.Less(t, site.runReads(t, 1, 0), slowSeekTime/2)
+	})
+}

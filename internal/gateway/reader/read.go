@@ -125,7 +125,7 @@ func (h *hedgedRead) getHedgeDelay(next source) time.Duration {
 		next.cost += failedCost // a distributor sends the needle to its whole group at once
 	case next.kind == kindDecoder && latest.kind.isDirect() && !next.isFaulty && h.options.Config.DegradedRead == DegradedDecode:
 		// A decode takes the place of a second replica. It starts later, because it costs more of the budget.
-		return delay + delay/2 + 2*h.decodeLatency
+		return max(delay+delay/2, time.Duration(h.minDecodeDelay.Load())) + 2*h.decodeLatency
 	}
 	return delay + 2*next.cost
 }
@@ -243,6 +243,7 @@ func (h *hedgedRead) replanSources(location routes.Location) {
 func (h *hedgedRead) recordWinner(winner *attempt) {
 	h.metrics.reads[winner.kind].Inc()
 	h.settleFailovers(winner)
+	h.adjustDecodeDelay(winner)
 	if winner.kind.isDirect() {
 		h.hedges.RecordLatency(time.Since(winner.startedAt) - h.transferTime)
 		h.handshakeHedges.RecordSuccess()
@@ -252,6 +253,18 @@ func (h *hedgedRead) recordWinner(winner *attempt) {
 		if earlier.kind.isDirect() && earlier.isRunning() {
 			h.options.Peers.RecordStatus(earlier.node, max(peerstats.Slow, h.options.Peers.GetStatus(earlier.node.Endpoint)))
 		}
+	}
+}
+
+// adjustDecodeDelay takes the attempt that has answered. A decode cannot beat a hard disk that is merely slow, and costs
+// four seeks, so later hedges wait as long as this holder took. A decode that wins indicates a pause, and halves that time.
+func (h *hedgedRead) adjustDecodeDelay(winner *attempt) {
+	isDecodeHedge := func(a *attempt) bool { return a.kind == kindDecoder && a.isRedundant }
+	switch {
+	case isDecodeHedge(winner):
+		h.minDecodeDelay.Store(h.minDecodeDelay.Load() / 2)
+	case winner.kind.isDirect() && slices.ContainsFunc(h.attempts, isDecodeHedge):
+		h.minDecodeDelay.Store(max(h.minDecodeDelay.Load(), int64(min(time.Since(winner.startedAt)-h.transferTime, degradedCost))))
 	}
 }
 

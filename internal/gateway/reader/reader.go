@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -90,6 +91,8 @@ type Reader struct {
 	cache   *cache
 	// handshakeHedges and failovers are used only as budgets.
 	hedges, handshakeHedges, failovers hedge.Policy
+	// minDecodeDelay is the least time.Duration after which a decode hedges a holder. A concurrent update may be lost.
+	minDecodeDelay atomic.Int64
 	// stalledNodes maps a cluster.Endpoint to a stalledNode.
 	stalledNodes sync.Map
 	// Except in tests, callSource is sendCall, and beginRead, isConnected and pingPeer use the client.

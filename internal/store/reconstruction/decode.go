@@ -186,6 +186,7 @@ func (d *degradedRead) decodeExtent(ctx context.Context, output []byte) (lateFra
 		func(fragment int, maxWait time.Duration) (buffer.Ref, error) {
 			return d.readRange(ctx, fragment, maxWait)
 		})
+	gathered.diskLatency = d.parity.Disk.Scheduler.PredictLatency(0)
 	defer d.endFragmentFetch(gathered)
 
 	err = gathered.awaitRanges(ctx, cluster.DataFragments)

@@ -22,6 +22,9 @@ const (
 	// Queues on hard disks make the last of four ranges late in many reads. The budget holds a decode to 4.1 ranges.
 	hedgePercent = 10
 	hedgeBurst   = 16
+	// The last of four ranges takes about as long as hedgeReadCount reads. The quantile has yet to learn that when a
+	// holder has just died, and decodes from the page cache lower it.
+	hedgeReadCount = 3
 	// After unbudgetedHedgeDelay a holder is more likely paused than busy.
 	unbudgetedHedgeDelay = 500 * time.Millisecond
 )
@@ -32,6 +35,8 @@ type fragmentFetch struct {
 	hedges *hedge.Policy
 	// maxWait is the longest wait for a disk that the caller accepts.
 	maxWait time.Duration
+	// diskLatency is what the decoder's own disk predicts for a read.
+	diskLatency time.Duration
 	// spares lists the fragments that can be requested, best first.
 	spares   []spare
 	pending  []int
@@ -95,7 +100,7 @@ func (f *fragmentFetch) awaitRanges(ctx context.Context, count int) error {
 			f.requestSpare(count)
 		}
 		if hedgeTimer == nil && len(f.arrived) == count-1 {
-			hedgeTimer = time.After(f.hedges.GetDelay() - time.Since(f.start))
+			hedgeTimer = time.After(max(f.hedges.GetDelay(), min(hedgeReadCount*f.diskLatency, unbudgetedHedgeDelay)) - time.Since(f.start))
 		}
 		select {
 		case result := <-f.arrivals:

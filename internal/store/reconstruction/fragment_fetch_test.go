@@ -18,6 +18,7 @@ import (
 type fakeDisks struct {
 	predicted, actual []time.Duration
 	hedges            hedge.Policy
+	diskLatency       time.Duration
 	readCount         atomic.Int64
 }
 
@@ -37,6 +38,7 @@ func (f *fakeDisks) fetchRanges(t *testing.T, maxWait time.Duration) (time.Durat
 		}
 		return buffer.Ref{}, nil
 	})
+	fetch.diskLatency = f.diskLatency
 	err := fetch.awaitRanges(t.Context(), cluster.DataFragments)
 	return time.Since(fetch.start), err
 }
@@ -78,4 +80,16 @@ func TestPausedHolderIsHedgedWithinTheBudgetAndLaterWithoutIt(t *testing.T) {
 			require.Equal(t, expected, latency)
 		}
 	})
+}
+
+func TestFirstDecodesOnHardDisksReadNoFifthRange(t *testing.T) {
+	for lastLatency, expectedCount := range map[time.Duration]int64{30: cluster.DataFragments, 100: cluster.DataFragments + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			disks := &fakeDisks{predicted: make([]time.Duration, 5), actual: []time.Duration{13, 13, 13, lastLatency, 13}, diskLatency: 13 * time.Millisecond}
+			disks.hedges = hedge.Policy{MinDelay: 10 * time.Millisecond, Burst: hedgeBurst}
+			_, err := disks.fetchRanges(t, time.Second)
+			require.NoError(t, err)
+			require.Equal(t, expectedCount, disks.readCount.Load())
+		})
+	}
 }
