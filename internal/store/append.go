@@ -9,6 +9,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
@@ -156,10 +158,18 @@ func (a *appender) serveShard(created chan<- error) {
 			a.observe(a.stopWrites(cause), cause)
 		}
 	}
-	if err := a.disk.trackWrite(shard.EndAppends); err != nil {
+	if err := shard.EndAppendsPaced(a.disk.paceFinalIndex); err != nil {
+		a.disk.recordWriteError(err)
 		a.disk.logger.Warn("cannot write the final index; the next start scans the tail", "volume", a.info.Volume, "error", err)
 	}
 	a.disk.reporter.queueChange(shard)
+}
+
+// paceFinalIndex has the priority of a repair, because the report of a closed write replica waits for it.
+func (d *Disk) paceFinalIndex(ctx context.Context, access iosched.Access, length int, transfer func(start, end int) error) error {
+	return d.Scheduler.Transfer(ctx, metadata.PriorityRepair, access, length, func(start, end int) error {
+		return d.trackPending(func() error { return transfer(start, end) })
+	})
 }
 
 func (a *appender) createShard() (*Shard, error) {

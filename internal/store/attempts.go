@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -71,7 +72,8 @@ func (d *Disk) reportDueAttempts(ctx context.Context, previous map[protocol.Losi
 		isSettled[attempt], resolvedAt[attempt] = !previous[attempt].IsZero(), now
 	}
 	for _, shard := range shards {
-		d.recordWriteError(shard.ForgetAttempts(func(attempt needle.Attempt) bool { return isSettled[shard.newLosingAttempt(attempt)] }))
+		isForgotten := func(attempt needle.Attempt) bool { return isSettled[shard.newLosingAttempt(attempt)] }
+		d.recordWriteError(shard.ForgetAttempts(ctx, isForgotten, d.NewPacer(metadata.PriorityRepair, nil)))
 	}
 	if len(resolvedAt) > 0 {
 		d.attemptsAdded.Notify()

@@ -112,7 +112,7 @@ func (d *disk) runOperation(operation vfs.Operation) error {
 		return nil
 	case vfs.OpRead:
 		isWrite, baseTime = false, d.syncTime/2
-	case vfs.OpOpen, vfs.OpGetSize, vfs.OpListDirectory, vfs.OpGetUsage, vfs.OpDropCache, vfs.OpLock:
+	case vfs.OpOpen, vfs.OpGetSize, vfs.OpListDirectory, vfs.OpGetUsage, vfs.OpDropCache, vfs.OpWriteBack, vfs.OpLock:
 		isWrite = false
 	case vfs.OpSync, vfs.OpSyncDirectory:
 		isWrite, baseTime = false, d.syncTime

@@ -26,6 +26,9 @@ const (
 	ReadAccess Access = iota
 	// WriteAccess may end when the bytes are in the disk's write cache.
 	WriteAccess
+	// ScatteredWriteAccess is a WriteAccess that needs a seek of its own. It starts on an empty write cache, where it
+	// delays a read by that seek at most. Left to a sync, such writes would hold all reads for one seek each.
+	ScatteredWriteAccess
 	// SyncAccess is a few small writes and their syncs. Each sync holds all reads until the write cache is empty.
 	SyncAccess
 )
@@ -58,7 +61,7 @@ type backgroundBudget struct {
 func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, cpuLoad float64, now time.Duration) {
 	budget, duration, transferTime := &s.budget, now-piece.startedAt, s.costs.getTransferTime(byteCount)
 	budget.lastPieceAt = now
-	if piece.access == WriteAccess {
+	if piece.access == WriteAccess || piece.access == ScatteredWriteAccess {
 		if budget.writeBackTime == 0 {
 			budget.writeBackTime = s.costs.getSeekTime()
 		}

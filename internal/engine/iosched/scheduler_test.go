@@ -110,6 +110,18 @@ func TestCachedWritesArePacedToThePlatter(t *testing.T) {
 	})
 }
 
+func TestEachScatteredWriteReachesThePlatterBeforeTheNextOperation(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		const writeCount = 10
+		start := time.Now()
+		for range writeCount {
+			require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRewrite, ScatteredWriteAccess, 4096, sleepFor(0)))
+		}
+		require.NoError(t, scheduler.Run(t.Context(), metadata.PriorityRewrite, SyncAccess, func() error { return nil }))
+		require.InEpsilon(t, writeCount*hardDisk.seekTime, time.Since(start), 0.05)
+	})
+}
+
 func TestWriteCacheStaysNearlyEmptyBesideAppends(t *testing.T) {
 	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
 		scheduler.BeginWrite().End()

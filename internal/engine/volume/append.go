@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -171,13 +172,17 @@ func (sh *Shard) startCheckpoint(durable *contents) {
 
 // EndAppends closes a write replica for good, once any append in progress has finished. The shard stays readable and
 // State.End is final, even if EndAppends fails. It does nothing on any other shard.
-func (sh *Shard) EndAppends() error {
+func (sh *Shard) EndAppends() error { return sh.EndAppendsPaced(nil) }
+
+// EndAppendsPaced is EndAppends that writes the index file as background work. The death of a node closes several write
+// replicas of a disk at once, and their syncs would hold its reads for half a second.
+func (sh *Shard) EndAppendsPaced(pace Pacer) error {
 	sh.writeMutex.Lock()
 	defer sh.writeMutex.Unlock()
-	return sh.endAppendsLocked()
+	return sh.endAppendsLocked(pace.bindContext(context.Background()))
 }
 
-func (sh *Shard) endAppendsLocked() error {
+func (sh *Shard) endAppendsLocked(pace boundPacer) error {
 	a := sh.appender
 	if a == nil {
 		return nil
@@ -191,5 +196,5 @@ func (sh *Shard) endAppendsLocked() error {
 	}
 	sh.contents.Store(&final)
 	// The truncation only frees space, so it needs no sync.
-	return errors.Join(a.file.Truncate(sh.GetState().SizeBytes), a.file.Close(), sh.writeIndexFile(&final))
+	return errors.Join(a.file.Truncate(sh.GetState().SizeBytes), a.file.Close(), sh.writeIndexFilePaced(&final, pace))
 }

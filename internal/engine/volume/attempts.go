@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"slices"
 
 	"github.com/mipic/haystore/internal/format/needle"
@@ -13,7 +14,7 @@ func (sh *Shard) ListEarlierAttempts() []needle.Attempt {
 }
 
 // ForgetAttempts removes the attempts for which isSettled returns true from memory and from the index file.
-func (sh *Shard) ForgetAttempts(isSettled func(needle.Attempt) bool) error {
+func (sh *Shard) ForgetAttempts(ctx context.Context, isSettled func(needle.Attempt) bool, pace Pacer) error {
 	if !slices.ContainsFunc(sh.ListEarlierAttempts(), isSettled) {
 		return nil
 	}
@@ -25,5 +26,5 @@ func (sh *Shard) ForgetAttempts(isSettled func(needle.Attempt) bool) error {
 	if edited.isOpen || edited.isIncomplete || sh.isClosed.Load() {
 		return nil
 	}
-	return sh.writeIndexFile(&edited)
+	return sh.writeIndexFilePaced(&edited, pace.bindContext(ctx))
 }

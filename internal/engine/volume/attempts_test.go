@@ -29,9 +29,9 @@ func TestEarlierAttemptsSurviveCrashesJobsAndIndexRebuilds(t *testing.T) {
 	}
 	requireAfterRestart(attempts, 3) // from the scan
 	requireAfterRestart(attempts, 3) // from the index file
-	require.NoError(t, shard.ForgetAttempts(func(attempt needle.Attempt) bool { return attempt == attempts[0] }))
+	require.NoError(t, shard.ForgetAttempts(t.Context(), func(attempt needle.Attempt) bool { return attempt == attempts[0] }, nil))
 	requireAfterRestart(attempts[1:], 3)
-	require.NoError(t, shard.ForgetAttempts(func(needle.Attempt) bool { return true }))
+	require.NoError(t, shard.ForgetAttempts(t.Context(), func(needle.Attempt) bool { return true }, nil))
 	requireAfterRestart(nil, 2)
 	require.NoError(t, memory.Remove(indexPath))
 	require.NoError(t, memory.SyncDirectory(testDirectory))

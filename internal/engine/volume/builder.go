@@ -206,6 +206,9 @@ func (b *Builder) verifyFile() error {
 	verified := *b.target.contents.Load()
 	verified.partsAndManifests, verified.hasKinds, verified.earlierAttempts = report.partsAndManifests, true, report.earlierAttempts
 	b.target.contents.Store(&verified)
+	if recent := b.target.recentChecksums.Load(); recent != nil {
+		b.target.recentChecksums.Store(&checksumRange{&verified, recent.firstBlock, recent.checksums})
+	}
 	return nil
 }
 
@@ -213,14 +216,15 @@ func (b *Builder) verifyFile() error {
 // needs no partial name, because it means nothing until the data file is published.
 func (b *Builder) syncFiles() error {
 	c := b.target
-	if err := vfs.WriteFile(c.disk.fileSystem, c.disk.getPath(c.getName(), IndexSuffix), encodeIndexFile(c.super, c.contents.Load())); err != nil {
-		return err
-	}
-	if err := b.file.Sync(); err != nil {
-		return err
-	}
-	// This matters only on a file system without direct I/O.
-	return b.file.DropCache()
+	return c.createIndexFile(c.disk.getPath(c.getName(), IndexSuffix), c.contents.Load(), b.pace, func(indexFile vfs.File) error {
+		if err := indexFile.Sync(); err != nil {
+			return err
+		}
+		if err := b.file.Sync(); err != nil {
+			return err
+		}
+		return b.file.DropCache() // this matters only on a file system without direct I/O
+	})
 }
 
 // ReadRangeUncached is Shard.ReadRangeUncached between Finish and Commit, for a trial decoding.
@@ -235,7 +239,7 @@ func (b *Builder) ReadRangeUncached(ctx context.Context, offset int64, length in
 func (b *Builder) Commit() (*Shard, error) {
 	err := b.Finish()
 	if err == nil {
-		err = b.pace.runOperation(iosched.SyncAccess, b.syncFiles)
+		err = b.syncFiles()
 	}
 	if err == nil {
 		err = b.pace.runOperation(iosched.SyncAccess, b.target.publish)

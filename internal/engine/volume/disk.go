@@ -101,6 +101,8 @@ func (d *Disk) getPath(name Name, suffix string) string {
 	return filepath.Join(d.directory, name.String()+suffix)
 }
 
+func (d *Disk) syncDirectory() error { return d.fileSystem.SyncDirectory(d.directory) }
+
 // List returns the names of the complete shards, in ascending order.
 func (d *Disk) List() ([]Name, error) { return d.listNames(DataSuffix) }
 
@@ -142,7 +144,7 @@ func (d *Disk) RemovePartialFiles() error {
 			}
 		}
 	}
-	return d.fileSystem.SyncDirectory(d.directory)
+	return d.syncDirectory()
 }
 
 // Remove durably removes the files of a shard that is not open. Missing files are no error.
@@ -153,7 +155,7 @@ func (d *Disk) Remove(name Name) error {
 			return err
 		}
 	}
-	return d.fileSystem.SyncDirectory(d.directory)
+	return d.syncDirectory()
 }
 
 // createPartialFile starts the data file of a new shard.
@@ -184,7 +186,7 @@ func (sh *Shard) publish() error {
 		return err
 	}
 	sh.isPartial = false
-	return sh.disk.fileSystem.SyncDirectory(sh.disk.directory)
+	return sh.disk.syncDirectory()
 }
 
 // discard removes all files of a shard whose creation failed.

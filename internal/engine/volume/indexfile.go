@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -165,5 +166,40 @@ func (d *Disk) readIndexFile(name Name) (superblock, *contents, error) {
 
 // writeIndexFile durably replaces the index file. The records that contents lists as good must be durable.
 func (sh *Shard) writeIndexFile(contents *contents) error {
-	return vfs.WriteFileAtomically(sh.disk.fileSystem, sh.disk.getPath(sh.getName(), IndexSuffix), encodeIndexFile(sh.super, contents))
+	return sh.writeIndexFilePaced(contents, transferUnpaced)
+}
+
+func (sh *Shard) writeIndexFilePaced(contents *contents, pace boundPacer) error {
+	if err := sh.replaceIndexFile(contents, pace); err != nil {
+		return err
+	}
+	return pace.runOperation(iosched.SyncAccess, sh.disk.syncDirectory)
+}
+
+// replaceIndexFile does not sync the directory, so a power loss may restore the old file.
+func (sh *Shard) replaceIndexFile(contents *contents, pace boundPacer) error {
+	fileSystem, path := sh.disk.fileSystem, sh.disk.getPath(sh.getName(), IndexSuffix)
+	err := sh.createIndexFile(path+vfs.PartialSuffix, contents, pace, vfs.File.Sync)
+	if err == nil {
+		err = fileSystem.Rename(path+vfs.PartialSuffix, path)
+	}
+	if err != nil {
+		return errors.Join(err, vfs.RemoveIfExists(fileSystem, path+vfs.PartialSuffix))
+	}
+	return nil
+}
+
+// createIndexFile writes a new file at path, and then passes it to syncFile.
+func (sh *Shard) createIndexFile(path string, contents *contents, pace boundPacer, syncFile func(vfs.File) error) error {
+	if err := vfs.RemoveIfExists(sh.disk.fileSystem, path); err != nil {
+		return err
+	}
+	file, err := sh.disk.fileSystem.Open(path, vfs.Create)
+	if err != nil {
+		return err
+	}
+	if err = pace.writeScattered(file, 0, encodeIndexFile(sh.super, contents)); err == nil {
+		err = pace.runOperation(iosched.SyncAccess, func() error { return syncFile(file) })
+	}
+	return errors.Join(err, file.Close())
 }

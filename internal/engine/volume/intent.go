@@ -67,14 +67,14 @@ func (e blockEditor) listBlocks() (blocks []Patch) {
 	return blocks
 }
 
-// writeBlocks writes the blocks from position first up to, and excluding, end. Consecutive ones share a call.
-func (i *purgeIntent) writeBlocks(file vfs.File, first, end int) error {
-	for first < end {
-		offset, run := i.blocks[first].Offset, []byte(nil)
-		for ; first < end && i.blocks[first].Offset == offset+int64(len(run)); first++ {
-			run = append(run, i.blocks[first].Data...)
+// writeBlocks writes each run of consecutive blocks as one transfer.
+func (i *purgeIntent) writeBlocks(file vfs.File, pace boundPacer) error {
+	for blocks := i.blocks; len(blocks) > 0; {
+		offset, run := blocks[0].Offset, []byte(nil)
+		for ; len(blocks) > 0 && blocks[0].Offset == offset+int64(len(run)); blocks = blocks[1:] {
+			run = append(run, blocks[0].Data...)
 		}
-		if err := file.WriteAt(offset, run); err != nil {
+		if err := pace.writeScattered(file, offset, run); err != nil {
 			return err
 		}
 	}

@@ -110,6 +110,11 @@ func (sh *Shard) patchRecords(offset int64, data []byte) error {
 
 // overwrite durably writes into the record area. The caller holds writeMutex.
 func (sh *Shard) overwrite(offset int64, data []byte) error {
+	if sh.contents.Load().purged != nil { // a power loss could still restore an intent with the damaged bytes
+		if err := sh.disk.syncDirectory(); err != nil {
+			return err
+		}
+	}
 	return sh.rewriteDataFile(func(file vfs.File) error {
 		if err := file.WriteAt(areaOffset+offset, data); err != nil {
 			return err

@@ -82,7 +82,10 @@ func (sh *Shard) PurgeNeedles(ctx context.Context, needles *roaring.Bitmap, pari
 	}
 	intended := *sh.contents.Load()
 	intended.intent = &purgeIntent{purged: roaring.Or(intended.listPurged(), needles), blocks: editor.listBlocks()}
-	if err := editor.pace.runOperation(iosched.SyncAccess, func() error { return sh.writeIndexFile(&intended) }); err != nil {
+	if err := sh.replaceIndexFile(&intended, editor.pace); err != nil {
+		return err
+	}
+	if err := uncancelled.runOperation(iosched.SyncAccess, sh.disk.syncDirectory); err != nil {
 		return err
 	}
 	sh.contents.Store(&intended)
@@ -136,9 +139,7 @@ func (sh *Shard) applyIntent(pace boundPacer) error {
 		return nil
 	}
 	if err := sh.rewriteDataFile(func(file vfs.File) error {
-		if err := pace(iosched.WriteAccess, len(intent.blocks)*intentBlockSize, func(start, end int) error {
-			return intent.writeBlocks(file, start/intentBlockSize, end/intentBlockSize)
-		}); err != nil {
+		if err := intent.writeBlocks(file, pace); err != nil {
 			return err
 		}
 		return pace.runOperation(iosched.SyncAccess, file.Sync)
@@ -148,7 +149,7 @@ func (sh *Shard) applyIntent(pace boundPacer) error {
 	applied.intent = nil
 	applied.setPurged(intent.purged)
 	sh.contents.Store(&applied)
-	return pace.runOperation(iosched.SyncAccess, func() error { return sh.writeIndexFile(&applied) })
+	return sh.replaceIndexFile(&applied, pace) // if a power loss undoes this, the next mount applies the intent again
 }
 
 // recoverIntent completes an interrupted purge. If that fails, the shard serves what verifies, and has to be replaced.

@@ -34,6 +34,25 @@ func TestPurgeOfAVersion1ReplicaKeepsItsNeighbours(t *testing.T) {
 	require.False(t, isKnown)
 }
 
+func TestPowerLossUndoesNoRepairOfAPurgedNeedlesNeighbour(t *testing.T) {
+	records, memory := buildRecords(100, 100), vfs.NewMemory()
+	builder, err := NewDisk(memory, testDirectory, Options{}).NewBuilder(t.Context(), replicaInfo, 0, nil)
+	require.NoError(t, err)
+	fillBuilder(t, builder, records...)
+	shard, err := builder.Commit()
+	require.NoError(t, err)
+	editFile(t, memory, getFilePath(replicaInfo, DataSuffix), func(contents []byte) []byte {
+		contents[areaOffset]++
+		return contents
+	})
+	require.NoError(t, shard.PurgeNeedles(t.Context(), roaring.BitmapOf(1), nil, nil)) // the intent has the damaged block
+	require.NoError(t, shard.PatchNeedle(0, records[0]))
+
+	report, err := mountShard(t, memory.CloneAfterPowerLoss(0, 0), replicaInfo).Verify(t.Context(), nil)
+	require.NoError(t, err)
+	require.Empty(t, report.BadNeedles)
+}
+
 func TestTruncatedPurgeStateIsCorrupt(t *testing.T) {
 	original := &contents{intent: &purgeIntent{purged: roaring.BitmapOf(1, 2), blocks: []Patch{{Offset: areaOffset, Data: []byte{1, 2, 0, 0}}}}}
 	original.setPurged(roaring.BitmapOf(1))

@@ -178,7 +178,7 @@ func (sh *Shard) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
 func (sh *Shard) Close() error {
 	sh.writeMutex.Lock()
 	defer sh.writeMutex.Unlock()
-	err := sh.endAppendsLocked()
+	err := sh.endAppendsLocked(transferUnpaced)
 	sh.isClosed.Store(true)
 	sh.disk.options.Handles.evict(sh)
 	return err

@@ -131,13 +131,19 @@ func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
 func (sh *Shard) verifyParity(pace boundPacer, report *Report) error {
 	actualTable := make([]byte, sh.super.getChecksumTableBytes())
 	isRead := make([]bool, len(actualTable)/checksumSize)
+	var trailer []byte
 	for next := int64(0); next < sh.super.areaBytes; {
 		extent := index.Extent{Offset: next, Length: min(streamBytes, sh.super.areaBytes-next)}
+		if extent.End() == sh.super.areaBytes { // a separate read of the trailer would wait for a rotation
+			extent.Length += sh.super.trailerBytes
+		}
 		err := sh.streamRange(extent, ParityBlockSize, pace, func(offset int64, data []byte) int {
-			if offset+int64(len(data)) < extent.End() {
+			if offset+int64(len(data)) < sh.super.areaBytes {
 				data = data[:roundDown(int64(len(data)), ParityBlockSize)]
 			}
-			for block := range slices.Chunk(data, ParityBlockSize) {
+			parityLength := min(int64(len(data)), max(sh.super.areaBytes-offset, 0))
+			trailer = append(trailer, data[parityLength:]...)
+			for block := range slices.Chunk(data[:parityLength], ParityBlockSize) {
 				endian.PutUint32(actualTable[next/ParityBlockSize*checksumSize:], needle.UpdateChecksum(0, block))
 				isRead[next/ParityBlockSize] = true
 				next += int64(len(block))
@@ -151,16 +157,23 @@ func (sh *Shard) verifyParity(pace boundPacer, report *Report) error {
 		}
 		report.VerifiedBytes += next - extent.Offset
 	}
-	trailer, err := sh.readUncached(areaOffset+sh.super.areaBytes, int(sh.super.trailerBytes), pace)
-	if err != nil {
+	if int64(len(trailer)) < sh.super.trailerBytes { // the area is empty, or its end is unreadable
+		stored, err := sh.readUncached(areaOffset+sh.super.areaBytes, int(sh.super.trailerBytes), pace)
+		if err != nil {
+			return err
+		}
+		defer stored.Release()
+		trailer = stored.Bytes
+	}
+	if _, err := sh.parseStripeIndexes(trailer[len(actualTable):]); err != nil {
 		return err
 	}
-	defer trailer.Release()
-	if _, err := sh.parseStripeIndexes(trailer.Bytes[len(actualTable):]); err != nil {
-		return err
+	if sh.isPartial { // a trial decode reads the last blocks next
+		firstBlock := max(len(isRead)-checksumReadAheadCount, 0)
+		sh.recentChecksums.Store(&checksumRange{sh.contents.Load(), int64(firstBlock), slices.Clone(trailer[firstBlock*checksumSize : len(actualTable)])})
 	}
 	for block := range isRead {
-		if !isRead[block] || endian.Uint32(actualTable[block*checksumSize:]) != endian.Uint32(trailer.Bytes[block*checksumSize:]) {
+		if !isRead[block] || endian.Uint32(actualTable[block*checksumSize:]) != endian.Uint32(trailer[block*checksumSize:]) {
 			offset := int64(block) * ParityBlockSize
 			report.BadRanges = append(report.BadRanges, index.Extent{Offset: offset, Length: min(ParityBlockSize, sh.super.areaBytes-offset)})
 		}

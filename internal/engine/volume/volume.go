@@ -74,4 +74,14 @@ func (p boundPacer) runOperation(access iosched.Access, operation func() error) 
 	return p(access, 1, func(int, int) error { return operation() })
 }
 
+// writeScattered writes data through the page cache to the disk, so that a later sync has nothing left to write.
+func (p boundPacer) writeScattered(file vfs.File, offset int64, data []byte) error {
+	return p(iosched.ScatteredWriteAccess, len(data), func(start, end int) error {
+		if err := file.WriteAt(offset+int64(start), data[start:end]); err != nil {
+			return err
+		}
+		return file.WriteBack()
+	})
+}
+
 func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }

@@ -82,6 +82,7 @@ func (p *shardPurge) openHolders() {
 	info := p.shard.GetInfo()
 	p.holders = p.sources.OpenSet(source.Options{
 		Volume: info.Volume, Salt: info.Salt, Priority: p.request.Priority, Holders: p.request.Holders, ReportBadNeedle: p.sources.ReportBadNeedle,
+		SharesReads: true,
 	})
 	p.holders.UseLowMemory()
 }

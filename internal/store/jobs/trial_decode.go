@@ -31,22 +31,36 @@ func DecodeSamples(ctx context.Context, opener *source.Opener, job protocol.Job,
 	options.IsUsable = func(info cluster.ShardInfo) bool { return slices.Contains(built, info.Shard) }
 	sources := opener.OpenSet(options)
 
-	offsets := []int64{0}
-	for _, kept := range indexes {
-		offsets = append(offsets, max(kept.GetAreaBytes()-sampleBytes/2, 0))
-	}
-	slices.Sort(offsets)
 	var samples errgroup.Group
-	for _, offset := range slices.Compact(offsets) {
+	for _, extent := range listSamples(indexes) {
 		samples.Go(func() (err error) {
 			defer panics.Recover("job", &err)
-			if err := decodeSample(ctx, sources, stripe, len(job.Targets), index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
-				return fmt.Errorf("trial decode at offset %d: %w", offset, err)
+			if err := decodeSample(ctx, sources, stripe, len(job.Targets), extent); err != nil {
+				return fmt.Errorf("trial decode at offset %d: %w", extent.Offset, err)
 			}
 			return nil
 		})
 	}
 	return samples.Wait()
+}
+
+// listSamples merges neighbouring samples into ranges of up to source.WindowBytes, each of which takes one seek on every
+// disk. The data fragments end within about one needle of each other.
+func listSamples(indexes volume.StripeIndexes) []index.Extent {
+	var offsets []int64
+	for _, kept := range indexes {
+		offsets = append(offsets, max(kept.GetAreaBytes()-sampleBytes/2, 0))
+	}
+	slices.Sort(offsets)
+	extents := []index.Extent{{Length: sampleBytes}}
+	for _, offset := range offsets {
+		if last := &extents[len(extents)-1]; offset+sampleBytes-last.Offset <= source.WindowBytes {
+			last.Length = offset + sampleBytes - last.Offset
+		} else {
+			extents = append(extents, index.Extent{Offset: offset, Length: sampleBytes})
+		}
+	}
+	return extents
 }
 
 // decodeSample decodes a range of each data fragment with all parity among the first fragmentCount fragments, as they are on the disks.

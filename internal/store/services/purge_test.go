@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -171,7 +173,7 @@ func TestPurgeSurvivesAPowerLossAtEachStep(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newPurgeCluster(t)
 			losses := c.listPowerLosses(addHolders(c))
-			require.GreaterOrEqual(t, len(losses), 10*max(len(losses[0])-1, 1), "one fragment has no purged needle")
+			require.GreaterOrEqual(t, len(losses), 9*max(len(losses[0])-1, 1), "one fragment has no purged needle")
 			for _, disks := range losses {
 				var holders []*testNode
 				for _, disk := range disks {
@@ -193,6 +195,27 @@ func TestPurgeSurvivesAPowerLossAtEachStep(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSecondParityHolderCausesNoDiskReadOfADataFragment(t *testing.T) {
+	c := newPurgeCluster(t)
+	holders := c.addStripe(siteA)
+	var readCount atomic.Int64
+	for _, holder := range holders[:cluster.DataFragments] {
+		holder.services.Sources.SharedReadTimeout = time.Hour
+		holder.setHook(func(operation vfs.Operation) error {
+			if operation.Kind == vfs.OpRead {
+				readCount.Add(1)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, holders[4].purgeShard(holders, purgedNeedles...))
+	require.Positive(t, readCount.Swap(0))
+	require.NoError(t, holders[5].purgeShard(holders, purgedNeedles...))
+	require.Zero(t, readCount.Load())
+	c.purgeHolders(holders)
+	c.requireErased(holders...)
 }
 
 func TestIntentRestoresTheNeighboursInATornBlock(t *testing.T) {
@@ -311,13 +334,15 @@ func TestPurgeDuringAScrubIsNoDamage(t *testing.T) {
 	c := newPurgeCluster(t)
 	holders := c.addStripe(siteA)
 	for fragment, holder := range slices.Backward(holders) {
-		// The transfers are of the superblock, the record area, and parity's trailer.
-		remainingCount := 2 + fragment/cluster.DataFragments
+		// The purge precedes the records, or falls between most of the parity and its checksums.
 		report, err := holder.getShard().Verify(t.Context(), func(_ context.Context, _ iosched.Access, length int, transfer func(int, int) error) error {
-			if remainingCount--; remainingCount == 0 {
-				require.NoError(t, holder.purgeShard(holders, purgedNeedles...))
+			if length == vfs.DirectAlignment { // the superblock
+				return transfer(0, length)
 			}
-			return transfer(0, length)
+			purgeOffset := fragment / cluster.DataFragments * (length - 2*vfs.DirectAlignment)
+			require.NoError(t, transfer(0, purgeOffset))
+			require.NoError(t, holder.purgeShard(holders, purgedNeedles...))
+			return transfer(purgeOffset, length)
 		})
 		require.NoError(t, err)
 		require.False(t, report.HasBadData())

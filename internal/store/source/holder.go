@@ -58,6 +58,8 @@ type RangeRequest struct {
 	// IsDecodeInput accepts parity that fails its block checksum. The decoded needles are verified instead, so
 	// that a bad byte costs only the needle at its offset.
 	IsDecodeInput bool `cbor:"IsDecodeInput"`
+	// IsShared announces an equal request from another store, so that one disk read may serve both.
+	IsShared bool `cbor:"IsShared,omitempty"`
 }
 
 // RangeResponse accompanies a range.

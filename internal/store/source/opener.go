@@ -27,6 +27,7 @@ type Opener struct {
 	Timeout time.Duration
 	// HasLowMemory is that of Options.
 	HasLowMemory bool
+	*sharedReads
 
 	store       *store.Store
 	client      *rpc.Client
@@ -39,6 +40,7 @@ type Opener struct {
 func NewOpener(local *store.Store, client *rpc.Client, linkBudget *sitelink.Budget, timeout time.Duration, registerer prometheus.Registerer) *Opener {
 	return &Opener{
 		Timeout: timeout, store: local, client: client, linkBudget: linkBudget, reportSlots: semaphore.NewWeighted(maxPendingReports),
+		sharedReads: newSharedReads(),
 		readBytes: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "haystore_job_source_bytes_total", Help: "Bytes that jobs and needle repairs read, by the location of the source.",
 		}, []string{"source"}),
@@ -47,7 +49,7 @@ func NewOpener(local *store.Store, client *rpc.Client, linkBudget *sitelink.Budg
 
 // RegisterHandlers makes server serve the store's shards to other stores.
 func (o *Opener) RegisterHandlers(server *rpc.Server) {
-	shards := shardServer{o.store, o.Timeout}
+	shards := shardServer{o.store, o.Timeout, o.sharedReads}
 	rpc.HandlePayload(server, ListShards, shards.ListShards)
 	rpc.HandlePayload(server, RescanShards, shards.RescanShards)
 	rpc.HandlePayload(server, ReadIndex, shards.ReadIndex)
@@ -59,7 +61,7 @@ func (o *Opener) RegisterHandlers(server *rpc.Server) {
 // OpenSet completes options with the opener's dependencies.
 func (o *Opener) OpenSet(options Options) *Set {
 	options.Timeout, options.Client, options.LinkBudget = o.Timeout, o.client, o.linkBudget
-	options.Local, options.LocalEndpoint = shardServer{o.store, o.Timeout}, o.store.GetNode().Endpoint
+	options.Local, options.LocalEndpoint = shardServer{o.store, o.Timeout, o.sharedReads}, o.store.GetNode().Endpoint
 	options.HasLowMemory = o.HasLowMemory
 	options.CountBytes = func(distance Distance, byteCount int) {
 		o.readBytes.WithLabelValues(distance.String()).Add(float64(byteCount))

@@ -27,6 +27,7 @@ type shardServer struct {
 	store *store.Store
 	// readTimeout replaces maxQueueTime if it is longer.
 	readTimeout time.Duration
+	sharedReads *sharedReads
 }
 
 // RescanShards outlasts its caller, so that a later job finds the result.
@@ -74,7 +75,7 @@ func (s shardServer) ReadIndex(_ context.Context, request IndexRequest) (respons
 	return response, buffer.Ref{Bytes: indexes[request.Fragment].AppendTo(nil)}, nil
 }
 
-// ReadShard makes exactly one transfer on the disk, so its duration tells a stalled store from a busy one.
+// ReadShard makes at most one transfer on the disk, so its duration tells a stalled store from a busy one.
 func (s shardServer) ReadShard(ctx context.Context, request RangeRequest) (response RangeResponse, data buffer.Ref, err error) {
 	shard := s.store.FindShardByID(request.Volume, request.Shard)
 	if shard == nil {
@@ -83,7 +84,12 @@ func (s shardServer) ReadShard(ctx context.Context, request RangeRequest) (respo
 	ctx, cancel := context.WithTimeout(ctx, max(maxQueueTime, s.readTimeout))
 	defer cancel()
 	length, pacer := min(request.Length, iosched.MaxRequestBytes), shard.Disk.NewPacer(request.Priority, nil)
-	data, err = shard.ReadRangeUncached(ctx, request.Offset, length, pacer)
+	read := func() (buffer.Ref, error) { return shard.ReadRangeUncached(ctx, request.Offset, length, pacer) }
+	if request.IsShared {
+		data, err = s.sharedReads.readRange(ctx, request, read)
+	} else {
+		data, err = read()
+	}
 	if request.IsDecodeInput && errors.Is(err, volume.ErrCorrupt) {
 		data, err = shard.ReadRangePaced(ctx, request.Offset, length, pacer, true)
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	Timeout time.Duration
 	// HasLowMemory selects shorter reads, and none ahead of an AreaReader.
 	HasLowMemory bool
+	// SharesReads is set if another store reads the same ranges at the same time.
+	SharesReads bool
 	// DecodesRemotely has the other site decode its own stripes.
 	DecodesRemotely bool
 	// AwaitLinkBytes, unless nil, paces the reads across the link.

@@ -78,6 +78,7 @@ func (h *heldShard) readRange(ctx context.Context, offset int64, length int, isD
 			return h.readPrefix(ctx, piece)
 		})
 	}
+	request.IsShared = h.holder.options.SharesReads && info.Form != cluster.ParityFragment // parity changes during a purge
 	var whole buffer.Ref
 	for filled := 0; filled < length; {
 		request.Offset, request.Length = offset+int64(filled), min(length-filled, h.holder.options.getMaxRequestBytes())

@@ -25,6 +25,7 @@ const (
 	OpTryRead   OperationKind = "try_read"
 	OpWrite     OperationKind = "write"
 	OpSync      OperationKind = "sync"
+	OpWriteBack OperationKind = "write_back"
 	OpAllocate  OperationKind = "allocate"
 	OpTruncate  OperationKind = "truncate"
 	OpDropCache OperationKind = "drop_cache"
@@ -139,6 +140,10 @@ func (h hookedFile) WriteAt(offset int64, pieces ...[]byte) error {
 
 func (h hookedFile) Sync() error {
 	return h.hook.run(Operation{Kind: OpSync, Path: h.path}, h.inner.Sync)
+}
+
+func (h hookedFile) WriteBack() error {
+	return h.hook.run(Operation{Kind: OpWriteBack, Path: h.path}, h.inner.WriteBack)
 }
 
 func (h hookedFile) Allocate(offset, length int64) error {

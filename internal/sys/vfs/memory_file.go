@@ -91,6 +91,10 @@ func (f *memoryFile) Sync() error {
 	})
 }
 
+func (f *memoryFile) WriteBack() error {
+	return f.access("sync_file_range", func() error { return nil })
+}
+
 func (f *memoryFile) Allocate(offset, length int64) error {
 	return f.access("fallocate", func() error { return f.resize(max(f.node.contents.size, offset+length)) })
 }

@@ -237,6 +237,12 @@ func skipBytes(pieces [][]byte, count int) [][]byte {
 
 func (f *osFile) Sync() error { return f.callBlocking("fdatasync", unix.Fdatasync) }
 
+func (f *osFile) WriteBack() error {
+	return f.callBlocking("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+}
+
 func (f *osFile) Allocate(offset, length int64) error {
 	err := f.call("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, length) })
 	if !errors.Is(err, unix.EOPNOTSUPP) {

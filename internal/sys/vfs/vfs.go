@@ -81,6 +81,9 @@ type File interface {
 	// Sync makes the file's data and length durable (fdatasync). After an error the unsynced writes may be lost
 	// even though they stay readable and a later Sync succeeds.
 	Sync() error
+	// WriteBack hands the file's dirty pages to the disk without flushing its cache (sync_file_range). It makes nothing
+	// durable, and its error is as final as that of Sync.
+	WriteBack() error
 	// Allocate reserves disk space for a range, and extends the file with zeros to cover it (fallocate).
 	Allocate(offset, length int64) error
 	Truncate(size int64) error
