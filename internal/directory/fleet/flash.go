@@ -29,6 +29,10 @@ func (f *Fleet) isFallback(target Target) bool {
 	return !hasReported || !target.IsFlash && 2*f.candidates.flashNodeCount > f.candidates.storeCount
 }
 
+// urgentExcessFactor covers the uploads that arrive while the jobs run. Images take two jobs in a row to leave flash, so
+// without it the excess grows until it equals the uploads of that time. See journal/decisions/store/background-seeks.md.
+const urgentExcessFactor = 2
+
 // FlashExcess is what has to leave a flash disk.
 type FlashExcess struct {
 	Bytes    int64
@@ -38,7 +42,11 @@ type FlashExcess struct {
 // GetFlashExcess compares a flash disk's account with its thresholds. Bytes is negative if it has space to spare.
 func GetFlashExcess(account space.Disk, freeShare float64) FlashExcess {
 	thresholds := account.GetFlashThresholds(freeShare)
-	return FlashExcess{Bytes: thresholds.DemotionBytes - account.FreeBytes, IsUrgent: account.FreeBytes < thresholds.UrgentBytes}
+	excess := FlashExcess{Bytes: thresholds.DemotionBytes - account.FreeBytes, IsUrgent: account.FreeBytes < thresholds.UrgentBytes}
+	if excess.IsUrgent {
+		excess.Bytes *= urgentExcessFactor
+	}
+	return excess
 }
 
 // ListFlashExcess returns the excess of each settled flash disk, and planner.Input.MachineCount.

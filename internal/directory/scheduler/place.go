@@ -25,9 +25,9 @@ const (
 	// repairSourceFactor multiplies the limit for the source of a repair. All sources of a lost disk's replicas are on the
 	// partners of its machine, a 25th of the site, while the targets are anywhere.
 	repairSourceFactor = 2
-	// latePurgeFactor multiplies the limits for planner.UrgencyLatePurge. A rewrite needs slots on six nodes at once, and
-	// would otherwise lose each free slot of a busy node to a job that needs fewer.
-	latePurgeFactor = 2
+	// urgentRewriteFactor multiplies the limits for a late purge or an urgent demotion. A rewrite needs slots on six nodes at
+	// once, and would otherwise lose each free slot of a busy node to a job that needs fewer.
+	urgentRewriteFactor = 2
 )
 
 // slot counts the jobs of one class on one node. Repairs and resyncs have their own, so no class waits for another.
@@ -179,8 +179,8 @@ func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, choo
 // placeJobUnderLoad chooses the source and the targets whose disks have the least work.
 func (s *Scheduler) placeJobUnderLoad(load jobLoad, moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) *jobPlacement {
 	job, slotLimit, isRepair := assessed.Job, int64(s.options.JobsPerNode), assessed.Job.Purpose == planner.Repair
-	if job.Urgency == planner.UrgencyLatePurge {
-		slotLimit *= latePurgeFactor
+	if job.Urgency == planner.UrgencyLatePurge || job.Purpose == planner.Demote && job.Urgency == planner.UrgencyRequested {
+		slotLimit *= urgentRewriteFactor
 	}
 	placed := load.chooseSource(assessed, slotLimit)
 	if placed == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -35,4 +36,25 @@ func TestJobsReadTheReplicaWhoseDiskHasLessWork(t *testing.T) {
 		load.addJob(placed, -1)
 	}
 	require.Equal(t, newJobLoad(), load)
+}
+
+func TestUrgentDemotionGetsTwiceTheSlots(t *testing.T) {
+	s := New(t.Context(), Options{JobsPerNode: 2})
+	for urgency, expectedCount := range map[planner.Urgency]int{planner.UrgencyScheduled: 2, planner.UrgencyRequested: 4} {
+		assessed := &assessment{
+			Input: planner.Input{
+				Volume: &state.Volume{Shards: []state.Shard{{ID: 11, Disk: 1}}}, Disks: map[cluster.DiskID]planner.Disk{1: {Node: "one"}},
+			},
+			Decision: planner.Decision{Job: &planner.Job{Kind: metadata.BuildStripe, Purpose: planner.Demote, Urgency: urgency}},
+		}
+		load, jobCount := newJobLoad(), 0
+		placeJob := func() *jobPlacement {
+			return s.placeJobUnderLoad(load, 0, assessed, func(placement.Request) []fleet.Target { return nil })
+		}
+		for placed := placeJob(); placed != nil; placed = placeJob() {
+			load.addJob(placed, 1)
+			jobCount++
+		}
+		require.Equal(t, expectedCount, jobCount)
+	}
 }

@@ -1,5 +1,9 @@
 package space
 
+// minYieldVolumeCount is the free space, in new volumes, without which a demotion does not wait for the end of a peak. The
+// open volumes take about as much before the first job has freed any.
+const minYieldVolumeCount = 4
+
 // FlashThresholds are levels of a flash disk's FreeBytes, highest first. See journal/decisions/store/flash-for-images.md.
 type FlashThresholds struct {
 	// Below DemotionBytes shards are demoted, and below UrgentBytes also during a peak.
@@ -12,5 +16,6 @@ type FlashThresholds struct {
 func (d *Disk) GetFlashThresholds(freeShare float64) FlashThresholds {
 	demotionBytes := max(int64(freeShare*float64(d.TotalBytes)), 2*d.NewVolumeBytes)
 	slackBytes := max(min(demotionBytes, d.TotalBytes-demotionBytes), 0)
-	return FlashThresholds{DemotionBytes: demotionBytes, UrgentBytes: demotionBytes - slackBytes/2, UploadBytes: demotionBytes - slackBytes*3/4}
+	urgentBytes := min(max(demotionBytes-slackBytes/2, minYieldVolumeCount*d.NewVolumeBytes), demotionBytes)
+	return FlashThresholds{DemotionBytes: demotionBytes, UrgentBytes: urgentBytes, UploadBytes: demotionBytes - slackBytes*3/4}
 }
