@@ -119,6 +119,16 @@ func (s *agedHaystore) countPurges() (purgeCount float64) {
 	return purgeCount
 }
 
+// countHardDiskImageReads sums the stores' counters. A store that has read no such image lacks the series.
+func (s *agedHaystore) countHardDiskImageReads() (readCount float64) {
+	for _, node := range s.listNodes() {
+		if count, err := bench.ReadMetric(node.URL, s.cluster.AdminToken, `haystore_store_read_age_seconds_count{class="image",tier="hard_disk"}`); err == nil {
+			readCount += count
+		}
+	}
+	return readCount
+}
+
 // uploadGatewayTarget sends each upload to one of urls.
 type uploadGatewayTarget struct {
 	bench.Target

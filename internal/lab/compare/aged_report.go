@@ -34,6 +34,7 @@ func (t *testbed) reportPeak(r *report, run dayRun) {
 	// The cold objects stand for years of uploads, so no cache may hold them.
 	r.checkMinimum("disk reads per cold read", diskReadCount/float64(run.peak.ColdReadCount), minReadsPerColdRead*(1-clipFraction))
 	if t.systemName != peerName {
+		r.addMaximum("% of images on hard disks", 100*(run.peakEnd.hardDiskImageCount-run.start.hardDiskImageCount)/float64(summary.Classes[bench.ImageRead].Count), 0)
 		r.addMaximum("% of flash used before the peak", 100*run.start.usedFlashShare, 0)
 		r.addMaximum("purges at the peak", run.peakEnd.purgeCount-run.start.purgeCount, 0)
 	}

@@ -210,7 +210,8 @@ func (t *testbed) finishDeferredWrites(ctx context.Context) (usage diskemulator.
 type counters struct {
 	hard, flash                   diskemulator.Usage
 	scrubbedBytes, usedFlashShare float64
-	purgeCount                    float64
+	// hardDiskImageCount is the stores' count of the images that clients have read from hard disks.
+	purgeCount, hardDiskImageCount float64
 }
 
 func (t *testbed) readCounters() (counters, error) {
@@ -223,7 +224,7 @@ func (t *testbed) readCounters() (counters, error) {
 	usedFlashShare, spaceErr := t.disks.getUsedFlashShare()
 	current := counters{hard: hard, flash: flash, scrubbedBytes: scrubbedBytes, usedFlashShare: usedFlashShare}
 	if system, isAged := t.system.(*agedHaystore); isAged {
-		current.purgeCount = system.countPurges()
+		current.purgeCount, current.hardDiskImageCount = system.countPurges(), system.countHardDiskImageReads()
 	}
 	return current, errors.Join(hardErr, flashErr, scrubErr, spaceErr)
 }
