@@ -49,9 +49,13 @@ func (d *Directory) LogNameRows(ctx context.Context, rows []protocol.TableRow) p
 	if len(sample.endpoints) == 0 {
 		return protocol.NameLogSkipped
 	}
-	if err := rpc.CallAny(ctx, d.options.Client, sample.endpoints, protocol.LogNameRows, rows); err != nil {
+	index, err := rpc.FindServer(ctx, d.options.Client, sample.endpoints, protocol.LogNameRows, rows)
+	if err != nil {
 		d.options.Logger.Debug("no gateway of this site has written its name log", "error", err)
 		return protocol.NameLogFailed
+	}
+	if index > 0 { // a paused gateway delays only one call
+		d.nameLogGateways.CompareAndSwap(sample, &gatewaySample{endpoints: slices.Concat(sample.endpoints[index:], sample.endpoints[:index]), sampledAt: sample.sampledAt})
 	}
 	return protocol.NameLogSynced
 }

@@ -24,6 +24,14 @@ type logPeers struct {
 	mutex     sync.Mutex
 	endpoints []cluster.Endpoint
 	sampledAt time.Time
+	// lastServer stays first while it is healthy, so that a paused peer delays one call, and a sample needs no handshake.
+	lastServer cluster.Endpoint
+}
+
+// rotateToFront returns a copy of endpoints that begins with first, if that is one of them.
+func rotateToFront(endpoints []cluster.Endpoint, first cluster.Endpoint) []cluster.Endpoint {
+	index := max(slices.Index(endpoints, first), 0)
+	return slices.Concat(endpoints[index:], endpoints[:index])
 }
 
 func (s *Service) listLogPeers() []cluster.Endpoint {
@@ -38,11 +46,20 @@ func (s *Service) listLogPeers() []cluster.Endpoint {
 			}
 		}
 		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+		endpoints = rotateToFront(endpoints, peers.lastServer)
 		peers.endpoints, peers.sampledAt = endpoints[:min(len(endpoints), logPeerCount)], time.Now()
 	}
 	return slices.Concat(peers.endpoints, s.Link.ListPeerGateways())
 }
 
 func (s *Service) replicateLogLines(ctx context.Context, lines protocol.LogLines) error {
-	return rpc.CallAny(ctx, s.Client, s.listLogPeers(), protocol.ReplicateLogLines, lines)
+	endpoints := s.listLogPeers()
+	index, err := rpc.FindServer(ctx, s.Client, endpoints, protocol.ReplicateLogLines, lines)
+	if err == nil {
+		peers := &s.logPeers
+		peers.mutex.Lock()
+		defer peers.mutex.Unlock()
+		peers.endpoints, peers.lastServer = rotateToFront(peers.endpoints, endpoints[index]), endpoints[index]
+	}
+	return err
 }

@@ -29,14 +29,14 @@ type Router struct {
 }
 
 // FindHolders returns the location of an object with only the holders that should serve it. A large object has none,
-// because its parts are in several volumes.
+// because its parts are in several volumes. A node that is asked has answered, so it does not suspect itself.
 func (r *Router) FindHolders(id objectid.ID) (location routes.Location, isLocal bool) {
 	if id.IsManifest {
 		return location, false
 	}
 	location = r.Routes.LocateNeedle(id.Needle)
 	location.Holders = slices.DeleteFunc(location.Holders, func(holder *metadata.NodeRecord) bool {
-		return holder.Node.URL == "" || holder.Health == cluster.Down || holder.Health == cluster.Suspect
+		return holder.Node.URL == "" || holder.Health == cluster.Down || holder.Health == cluster.Suspect && holder.Node.Name != r.NodeName
 	})
 	return location, slices.ContainsFunc(location.Holders, func(holder *metadata.NodeRecord) bool { return holder.Node.Name == r.NodeName })
 }

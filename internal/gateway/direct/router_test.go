@@ -62,3 +62,10 @@ func TestObjectWithPartsIsServedByAnyGateway(t *testing.T) {
 	router := &Router{NodeName: "self", Routes: fakeSite(10)}
 	require.Equal(t, "self", router.ChooseGateway(objectid.ID{IsManifest: true}))
 }
+
+func TestSuspectHolderServesTheReadsThatReachIt(t *testing.T) {
+	for name, expected := range map[string]bool{"suspect": true, "down": false, "self": false} {
+		_, isLocal := (&Router{NodeName: name, Routes: fakeSite(4)}).FindHolders(objectid.ID{})
+		require.Equal(t, expected, isLocal, name)
+	}
+}

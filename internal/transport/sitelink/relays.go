@@ -120,12 +120,14 @@ func (s *Sender) maintainRelays(ctx context.Context) {
 		s.updateDataStall()
 		relays, peers := s.probePeers(ctx)
 		s.moveRejectedPeersLast(peers)
+		areUnanswered := s.areRelaysUnanswered()
 		var dials sync.WaitGroup
 		for index, relay := range relays {
 			best := slices.IndexFunc(peers, func(peer candidate) bool { return relay == nil || peer.isBetterThan(*relay) })
+			isLost := relay == nil || relay.latency == noRoundTrip && areUnanswered
 			if lostCounts[index]++; best < 0 || relay != nil && s.isSaturated() {
 				lostCounts[index] = 0
-			} else if relay == nil || lostCounts[index] >= maxLostProbes {
+			} else if isLost || lostCounts[index] >= maxLostProbes {
 				successor := peers[best]
 				peers, lostCounts[index] = slices.Delete(peers, best, best+1), 0
 				dials.Go(func() { s.replaceRelay(ctx, index, successor.node) })
@@ -148,6 +150,12 @@ func (s *Sender) isSaturated() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.window.isSaturated() && time.Since(s.lastSentAt) < probeInterval
+}
+
+func (s *Sender) areRelaysUnanswered() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.areRelaysUnansweredLocked(time.Now())
 }
 
 func (s *Sender) getSessions() [2]*session {
@@ -217,16 +225,16 @@ func (s *Sender) queryCandidates(ctx context.Context, candidates []*candidate) {
 	calls.Wait()
 }
 
-// replaceRelay keeps the previous session until the new one has its connections.
+// replaceRelay keeps the previous session until the new one has its connections, unless no relay answers.
 func (s *Sender) replaceRelay(ctx context.Context, index int, relay cluster.Node) {
-	previous := s.getSessions()[index]
+	previous, areUnanswered := s.getSessions()[index], s.areRelaysUnanswered()
 	dialed, isGrown, err := s.dialSession(ctx, relay)
 	if err != nil {
 		s.options.Logger.Debug("cannot reach a relay", "relay", relay.Name, "error", err)
 		return
 	}
 	s.verifyRejectedRelay(dialed)
-	if previous != nil {
+	if previous != nil && !areUnanswered {
 		<-isGrown
 	}
 	s.mutex.Lock()

@@ -111,6 +111,20 @@ func TestSlowRepliesDoNotDelayTheFailoverFromAPausedRelay(t *testing.T) {
 	})
 }
 
+func TestOtherPeersReplaceRelaysThatArePausedTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newFakeLink(t, 4)
+		s := l.startSender(l.listPeers)
+		images := openTestStream(s, Interactive)
+		images.sendMessages(1, imageBytes, 5*time.Second)
+		for _, session := range s.getSessions() {
+			l.runLocked(func() { l.findRelay(session.relay.Endpoint).extraDelay = time.Hour })
+		}
+		images.sendMessages(1, imageBytes, 10*time.Second)
+		require.Less(t, images.getLatency(1, 1), 1200*time.Millisecond)
+	})
+}
+
 func TestFailoverFollowsALateReplyOfTheOtherRelay(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
 		images, victim := openTestStream(s, Interactive), l.getFirstRelay(s)

@@ -96,11 +96,20 @@ func (s *Sender) checkSilenceLocked(session, other *session, now time.Time) {
 	case s.isDueLocked(session.pingedAt.Add(sessionTimeout), now):
 		s.closeSessionLocked(session, fmt.Errorf("no reply for %s", sessionTimeout))
 	case other == nil || other.answeredFrameSentAt.Before(session.pingedAt):
-		s.scheduleCheckLocked(now.Add(timeout))
+		if s.scheduleCheckLocked(now.Add(timeout)); s.areRelaysUnansweredLocked(now) {
+			s.needsRelayCheck.Notify()
+		}
 	// A late reply of the other relay shows a congested link or busy nodes, which have no room for a second transmission.
 	case s.isDueLocked(session.pingedAt.Add(max(timeout, 6*max(other.waitingSince.Sub(other.answeredFrameSentAt)-s.window.base.value, 0))), now):
 		session.isSilent, session.silentAt = true, now
 	}
+}
+
+// areRelaysUnansweredLocked reports whether every relay has left a ping unanswered for maxQueueDelay. They may be in one rack.
+func (s *Sender) areRelaysUnansweredLocked(now time.Time) bool {
+	return !slices.ContainsFunc(s.sessions[:], func(relay *session) bool {
+		return relay != nil && (relay.pingedAt.IsZero() || now.Sub(relay.pingedAt) < maxQueueDelay)
+	})
 }
 
 func (s *Sender) pingRelaysLocked(now time.Time) {
