@@ -52,7 +52,6 @@ var seededBugs = map[string][]overlay.Mutation{
 	"one-of-three-acknowledges": {replaceText("internal/transport/replication/protocol.go", "	return secondGreatest", "if BUG && len(replicas) == 3 { return greatest }; return secondGreatest")},
 	"lagging-counts-are-exact": {replaceText("internal/directory/sealing/sealing.go", "	if len(lengths) == 0 {",
 		"if all := slices.Sorted(slices.Values(append(r.listExactCounts(0), r.listExactCounts(1)...))); BUG && len(all) > 1 { return &all[1] }; if len(lengths) == 0 {")},
-	"audit-counts-lagging-replica": {replaceText("internal/directory/audit/assess.go", "volume.MayLag(stored) {", "!BUG && volume.MayLag(stored) {")},
 	"remove-damaged-shard": {
 		replaceText("internal/directory/planner/removal.go", "stored.IsBlank()", "(BUG && stored.Damaged || stored.IsBlank())"),
 		replaceText("internal/directory/planner/removal.go", "; !uncovered.IsEmpty() {", "; !BUG && !uncovered.IsEmpty() {"),

@@ -24,23 +24,27 @@ import (
 // convergenceTimeout exceeds repair_grace and the longest backoff of a job.
 const convergenceTimeout = 20 * time.Minute
 
-// monitorStatus checks each answer "safe" against the disks, unless a fault changed something during the request.
 func (s *simulation) monitorStatus() {
 	for ; ; time.Sleep(drawDuration(time.Second, 20*time.Second)) {
-		requestedAt := time.Now()
-		status, err := s.admin.GetStatus(context.Background())
-		if err != nil {
-			continue
-		}
-		s.status, s.statusRequestedAt = status, requestedAt
-		s.logf("status: data %v, processes %v", status.Summary.Data, status.Summary.Processes)
-		if status.Summary.Data.State != "safe" || !s.changedAt.Before(requestedAt) {
-			continue
-		}
-		s.safeCount++
-		if err := s.checkRedundant(true); err != nil {
-			s.failf(`the status is "safe", but %v`, err)
-		}
+		s.checkStatus()
+	}
+}
+
+// checkStatus checks the answer "safe" against the disks, unless a fault changed something during the request.
+func (s *simulation) checkStatus() {
+	requestedAt := time.Now()
+	status, err := s.admin.GetStatus(context.Background())
+	if err != nil {
+		return
+	}
+	s.status, s.statusRequestedAt = status, requestedAt
+	s.logf("status: data %v, processes %v", status.Summary.Data, status.Summary.Processes)
+	if status.Summary.Data.State != "safe" || !s.changedAt.Before(requestedAt) {
+		return
+	}
+	s.safeCount++
+	if err := s.checkRedundant(true); err != nil {
+		s.failf(`the status is "safe", but %v`, err)
 	}
 }
 

@@ -26,12 +26,13 @@ var faultKinds = map[string]func(*fault){
 
 	expiryClockStepKind: stepClocksTogether,
 
-	"slow-disk":      applyToMachines(slowDisk),
-	"hung-disk":      applyToMachines(hangDisk),
-	"full-disk":      applyToNodes(fillDisk),
-	"read-only-disk": applyToNodes(makeDiskReadOnly),
-	"bad-sector":     hideSectors,
-	"io-errors":      applyToNodes(failDisk),
+	"slow-disk":        applyToMachines(slowDisk),
+	"hung-disk":        applyToMachines(hangDisk),
+	"full-disk":        applyToNodes(fillDisk),
+	"read-only-disk":   applyToNodes(makeDiskReadOnly),
+	"bad-sector":       hideSectors,
+	laggingReplicaKind: crashWhileReplicasLag,
+	"io-errors":        applyToNodes(failDisk),
 
 	"cut-link":           cutLink,
 	"slow-link":          slowLink,
@@ -147,7 +148,7 @@ func drawKinds(list string) []string {
 		return kinds
 	}
 	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
-		return kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind
+		return kind == laggingReplicaKind || kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind
 	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))
