@@ -15,16 +15,16 @@ import (
 )
 
 type options struct {
-	executables  []string
-	casePattern  string
-	duration     time.Duration
-	roundTrip    time.Duration
-	bandwidth    link.Bandwidth
-	queueBytes   int
-	repeatCount  int
-	nodesPerSite int
-	assignments  []string
-	logDirectory string
+	executables                       []string
+	casePattern                       string
+	duration                          time.Duration
+	roundTrip                         time.Duration
+	bandwidth                         link.Bandwidth
+	queueBytes                        int
+	repeatCount                       int
+	nodesPerSite                      int
+	assignments, directoryAssignments []string
+	logDirectory                      string
 }
 
 // NewCommand returns "haystore-lab link".
@@ -44,6 +44,7 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&o.repeatCount, "repeats", 1, "runs of each case and binary")
 	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 4, "nodes in each site")
 	flags.StringArrayVar(&o.assignments, "set", nil, "KEY=VALUE for every node")
+	flags.StringArrayVar(&o.directoryAssignments, "set-directory", nil, "KEY=VALUE for every directory member")
 	flags.StringVar(&o.logDirectory, "logs", "", "directory that receives the logs of the last run")
 	return command
 }

@@ -66,7 +66,7 @@ func runOnNewCluster(ctx context.Context, conditions packetlink.Conditions, depl
 
 func measureCase(ctx context.Context, o options, c benchmarkCase, executable string, seed uint64) (measured *result, err error) {
 	conditions := packetlink.Conditions{RoundTrip: o.roundTrip, LossPercent: c.lossPercent, Bandwidth: c.bandwidth, QueueBytes: o.queueBytes}
-	deployment := packetcluster.Options{Executable: executable, NodesPerSite: o.nodesPerSite, Assignments: o.assignments}
+	deployment := packetcluster.Options{Executable: executable, NodesPerSite: o.nodesPerSite, Assignments: o.assignments, DirectoryAssignments: o.directoryAssignments}
 	measured = &result{benchmarkCase: c, binaryName: filepath.Base(executable)}
 	measured.linkDownCount, err = runOnNewCluster(ctx, conditions, deployment, o.logDirectory, func(r *run) error {
 		if c.hasRebuild {
