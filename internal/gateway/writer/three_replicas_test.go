@@ -65,3 +65,15 @@ func TestRecordsForALaggingStoreAreBounded(t *testing.T) {
 		}
 	})
 }
+
+// The one store that confirms may have missed an acknowledged needle with that key, before a rollback of the writer's memory.
+func TestFailedAttemptNeedsAReadQuorumForAnUnverifiedDiscard(t *testing.T) {
+	runWithThreeReplicas(t, func(t *testing.T, f *fixture) {
+		f.runLocked(func() { f.directoryErr = errNoVolume })
+		f.setFault(storeFault{isPaused: true}, "*")
+		f.setFault(storeFault{extraDelay: 1}, "a2")
+		_, err := f.tryAppend(1)
+		assert.Error(t, err)
+		f.runLocked(func() { assert.Empty(t, f.isDeleted) })
+	})
+}

@@ -328,7 +328,7 @@ func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []clus
 }
 
 // discardAttempts follows a failure. The orphan file outlasts a crash but gets no verification, so it takes only the
-// attempts that another process has confirmed on a connection that was never resumed.
+// attempts that a read quorum of other processes has confirmed, on connections that were never resumed.
 func (u *upload) discardAttempts() {
 	l := u.volumePool
 	for _, a := range u.attempts {
@@ -342,14 +342,14 @@ func (u *upload) discardAttempts() {
 }
 
 func (a *attempt) isConfirmedLocally(writer cluster.Node) bool {
-	site := writer.Endpoint.Site
+	site, volume, confirmedCount := writer.Endpoint.Site, &a.volume.log.Volume, 0
 	unconfirmed := a.entry.GetStatus().Unconfirmed[site]
-	for position, replica := range a.volume.log.Volume.ListWriteReplicas(site) {
+	for position, replica := range volume.ListWriteReplicas(site) {
 		if !unconfirmed[position] && replica.Process != writer.Process {
-			return true
+			confirmedCount++
 		}
 	}
-	return false
+	return confirmedCount >= volume.GetReadQuorum(site)
 }
 
 func (w *Writer) recordStores(stores []cluster.Node, status peerstats.Status) {
