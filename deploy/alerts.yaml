@@ -263,6 +263,14 @@ groups:
           summary: Member {{ $labels.instance }} cannot read or write names.
           description: Run "haystore status", and read the lines of its log that have group=table.
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#the-name-table-is-full-or-unavailable
+      - alert: HaystoreNameRangesDegraded
+        expr: haystore_directory_degraded_table_ranges > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} ranges of the name table in site {{ $labels.site }} lack a replica.'
+          description: A replica is replaced after repair_grace, if a process has room for it. Run "haystore status".
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#the-name-table-is-full-or-unavailable
       - alert: HaystoreNamesLost
         expr: max(haystore_table_names_lost) == 1
         for: 1m

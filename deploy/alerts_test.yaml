@@ -244,6 +244,7 @@ tests:
       - {series: 'haystore_directory_rollbacks_total{site="a"}', values: 0x9 1x10}
       - {series: 'haystore_directory_repaired_tombstone_sets_total{site="a"}', values: 0x20}
       - {series: 'haystore_directory_state_comparisons_total{site="a",result="different"}', values: 1x20}
+      - {series: 'haystore_directory_degraded_table_ranges{site="a"}', values: 1x20}
       - {series: 'haystore_consensus_is_leader{site="a"}', values: 0x20}
       - {series: 'haystore_consensus_live_voters{site="a"}', values: 2x20}
       - {series: 'haystore_consensus_stuck{site="a"}', values: 1x20}
@@ -264,6 +265,7 @@ tests:
           - {labels: '{alertname="HaystoreErasureOverdue"}', value: 1}
           - {labels: '{alertname="HaystoreDirectoryLostState"}', value: 1}
           - {labels: '{alertname="HaystoreDirectoryStateDiffers"}', value: 1}
+          - {labels: '{alertname="HaystoreNameRangesDegraded"}', value: 1}
           - {labels: '{alertname="HaystoreDirectoryWithoutLeader"}', value: 1}
           - {labels: '{alertname="HaystoreDirectoryMemberMissing"}', value: 1}
           - {labels: '{alertname="HaystoreDirectoryMemberStuck"}', value: 1}

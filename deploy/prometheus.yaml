@@ -1,5 +1,5 @@
 # A Prometheus configuration for alerts.yaml. List each node's admin_listen, or else its http_listen, and each directory
-# member's http_listen. For HTTPS, add a group with the label __scheme__: https.
+# member's and table server's http_listen. For HTTPS, add a group with the label __scheme__: https.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

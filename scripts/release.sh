@@ -33,8 +33,8 @@ haystore=("$output_directory/$binary_name")
 "${haystore[@]}" init --dir "$work_directory/cluster" \
   --directory-a a1:9101,a2:9101,a3:9101,a4:9101,a5:9101 --directory-b b1:9101,b2:9101,b3:9101,b4:9101,b5:9101 >/dev/null
 mkdir -p "$root/usr/lib/systemd/system"
-for role in directory node; do
-  sed '/^# Install as /d; s|/usr/local/bin/|/usr/bin/|' "$work_directory/cluster/site-a/$role/haystore-$role.service" >"$root/usr/lib/systemd/system/haystore-$role.service"
+for unit in "$work_directory"/cluster/site-a/*/haystore-*.service; do
+  sed '/^# Install as /d; s|/usr/local/bin/|/usr/bin/|' "$unit" >"$root/usr/lib/systemd/system/${unit##*/}"
 done
 
 dpkg-deb --root-owner-group -Zgzip -z6 --build "$root" "$output_directory/$package_name" >/dev/null

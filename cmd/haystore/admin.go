@@ -51,7 +51,7 @@ func newAdminCommand() *cobra.Command {
 		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newConfirmDestroyedCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags), newConfirmDisksCommand(flags), newConfirmTimeCommand(flags),
 		newAcceptNameLossCommand(flags), newConfirmNewClusterCommand(flags), newTenantCommand(flags), newKeyCommand(flags), newLimitResyncCommand(flags),
-		newSourceCommand(flags), newSubstituteSiteCommand(flags), newConfirmUnreachableCommand(flags),
+		newSourceCommand(flags), newSubstituteSiteCommand(flags), newConfirmUnreachableCommand(flags), newAdminTableCommand(flags),
 	)
 	return command
 }
@@ -112,7 +112,7 @@ func (s *adminSession) findSite(ctx context.Context, selection admin.Selection) 
 		if site.Error != "" {
 			return 0, fmt.Errorf("site %s: %s; set --only-site to say where %q is", site.Name, site.Error, name)
 		}
-		if slices.ContainsFunc(site.Nodes, func(node admin.Node) bool { return isSelected(selection, node) }) ||
+		if slices.ContainsFunc(site.Nodes, func(node admin.Node) bool { return isSelected(selection, node) }) || len(selectTableServers(site, selection)) > 0 ||
 			slices.ContainsFunc(site.Directory.Members, func(member admin.Member) bool { return member.Name == selection.Name }) {
 			matches = append(matches, cluster.Site(index))
 		}

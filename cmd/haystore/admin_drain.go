@@ -72,6 +72,12 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 			return session.reportResult(err, "%s is draining", selection)
 		}
 		err := session.waitForCondition(ctx, true, func() (string, error) {
+			status, err := session.getSiteStatus(ctx, site)
+			if err != nil {
+				return "", err
+			} else if pending, hasNodes, err := describeTableDrain(status, selection); pending != "" || err != nil || !hasNodes {
+				return pending, err
+			}
 			switch progress, err := session.getDrainProgress(ctx, site, selection); {
 			case err != nil:
 				return "", err

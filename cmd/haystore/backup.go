@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ The exit status is 1 if the backup may lack anything. The file then records that
 	path := command.Flags().String("output", "", "`path` of the backup, which is replaced atomically")
 	_ = command.MarkFlagRequired("output")
 	isFromDisk := command.Flags().Bool("from-disk", false, "read this stopped member's data_dir even if the directory has a leader")
+	tableDirectory := command.Flags().String("names-from", "", "with a stopped member's disk, read the names from this `path`: the directory-* in a stopped table server's data_dir")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
 			source, save := "the running directory", func(output io.Writer) (backup.Totals, error) { return backup.Save(ctx, own, peer, output) }
@@ -51,7 +53,9 @@ The exit status is 1 if the backup may lack anything. The file then records that
 				source, save = "the stopped member's disk", func(output io.Writer) (backup.Totals, error) {
 					return backup.SaveFromDisk(settings.DataDirectory, own.Client.GetIdentity(), output)
 				}
-				appendNames = func(output io.Writer) (int, error) { return backup.AppendNamesFromDisk(settings.DataDirectory, output) }
+				appendNames = func(output io.Writer) (int, error) {
+					return backup.AppendNamesFromDisk(cmp.Or(*tableDirectory, settings.DataDirectory), output)
+				}
 			}
 			var totals backup.Totals
 			err := writeSecretFile(*path, func(output io.Writer) (err error) {

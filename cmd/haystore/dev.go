@@ -34,6 +34,7 @@ and "haystore admin confirm-time" runs once.`,
 	flags := command.Flags()
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 0, fmt.Sprintf("nodes in each site (default %d, or as before)", devcluster.DefaultNodesPerSite))
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first loopback port (default %d, or as before)", devcluster.DefaultBasePort))
+	flags.IntVar(&options.TableServersPerSite, "table-servers", 0, "servers of the name table in each site (default none, or as before)")
 	flags.IntVar(&options.RackCount, "racks", 0, "spread each site's nodes over this many rack labels")
 	flags.IntVar(&options.DisksPerNode, "disks", 0, "directories that each node uses as hard disks (default 1, or as before)")
 	flags.BoolVar(&options.HasFlash, "flash", false, "give each node a further directory as its flash disk")

@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newNodeCommand(),
 		newDirectoryCommand(),
+		newTableCommand(),
 		newStatusCommand(),
 		newVersionCommand(),
 		newAdminCommand(),

@@ -65,6 +65,18 @@ founding members with empty disks can outvote those that hold the data.`,
 	})
 }
 
+func newTableCommand() *cobra.Command {
+	settings := node.DefaultTableConfig()
+	command := &cobra.Command{
+		Use:   "table",
+		Short: "Run a server of the name table",
+		Long:  "Run a server of the name table. The directory moves replicas of the table's ranges to it, out of its own members.\n" + settingsHelp,
+	}
+	return bindSettings(command, &settings, func(ctx context.Context, logger *slog.Logger) error {
+		return node.RunTableServer(ctx, newEnvironment(), settings, logger)
+	})
+}
+
 // bindSettings makes command load settings, which hold the defaults, and then call run.
 func bindSettings(command *cobra.Command, settings config.Settings, run func(context.Context, *slog.Logger) error) *cobra.Command {
 	var (

@@ -92,6 +92,7 @@ type coreOptions struct {
 	key         GroupKey
 	self        Member
 	seeds       []string
+	firstLeader string
 	maxLogBytes int
 	storage     storage
 	network     network

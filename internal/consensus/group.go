@@ -28,7 +28,7 @@ var errStopped = errcode.Errorf(errcode.Unavailable, "directory member has stopp
 const MaxCommandBytes = 8 << 20
 
 // StateMachine is the replicated application. Its methods are called from one goroutine, which also runs the
-// protocol: they must not block, and may call no method of Group but View and GetStatus.
+// protocol: they must not block, and may call no method of Group but View, GetStatus and CreateFork.
 // The first byte of each of its keys must be in 0x01 to 0xfe.
 type StateMachine interface {
 	// Apply executes a committed command deterministically. batch is indexed, so it reads its own writes, and
@@ -80,6 +80,12 @@ type Options struct {
 	// Router receives the member's calls under Key, which all members of the group share. It is nil for the directory.
 	Router *Router
 	Key    GroupKey
+	// FirstLeader, unless empty, names the founder of a new Fork that should lead it.
+	FirstLeader string
+	// AcceptsSender, unless nil, filters the envelopes by their sender and its Status.GroupID. It must not block.
+	AcceptsSender func(name string, groupID uint64) bool
+	// Cache, unless nil, is shared with other members, and replaces Config.CacheSize.
+	Cache *pebble.Cache
 	// Lease is nil for a group without leader leases.
 	Lease *LeaseOptions
 	// HandleCorruption, if set, is called in place of ending the process. It has to stop the member, and must not block.
@@ -96,6 +102,7 @@ type Group struct {
 	storage         *pebbleStorage
 	router          *Router
 	key             GroupKey
+	acceptsSender   func(string, uint64) bool
 	transport       transport
 	snapshotLimiter *rate.Limiter
 
@@ -154,6 +161,9 @@ func Open(options Options) (*Group, error) {
 		return nil, err
 	}
 	databaseOptions := newDatabaseOptions(fs, options.Config, options.Logger, options.Collectors)
+	if options.Cache != nil {
+		databaseOptions.Cache, databaseOptions.CacheSize = options.Cache, 0
+	}
 	databaseOptions.EventListener = newFailureListener(fs, options)
 	if options.HandleFatalError != nil {
 		databaseOptions.Logger = divertedLogger{libraryLogger{options.Logger}, options.HandleFatalError}
@@ -165,11 +175,12 @@ func Open(options Options) (*Group, error) {
 	storage.machine = options.StateMachine
 	router := cmp.Or(options.Router, NewRouter(defaultMethods))
 	g := &Group{
-		router:  router,
-		key:     options.Key,
-		config:  options.Config,
-		logger:  options.Logger,
-		storage: storage,
+		router:        router,
+		key:           options.Key,
+		acceptsSender: options.AcceptsSender,
+		config:        options.Config,
+		logger:        options.Logger,
+		storage:       storage,
 		transport: transport{
 			client: options.Client, methods: router.methods, logger: options.Logger, queues: map[string]*sendQueue{},
 			callTimeout: max(2*options.Config.ElectionTimeout.Get(), time.Second),
@@ -221,7 +232,7 @@ func (g *Group) startCore(options Options) error {
 		return err
 	}
 	g.core, err = newCore(coreOptions{
-		key: options.Key, self: options.Self, seeds: options.Seeds, maxLogBytes: int(options.Config.LogSize),
+		key: options.Key, self: options.Self, seeds: options.Seeds, firstLeader: options.FirstLeader, maxLogBytes: int(options.Config.LogSize),
 		storage: g.storage, network: g, random: random, logger: g.logger,
 		leaseOptions: options.Lease, grantDuration: min(grantTicks*g.getTickInterval(), maxGrantDuration),
 	}, state)

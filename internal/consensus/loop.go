@@ -61,6 +61,9 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 		if err := g.flushCore(); err != nil {
 			return err
 		}
+		if g.core.hastenFirstElection() {
+			continue
+		}
 		watchdog.Reset(stallTicks * interval)
 		g.publishState()
 		if g.startRead() {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -59,6 +60,9 @@ func (r *Router) findRecipient(batch ...*envelope) (*Group, error) {
 	}
 	value, _ := r.groups.Load(key)
 	if g, isOpen := value.(*Group); isOpen {
+		if g.acceptsSender != nil && slices.ContainsFunc(batch, func(incoming *envelope) bool { return !g.acceptsSender(incoming.Sender.Name, incoming.Group.Nonce) }) {
+			return nil, errcode.Errorf(errcode.Unavailable, "the sender is not in the group with key %d", key)
+		}
 		return g, nil
 	}
 	return nil, errcode.Errorf(errcode.Unavailable, "no member of the group with key %d is open", key)

@@ -21,6 +21,8 @@ type Status struct {
 	// BranchTerm changes whenever the group may have lost committed entries.
 	BranchTerm uint64
 	Members    []MemberStatus
+	// MembershipVersion rises with each change of Members. It is zero on an empty disk.
+	MembershipVersion uint64
 }
 
 // MemberStatus describes one member. A name appears twice while a new disk replaces the old one.
@@ -39,7 +41,7 @@ type MemberStatus struct {
 func (c *core) getStatus() Status {
 	status := Status{
 		IsLeader: c.leaderTerm != 0, Recovering: c.isRecovering(), Term: c.hard.Term, AppliedIndex: c.applied.Entry.Index,
-		Name: c.self.Name, StuckIndex: c.stuckIndex,
+		Name: c.self.Name, StuckIndex: c.stuckIndex, MembershipVersion: c.applied.Membership.Version,
 		BranchTerm: c.applied.getBranchTerm(), GroupID: c.applied.Membership.Group.Nonce, Members: make([]MemberStatus, 0, len(c.applied.Membership.Members)),
 	}
 	for _, record := range c.applied.Membership.Members {

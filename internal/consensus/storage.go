@@ -100,7 +100,10 @@ func openStorageWithOptions(dataDirectory string, options *pebble.Options) (*peb
 		return nil, fmt.Errorf("open database in %s: %w", dataDirectory, err)
 	}
 	s := &pebbleStorage{db: db, options: options, stagingDirectory: fs.PathJoin(dataDirectory, stagingDirectoryName)}
-	if err = s.loadIdentity(); err == nil {
+	if err = s.finishFork(dataDirectory); err == nil {
+		err = s.loadIdentity()
+	}
+	if err == nil {
 		err = s.discardStaged()
 	}
 	if err != nil {
@@ -152,12 +155,16 @@ func encodeLogKey(index uint64) []byte {
 func (s *pebbleStorage) initialize(name string, id uint64, applied appliedState) error {
 	s.identity = identityRecord{Name: name, ID: id}
 	batch := s.db.NewBatch()
+	setInitialRecords(batch, s.identity, applied)
+	return commitBatch(batch, true)
+}
+
+func setInitialRecords(batch *pebble.Batch, identity identityRecord, applied appliedState) {
 	setRecord(batch, keyVersion, storageVersion)
-	setRecord(batch, keyIdentity, s.identity)
+	setRecord(batch, keyIdentity, identity)
 	setRecord(batch, keyApplied, applied)
 	setRecord(batch, keyTruncated, applied.Entry)
 	setRecord(batch, keyHardState, hardState{Term: applied.Entry.Term, Commit: applied.Entry.Index})
-	return commitBatch(batch, true)
 }
 
 func (s *pebbleStorage) loadState() (durableState, error) {

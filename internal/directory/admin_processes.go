@@ -20,11 +20,18 @@ func (l *leader) drainNode(ctx context.Context, request protocol.DrainNodeReques
 	defer l.drainMutex.Unlock()
 	defer l.UpdateDrains()
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
+	servers := l.ranges.SelectServers(request.Name, request.Rack)
+	if err != nil && len(servers) > 0 {
+		return protocol.Empty{}, l.ranges.SetDraining(servers, request.Draining)
+	}
 	if err == nil && request.Draining && !request.Force {
 		err = l.CheckDrain(ctx, l.ListNodeDisks(nodes...))
 	}
 	for ; err == nil && len(nodes) > 0; nodes = nodes[1:] {
 		_, err = l.state.Propose(ctx, state.SetDraining{Node: nodes[0], Draining: request.Draining, IsForced: request.Force, BaseRevision: request.BaseRevision})
+	}
+	if err == nil {
+		err = l.ranges.SetDraining(servers, request.Draining)
 	}
 	return protocol.Empty{}, err
 }
@@ -34,6 +41,9 @@ func (l *leader) getMaintenanceRevision(context.Context, protocol.Empty) (uint64
 }
 
 func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) (protocol.Empty, error) {
+	if _, err := l.SelectNodes(request.Name, ""); err != nil && len(l.ranges.SelectServers(request.Name, "")) > 0 {
+		return protocol.Empty{}, l.ranges.RemoveServer(request.Name)
+	}
 	if !request.Force {
 		if err := l.checkRedundancyWithoutSkippedStore(ctx, request.Name); err != nil {
 			return protocol.Empty{}, err
@@ -50,6 +60,9 @@ func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequ
 	}
 	if err == nil {
 		err = l.logGatewayRemoval(ctx, request.Name)
+	}
+	if err == nil && len(l.ranges.SelectServers(request.Name, "")) > 0 {
+		_ = l.ranges.RemoveServer(request.Name) // one that still runs stays
 	}
 	return protocol.Empty{}, err
 }

@@ -30,20 +30,23 @@ func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestart
 		return response, errcode.Errorf(errcode.Invalid, "reservation is %s, expected 0 to %s", request.Reservation, protocol.MaxReservation)
 	}
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
+	servers := l.ranges.SelectServers(request.Name, request.Rack)
 	switch {
 	case err == nil:
-		response.Reasons, err = l.reserveNodes(ctx, nodes, request.Reservation)
+		if response.Reasons = l.ranges.ListRestartBlockers(slices.Concat(nodes, servers), nil); len(response.Reasons) == 0 {
+			response.Reasons, err = l.reserveNodes(ctx, nodes, request.Reservation)
+		}
 		response.RequiresSequentialRestart = len(response.Reasons) > 0 && (l.registers.RequiresSequentialRestart(nodes) || l.includesTooManyVoters(nodes))
 		if err == nil && len(response.Reasons) > 0 && len(nodes) > 1 && !response.RequiresSequentialRestart {
 			response.RequiresSequentialRestart, err = l.includesTooManyShards(ctx, nodes)
 		}
-	case request.Rack != "":
-	case !l.includesMember([]string{request.Name}):
+	case request.Rack != "" && len(servers) == 0:
+	case len(servers) == 0 && !l.includesMember([]string{request.Name}):
 		err = l.newUnknownNameError("node or directory member", request.Name)
 	case request.Reservation > 0:
-		err = errcode.Errorf(errcode.Invalid, "%q is a directory member, and only nodes can be reserved", request.Name)
+		err = errcode.Errorf(errcode.Invalid, "%q is a directory member or has only table servers, and only nodes can be reserved", cmp.Or(request.Name, request.Rack))
 	default:
-		response.Reasons, err = l.listMemberBlockers(ctx, []string{request.Name}), nil
+		response.Reasons, err = l.listMemberBlockers(ctx, append(servers, request.Name)), nil
 	}
 	response.Safe = len(response.Reasons) == 0 && err == nil
 	return response, err
@@ -254,8 +257,8 @@ func (l *leader) includesTooManyShards(ctx context.Context, nodes []string) (isF
 // listMemberBlockers requires a majority of the others. It keeps the group working, and is also what the
 // restarted member needs responses from before it votes again.
 func (l *leader) listMemberBlockers(ctx context.Context, names []string) []string {
-	if !l.includesMember(names) {
-		return nil
+	if reasons := l.ranges.ListRestartBlockers(names, l.ListReservedNodes()); len(reasons) > 0 || !l.includesMember(names) {
+		return reasons
 	}
 	stopped := slices.Concat(names, l.ListReservedNodes())
 	ctx, cancel := context.WithTimeout(ctx, restartProbeTimeout)
@@ -272,7 +275,9 @@ func (l *leader) listMemberBlockers(ctx context.Context, names []string) []strin
 			liveCount++
 		}
 	}
-	if liveCount > voterCount/2 {
+	if liveCount > voterCount/2 && l.HasTableRanges() {
+		return nil
+	} else if liveCount > voterCount/2 {
 		return listTableBlockers(statuses, stopped)
 	}
 	return []string{fmt.Sprintf("%d other voting members are live and not reserved, and a quorum is %d", liveCount, voterCount/2+1)}

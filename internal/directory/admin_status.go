@@ -24,7 +24,7 @@ func (d *Directory) describeMember() protocol.MemberStatus {
 	status := protocol.MemberStatus{
 		Site: d.options.Endpoint.Site, Name: group.Name, Leader: group.Leader, Term: group.Term, IsStalled: group.IsStalled,
 		Recovering: group.Recovering, StuckIndex: group.StuckIndex, Imported: meta.IsImported(), Incarnation: meta.Incarnation,
-		AwaitsDiskConfirmation: d.state.AwaitsConfirmation(), Table: d.table.GetStatus(),
+		AwaitsDiskConfirmation: d.state.AwaitsConfirmation(), Table: d.getTableStatus(),
 	}
 	for _, member := range group.Members {
 		status.Members = append(status.Members, protocol.DirectoryMember{

@@ -7,6 +7,7 @@
 //	leases, rollback              tombstone sessions and the checks for a rollback, on every member
 //	timekeeping                   the elapsed time, on every member
 //	sitesync, fleet, scheduler    the leader's work during one term
+//	tableranges                   the same for the name table's ranges
 package directory
 
 import (
@@ -89,6 +90,8 @@ type Directory struct {
 	nodeHandoverAt       time.Time
 	registerLogPositions registerlayout.LogPositions
 	nameLogGateways      atomic.Pointer[gatewaySample]
+	// disksConfirmedAt is nil unless an operator has confirmed the disks to this process.
+	disksConfirmedAt atomic.Pointer[time.Time]
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -185,6 +188,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	d.registerOutcomeHandlers(server)
 	handleAsLeader(d, server, protocol.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, protocol.DeleteNeedles, (*leader).deleteNeedles)
+	rpc.Handle(server, protocol.LocateTableRanges, d.locateTableRanges)
+	handleAsLeader(d, server, protocol.ReportTableReplicas, (*leader).handleTableReport)
 	handleAsLeader(d, server, protocol.CommitRepeatLinks, (*leader).commitRepeatLinks)
 	handleAsLeader(d, server, protocol.SearchDeleteHistory, func(l *leader, ctx context.Context, search protocol.HistorySearch) (protocol.HistoryPage, error) {
 		return l.deleteHistory.SearchHistory(ctx, search)

@@ -23,9 +23,11 @@ import (
 	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/substitution"
+	"github.com/mipic/haystore/internal/directory/tableranges"
 	"github.com/mipic/haystore/internal/directory/upgrade"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -70,6 +72,8 @@ type leader struct {
 	countReportLimiter *rate.Limiter
 	registers          *registerlayout.Coordinator
 	substitution       *substitution.Coordinator
+	ranges             *tableranges.Coordinator
+	rangeMap           *rangemap.Plain
 
 	pushSequencer sitesync.PushSequencer
 	// loggedProcesses has a cluster.ProcessID by the name of each gateway that logGatewayRegistrations has logged.
@@ -112,6 +116,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(func() { l.commitDeletes(l.deletes.lowPriority) })
 	loops.Go(func() { l.deleteBacklog.Run(term) })
 	loops.Go(l.backfillTakedowns)
+	loops.Go(l.ranges.Run)
 	loops.Go(func() { l.deleteHistory.RunTrimming(term) })
 	loops.Go(func() { d.time.Lead(term) })
 	loops.Go(l.watchReach)
@@ -167,6 +172,8 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		CollectParts: l.collectParts, GetExpiryUnixMilli: d.time.GetExpiryUnixMilli,
 	})
 	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.UnderReplicatedVolume { return l.ListUnderReplicated(0, math.MaxInt).Volumes })
+	l.ranges = tableranges.New(term, tableranges.Options{State: d.state, Peer: options.PeerDirectory, RepairGrace: config.Detector.RepairGrace.Get(), Logger: options.Logger})
+	l.rangeMap = rangemap.NewPlain(options.Directory)
 	l.substitution = newSubstitutionCoordinator(l)
 	l.outcomes = newOutcomeRecorder(l)
 	l.discarder = &attempts.Discarder{Term: term, State: d.state, Client: options.Client, Logger: options.Logger, GetDisk: l.GetDisk, FindPurgeBlocker: l.findPurgeBlocker}

@@ -107,6 +107,10 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 }
 
 func (s gaugeSink) sendSiteGauges(status protocol.SiteStatus) {
+	if table := status.Directory.Table; table != nil && table.RangeCount > 0 {
+		s.sendGauge("table_ranges", "Ranges of the name table.", float64(table.RangeCount))
+		s.sendGauge("degraded_table_ranges", "Ranges of the name table that lack a leader or a replica.", float64(table.DegradedCount))
+	}
 	s.sendFlag("link_up", "Whether the other site's directory confirms pushes.", status.Link.Up)
 	s.sendFlag("accepts_uploads", "Whether this site can take its part in a new volume.", status.UploadProblem == "")
 	s.sendFlag("mass_failure", "Whether repair is paused because too many nodes are failing.", status.MassFailure)

@@ -1,15 +1,12 @@
 package directory
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/replicated"
-	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // gatewaySampleLifetime keeps a scan of all nodes off the path of a write, and lets concurrent writes share a gateway's sync.
@@ -39,23 +36,12 @@ func (d *Directory) listGateways() []cluster.Endpoint {
 	return slices.Concat(healthy, others)
 }
 
-// LogNameRows implements table.Directory.
-func (d *Directory) LogNameRows(ctx context.Context, rows []protocol.TableRow) protocol.NameLogResult {
+// SampleLogGateways implements table.Directory.
+func (d *Directory) SampleLogGateways() []cluster.Endpoint {
 	sample := d.nameLogGateways.Load()
 	if sample == nil || len(sample.endpoints) == 0 || time.Since(sample.sampledAt) >= gatewaySampleLifetime {
 		sample = &gatewaySample{endpoints: d.listGateways(), sampledAt: time.Now()}
 		d.nameLogGateways.Store(sample)
 	}
-	if len(sample.endpoints) == 0 {
-		return protocol.NameLogSkipped
-	}
-	index, err := rpc.FindServer(ctx, d.options.Client, sample.endpoints, protocol.LogNameRows, rows)
-	if err != nil {
-		d.options.Logger.Debug("no gateway of this site has written its name log", "error", err)
-		return protocol.NameLogFailed
-	}
-	if index > 0 { // a paused gateway delays only one call
-		d.nameLogGateways.CompareAndSwap(sample, &gatewaySample{endpoints: slices.Concat(sample.endpoints[index:], sample.endpoints[:index]), sampledAt: sample.sampledAt})
-	}
-	return protocol.NameLogSynced
+	return sample.endpoints
 }

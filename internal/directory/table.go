@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -11,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// Table is the member of the name table in the same process. Its methods do not wait for its group.
+// Table is the member of the name table in the same process, until the directory records ranges. Its methods do not wait for its group.
 type Table interface {
 	// ExchangeWitness takes a heartbeat's witness and returns that of the response.
 	ExchangeWitness(protocol.TableWitness) protocol.TableWitness
@@ -85,12 +86,16 @@ func (d *Directory) confirmDisks(ctx context.Context, request protocol.Empty) (p
 	response, err := d.guard.ConfirmDisks(ctx, request)
 	if err == nil {
 		d.table.ConfirmDisks()
+		d.disksConfirmedAt.Store(new(time.Now()))
 	}
 	return response, err
 }
 
 // exchangeTableWitness has to precede the heartbeat's effect on the node's health.
-func (d *Directory) exchangeTableWitness(request protocol.HeartbeatRequest) protocol.TableWitness {
-	request.Table.IsWitness = request.Table.IsWitness && !d.guard.IsOutOfContact(request.Node.Name)
-	return d.table.ExchangeWitness(request.Table)
+func (l *leader) exchangeTableWitness(request protocol.HeartbeatRequest) protocol.TableWitness {
+	request.Table.IsWitness = request.Table.IsWitness && !l.guard.IsOutOfContact(request.Node.Name)
+	if l.HasTableRanges() {
+		return l.ranges.ExchangeWitness(request.Table)
+	}
+	return l.table.ExchangeWitness(request.Table)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -22,7 +24,9 @@ func isTableInUse(table *protocol.TableStatus) bool {
 // fetchTableStatus returns the status of the site's group, and its warnings. It asks the other members if the leader's
 // table is empty, as it is while it catches up or has stopped.
 func (l *leader) fetchTableStatus(ctx context.Context, own protocol.MemberStatus) (*protocol.TableStatus, []protocol.Warning) {
-	if isTableInUse(own.Table) {
+	if table := own.Table; table != nil && table.RangeCount > 0 {
+		return table, listRangeWarnings(table)
+	} else if isTableInUse(table) {
 		return own.Table, listTableWarnings(own)
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberWarningTimeout)
@@ -54,6 +58,23 @@ func listWarningsOfEmptyTable(own protocol.MemberStatus, others map[string]proto
 	return warnings
 }
 
+// listRangeWarnings takes the summary of a directory that records ranges.
+func listRangeWarnings(table *protocol.TableStatus) (warnings []protocol.Warning) {
+	if isTableInUse(table) || table.Leader == "" {
+		warnings = listTableWarnings(protocol.MemberStatus{Name: strings.TrimPrefix(table.Leader, protocol.TableServerPrefix), Table: table})
+	}
+	for _, server := range table.Servers {
+		if !server.IsLive {
+			warnings = append(warnings, protocol.Warning{Node: server.Server.Name, Text: fmt.Sprintf(
+				"the table server has been silent for %s, and has %d replicas left; if it is gone for good, run \"haystore admin remove-node\"", server.Silence.Round(time.Second), server.ReplicaCount)})
+		}
+	}
+	if table.DegradedCount > 0 {
+		warnings = append(warnings, protocol.Warning{Text: fmt.Sprintf("%d of %d ranges of the name table lack a replica", table.DegradedCount, table.RangeCount)})
+	}
+	return warnings
+}
+
 // listTableWarnings requires a member.Table that is in use.
 func listTableWarnings(member protocol.MemberStatus) (warnings []protocol.Warning) {
 	table := member.Table
@@ -64,7 +85,7 @@ func listTableWarnings(member protocol.MemberStatus) (warnings []protocol.Warnin
 	}
 	addWarning(member.Name, table.Problem)
 	addWarning(member.Name, table.WriteProblem)
-	if table.StoredBytes >= table.MaxBytes/100*tableWarningPercent {
+	if table.StoredBytes > 0 && table.StoredBytes >= table.MaxBytes/100*tableWarningPercent {
 		addWarning(member.Name, fmt.Sprintf("the name table takes %s, and refuses new names from %s; raise table.max_size, or enlarge the disk",
 			humanize.IBytes(uint64(table.StoredBytes)), humanize.IBytes(uint64(table.MaxBytes))))
 	}

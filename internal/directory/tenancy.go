@@ -100,7 +100,7 @@ func callAnyPeerGateway[Request any](ctx context.Context, l *leader, method prot
 func runUsageMeter(l *leader) {
 	tenancy.Meter{
 		State: l.state, Peer: l.options.PeerDirectory, Logger: l.options.Logger,
-		GetExpiryUnixMilli: l.time.GetExpiryUnixMilli, ReadGarbage: l.table.ReadGarbage, ListObjects: l.outcomes.ListObjects,
+		GetExpiryUnixMilli: l.time.GetExpiryUnixMilli, ListRanges: l.listTableRanges, ReadGarbage: l.readGarbage, ListObjects: l.outcomes.ListObjects,
 		ListUnsettledUsage: l.outcomes.ListUnsettledUsage, AwaitCountedDeletes: l.deleteBacklog.AwaitCounted,
 	}.Run(l.term)
 }

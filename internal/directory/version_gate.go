@@ -71,7 +71,9 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	tableWitness := l.exchangeTableWitness(request)
 	response, err := l.HandleHeartbeat(ctx, request)
-	response.Table, response.HasGarbage = tableWitness, request.Node.URL != "" && l.table.TakeGarbageAnnouncement()
+	if response.Table = tableWitness; request.Node.URL != "" {
+		l.announceGarbage(&response)
+	}
 	response.IsRegistrationLogged = l.isRegistrationLogged(request.Node)
 	l.guard.FillHeartbeatResponse(&response)
 	l.time.AnswerHeartbeat(request, &response)

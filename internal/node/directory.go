@@ -9,7 +9,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory"
-	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/discovery"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -31,7 +30,7 @@ func RunDirectory(ctx context.Context, environment Environment, config Directory
 		}
 		tableClient := rpc.NewClient(p.rpcOptions)
 		defer tableClient.Close()
-		tableMember := AttachTable(member, options, config.Table, protocol.AllHashRanges, tableClient)
+		tableMember := AttachTable(member, options, config.Table, tableClient)
 		tableMember.RegisterHandlers(p.server)
 		member.RegisterHandlers(p.server)
 		p.server.GetClusterVersion = member.GetClusterVersion

@@ -20,15 +20,15 @@ var (
 	WriteTableBatch = NewDirectoryMethod[TableBatch, TableWriteResponse]("WriteTableBatch", AllowNodes|LeaderOnly|AtMostOnce)
 	// TakeGarbage returns rows of the garbage queue whose objects the caller is to delete. The Value of a row that
 	// a restore has imported is its successor: the first ID that its key has now.
-	TakeGarbage = NewDirectoryMethod[Empty, []TableRow]("TakeGarbage", AllowLocalNode|LeaderOnly)
-	// FinishGarbage removes the rows with these keys, once their objects are deleted.
+	TakeGarbage = NewDirectoryMethod[RangeKey, []TableRow]("TakeGarbage", AllowLocalNode|LeaderOnly)
+	// FinishGarbage removes the first range's rows with these keys, once their objects are deleted.
 	FinishGarbage = NewDirectoryMethod[[][]byte, Empty]("FinishGarbage", AllowLocalNode|LeaderOnly)
 )
 
 // CommitRepeatLinks is a call of the table's leader to its own directory, which does not wait for the other site.
 var CommitRepeatLinks = NewDirectoryMethod[[]metadata.CopyLink, Empty]("CommitRepeatLinks", AllowLocalDirectory|LeaderOnly)
 
-// HashRangeCount is the number of hash ranges.
+// HashRangeCount is the number of hash ranges, whose parity selects the home site.
 const HashRangeCount = 4096
 
 // TableHash identifies a set of rows that one write may change atomically.
@@ -46,19 +46,14 @@ func (h TableHash) GetRange() uint16 { return uint16(h % HashRangeCount) }
 // GetHomeSite returns the site that orders the writes of the hash range.
 func (h TableHash) GetHomeSite() cluster.Site { return cluster.Site(h % 2) }
 
-// HashRanges is the interval of hash ranges, excluding End, that one pair of groups owns.
+// HashRanges is always AllHashRanges, which members of cluster version 5 require in requests and in their state.
 type HashRanges struct {
 	Start uint16 `cbor:"Start"`
 	End   uint16 `cbor:"End"`
 }
 
-// AllHashRanges belong to the only pair of a cluster.
+// AllHashRanges belong to each pair.
 var AllHashRanges = HashRanges{End: HashRangeCount}
-
-// ContainsHash reports whether the range of hash is in the interval.
-func (r HashRanges) ContainsHash(hash TableHash) bool {
-	return r.Start <= hash.GetRange() && hash.GetRange() < r.End
-}
 
 // TableRow is a row or its tombstone.
 type TableRow struct {
@@ -80,6 +75,8 @@ type TableRow struct {
 	CoveredMark TableMark `cbor:"10,keyasint,omitzero" since:"5"`
 	// HasIDsFromBeforeLoss is set by the home group if ObjectIDs come from a row for which IsExposedToLoss held.
 	HasIDsFromBeforeLoss bool `cbor:"11,keyasint,omitempty" since:"6"`
+	// OwnerKey is set by the home group in the rows of a multipart upload. It is the key of their object.
+	OwnerKey []byte `cbor:"14,keyasint,omitempty" since:"6"`
 }
 
 // GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.
@@ -95,13 +92,14 @@ type BucketOwner struct {
 
 // TableRead reads Keys, and then Scan if it is set, from one snapshot.
 type TableRead struct {
-	// Ranges must be those that the group owns. Otherwise the call gives errcode.NotHeld.
+	// Key is the owner key that selects the range.
+	Key    []byte     `cbor:"Key,omitempty"`
 	Ranges HashRanges `cbor:"Ranges"`
 	Keys   [][]byte   `cbor:"Keys,omitempty"`
 	Scan   *TableScan `cbor:"Scan,omitempty"`
 	// StopsAtFirstRow lets the member report the Keys after the first existing one as absent.
 	StopsAtFirstRow bool `cbor:"StopsAtFirstRow,omitempty"`
-	// RequiredVersion is the caller's TableWitness.SharedVersion.
+	// RequiredVersion is the caller's TableWitness.SharedVersion, which only the first range checks.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 }
 
@@ -118,6 +116,8 @@ type TableScan struct {
 	OmitTakenDown bool `cbor:"OmitTakenDown,omitempty"`
 	// Tenant, unless nil, selects the rows of that tenant's buckets. Builds of cluster version 5 ignore it.
 	Tenant *string `cbor:"Tenant,omitempty"`
+	// Mapping, unless zero, ends the scan with the range. A range may still have rows of those that were split from it.
+	Mapping KeyMapping `cbor:"Mapping,omitzero"`
 }
 
 // FindCommonPrefix returns key up to the end of the first Delimiter after Prefix, or nil.
@@ -155,6 +155,8 @@ type TableReadResponse struct {
 	DeletedID string `cbor:"DeletedID,omitempty"`
 	// LeaderAddress is set by a follower from cluster version 6 on, when its leader reads without a round trip.
 	LeaderAddress string `cbor:"LeaderAddress,omitempty"`
+	// Bounds are those of the range that has answered.
+	Bounds RangeBounds `cbor:"Bounds,omitzero"`
 }
 
 // ConditionKind selects the test of a TableCondition.
@@ -193,8 +195,10 @@ type WriteBase struct {
 	Sequence uint64 `cbor:"Sequence"`
 }
 
-// TableWrite is a transaction. Every write of a key must have the same Hash.
+// TableWrite is a transaction. Every write of a row must have the same Key and Hash.
 type TableWrite struct {
+	// Key is the owner key that selects the range.
+	Key  []byte    `cbor:"Key,omitempty"`
 	ID   WriteID   `cbor:"ID"`
 	Hash TableHash `cbor:"Hash"`
 	// IsExclusive orders the write against all others of its group, whose conditions may therefore read its rows.
@@ -208,7 +212,7 @@ type TableWrite struct {
 	GuardKey []byte `cbor:"GuardKey,omitempty"`
 	// GarbageTag, unless empty, queues a row of garbage with that Tag, which names further work for the collector.
 	GarbageTag string `cbor:"GarbageTag,omitempty"`
-	// RequiredVersion is the caller's TableWitness.SharedVersion.
+	// RequiredVersion is as in TableRead.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 	// UploadGroup is set if the write binds an object, or starts or ends a multipart upload.
 	UploadGroup UploadGroup `cbor:"UploadGroup,omitzero"`
@@ -258,7 +262,17 @@ type TableWriteResponse struct {
 	// IsBaseStale means that this attempt was not executed, and that the outcome of any other is unknown.
 	IsBaseStale bool         `cbor:"IsBaseStale,omitempty"`
 	Outcome     WriteOutcome `cbor:"Outcome"`
+	// Bounds are those of the range that has answered. ExceedsRange means that they lack the Key of one of
+	// TableBatch.Transactions, and that no attempt was or will be executed.
+	Bounds       RangeBounds `cbor:"Bounds,omitzero"`
+	ExceedsRange bool        `cbor:"ExceedsRange,omitempty"`
 	// SharedVersion and LatestWrite are as in TableWitness, and include this write.
 	SharedVersion uint64         `cbor:"SharedVersion,omitempty"`
 	LatestWrite   TableWriteMark `cbor:"LatestWrite,omitzero"`
 }
+
+// GetBounds returns r.Bounds.
+func (r TableWriteResponse) GetBounds() RangeBounds { return r.Bounds }
+
+// GetBounds returns r.Bounds.
+func (r TableReadResponse) GetBounds() RangeBounds { return r.Bounds }

@@ -5,8 +5,8 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
-// AcceptNameLoss is an operator's decision to serve the names that are left. It has no effect on a group that has lost none.
-var AcceptNameLoss = NewDirectoryMethod[Empty, Empty]("AcceptNameLoss", AllowNodes|LeaderOnly)
+// AcceptNameLoss is an operator's decision to serve the names that are left in one range. It has no effect on a group that has lost none.
+var AcceptNameLoss = NewDirectoryMethod[RangeKey, RangeBounds]("AcceptNameLoss", AllowNodes|LeaderOnly)
 
 // ErrTableNotMerged has the code of any other retryable error, so that only its message identifies it.
 var ErrTableNotMerged = errcode.Errorf(errcode.Unavailable, "the name table is new or was rolled back, and has not merged the other site's names yet")

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mipic/haystore/internal/cluster"
+import (
+	"cmp"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
 
 // Calls between the members of the name table.
 var (
@@ -11,7 +15,7 @@ var (
 	// LookupTableRows returns the peer group's row or tombstone for each key, and errcode.NamesLost unless that group
 	// has every acknowledged write.
 	LookupTableRows = NewDirectoryMethod[TableLookup, TableLookupResponse]("LookupTableRows", AllowRemoteDirectory|LeaderOnly)
-	// ScanTable returns the rows from a position on, for a backup. The first position is empty.
+	// ScanTable returns the rows from a position on, for a backup. The first position is empty. It refuses a table of several ranges.
 	ScanTable = NewDirectoryMethod[[]byte, TableBackupPage]("ScanTable", AllowLocalDirectory|LeaderOnly)
 	// AwaitTableConfirmation returns once the peer has the writes that a member's read may have seen, or the link is down
 	// without an election in the peer.
@@ -20,11 +24,12 @@ var (
 	AttestTable = NewDirectoryMethod[TableAttestation, bool]("AttestTable", AllowLocalDirectory|LeaderOnly)
 )
 
-// PingTableMember succeeds if the process runs a member of the name table.
-var PingTableMember = NewDirectoryMethod[Empty, Empty]("PingTableMember", AllowRemoteDirectory)
+// PingTableMember succeeds if the process runs a member of the range.
+var PingTableMember = NewDirectoryMethod[RangeKey, Empty]("PingTableMember", AllowRemoteDirectory)
 
 // RecentRead has seen the outbox entries below OutboxEnd, but only their rows whose keys start with one of Prefixes.
 type RecentRead struct {
+	FirstKey  []byte   `cbor:"FirstKey,omitempty"`
 	Prefixes  [][]byte `cbor:"Prefixes"`
 	OutboxEnd uint64   `cbor:"OutboxEnd"`
 }
@@ -51,6 +56,18 @@ type TableWitness struct {
 	LatestWrite TableWriteMark `cbor:"LatestWrite,omitzero"`
 }
 
+// maxStaleHeartbeats is for how many heartbeats without a new mark a node stays a witness. They outlast a forced recovery.
+const maxStaleHeartbeats = 60
+
+// CountStaleHeartbeat returns the answer to a heartbeat that gets no new Mark.
+func (w TableWitness) CountStaleHeartbeat() TableWitness {
+	if w.IsWitness {
+		w.StaleCount++
+		w.IsWitness = w.StaleCount <= maxStaleHeartbeats
+	}
+	return w
+}
+
 // TableWriteMark identifies an acknowledged write of rows by its home group's position and its version.
 type TableWriteMark struct {
 	Mark    TableMark `cbor:"Mark"`
@@ -59,8 +76,9 @@ type TableWriteMark struct {
 
 // TableAttestation is the TableWitness of the member called Name.
 type TableAttestation struct {
-	Name    string       `cbor:"Name"`
-	Witness TableWitness `cbor:"Witness"`
+	FirstKey []byte       `cbor:"FirstKey,omitempty"`
+	Name     string       `cbor:"Name"`
+	Witness  TableWitness `cbor:"Witness"`
 }
 
 // TableSessionRequest replaces the receiver's mark of the sender's group by Sender, if it equals Checked.
@@ -71,6 +89,19 @@ type TableSessionRequest struct {
 	// Directory is that of the sender's site. The group of a replaced directory is refused.
 	Directory cluster.Incarnation `cbor:"Directory"`
 	Ranges    HashRanges          `cbor:"Ranges"`
+	// Bounds must be the receiver's, which splits at either if it is wider.
+	Bounds RangeBounds `cbor:"Bounds,omitzero"`
+	// Group is the sender's, and Address that of its leader.
+	Group   PeerGroup `cbor:"Group,omitzero"`
+	Address string    `cbor:"Address,omitempty"`
+}
+
+// PeerGroup identifies a group to its peer.
+type PeerGroup struct {
+	ID                uint64 `cbor:"ID"`
+	MembershipVersion uint64 `cbor:"MembershipVersion"`
+	// IsLeased is set if its replicas serve under a TableLease.
+	IsLeased bool `cbor:"IsLeased,omitempty"`
 }
 
 // TableSessionResponse describes the receiver after the request.
@@ -84,6 +115,7 @@ type TableSessionResponse struct {
 
 // TablePush carries outbox entries, a page of a full scan, or nothing.
 type TablePush struct {
+	FirstKey      []byte     `cbor:"FirstKey,omitempty"`
 	Sender        TableMark  `cbor:"Sender"`
 	ReceiverEpoch uint64     `cbor:"ReceiverEpoch"`
 	Rows          []TableRow `cbor:"Rows,omitempty"`
@@ -127,7 +159,8 @@ const (
 
 // TableLookup names rows of the sender's outbox.
 type TableLookup struct {
-	Keys [][]byte `cbor:"Keys"`
+	Bounds RangeBounds `cbor:"Bounds,omitzero"`
+	Keys   [][]byte    `cbor:"Keys"`
 	// RequiredVersion is as in TablePush.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 }
@@ -164,6 +197,27 @@ type TableStatus struct {
 	StoredBytes  int64  `cbor:"StoredBytes"`
 	// MaxBytes is the StoredBytes from which new rows are refused, by the settings and the disk's free space.
 	MaxBytes int64 `cbor:"MaxBytes"`
+	// The other fields are set in the summary of a directory that records ranges. RowCount is then their sum, the sizes
+	// are those of the fullest range, and Leader and Members those of the first.
+	RangeCount int `cbor:"RangeCount,omitempty"`
+	// DegradedCount ranges have a replica that is not a live voter, and MovingCount are changing their members.
+	DegradedCount int                 `cbor:"DegradedCount,omitempty"`
+	MovingCount   int                 `cbor:"MovingCount,omitempty"`
+	Servers       []TableServerStatus `cbor:"Servers,omitempty"`
+}
+
+// AddRange adds the status of one range to a summary.
+func (s *TableStatus) AddRange(added TableStatus) {
+	getFullness := func(status TableStatus) float64 {
+		return float64(status.StoredBytes) / float64(max(status.MaxBytes, 1))
+	}
+	if s.RangeCount == 0 || getFullness(added) > getFullness(*s) {
+		s.StoredBytes, s.MaxBytes = added.StoredBytes, added.MaxBytes
+	}
+	if s.Problem == "" || added.HasLostNames && !s.HasLostNames {
+		s.Problem, s.HasLostNames = added.Problem, added.HasLostNames
+	}
+	s.WriteProblem, s.RowCount, s.RangeCount = cmp.Or(s.WriteProblem, added.WriteProblem), s.RowCount+added.RowCount, s.RangeCount+1
 }
 
 // TableGroup is the directory's record of the group that its members' processes run.
@@ -176,6 +230,13 @@ type TableGroup struct {
 
 // BootstrapMember is a member with which a group is bootstrapped.
 type BootstrapMember struct {
+	Name    string `cbor:"Name"`
+	Address string `cbor:"Address"`
+}
+
+// Founder is a voter of the group from which a split creates another.
+type Founder struct {
+	ID      uint64 `cbor:"ID"`
 	Name    string `cbor:"Name"`
 	Address string `cbor:"Address"`
 }

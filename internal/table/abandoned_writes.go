@@ -8,7 +8,6 @@ import (
 	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // A rolled-back group may be on the disks of an abandoned history. The outbox rows that a current peer lacks were never
@@ -25,7 +24,7 @@ func (l *leader) revertAbandonedWrites() error {
 			return err
 		})
 		if err == nil {
-			err = l.revertRows(slices.DeleteFunc(rows, func(row protocol.TableRow) bool { return len(row.Key) == 0 }), start)
+			err = l.revertRows(slices.DeleteFunc(rows, func(row protocol.TableRow) bool { return len(row.Key) == 0 || !meta.Bounds.OwnsRow(row) }), start)
 		}
 		if errcode.GetCode(err) == errcode.NamesLost {
 			return nil
@@ -65,20 +64,20 @@ func (l *leader) revertRows(rows []protocol.TableRow, outboxEnd uint64) error {
 }
 
 func (l *leader) lookupPeerRows(rows []protocol.TableRow) (protocol.TableLookupResponse, error) {
-	request := protocol.TableLookup{RequiredVersion: max(l.machine.GetMeta().RequiredVersion, l.requiredVersion.Load())}
+	request := protocol.TableLookup{Bounds: l.bounds, RequiredVersion: max(l.machine.GetMeta().RequiredVersion, l.requiredVersion.Load())}
 	for _, row := range rows {
 		request.Keys = append(request.Keys, row.Key)
 	}
 	ctx, cancel := context.WithTimeout(l.lifetime, pair.GetPushTimeout(pair.MaxPageBytes))
 	defer cancel()
-	return rpc.CallDirectory(ctx, l.peer, protocol.LookupTableRows, request)
+	return callPeer(ctx, l, protocol.LookupTableRows, request)
 }
 
 // planReversion takes the peer's rows for a prefix of outboxRows.
 func planReversion(view state.View, outboxRows, peerRows []protocol.TableRow) (write state.Write, _ error) {
 	isPlanned := map[string]bool{}
 	for index, peerRow := range peerRows {
-		peerRow.Key, peerRow.HashRange = outboxRows[index].Key, outboxRows[index].HashRange
+		peerRow.Key, peerRow.HashRange, peerRow.OwnerKey = outboxRows[index].Key, outboxRows[index].HashRange, outboxRows[index].OwnerKey
 		ownRow, err := view.GetRowOrTombstone(peerRow.Key)
 		if err != nil {
 			return write, err
@@ -101,6 +100,9 @@ func (l *leader) lookupRows(ctx context.Context, request protocol.TableLookup) (
 	} else if l.awaitsNodeMarks() {
 		return response, errUnverified
 	}
+	if !request.Bounds.Equals(l.bounds) {
+		return response, errOtherBounds
+	}
 	err := l.viewState(func(view state.View) error {
 		meta, err := view.GetMeta()
 		if err != nil {
@@ -108,7 +110,9 @@ func (l *leader) lookupRows(ctx context.Context, request protocol.TableLookup) (
 		} else if !meta.IsMerged() || checkRowVersion(meta, max(request.RequiredVersion, l.requiredVersion.Load())) != nil {
 			return protocol.ErrNamesLost
 		}
-		response.Receiver = meta.Mark
+		if response.Receiver = meta.Mark; meta.Mark.Epoch != l.epoch { // a split may have followed
+			return state.ErrEpochEnded
+		}
 		for byteCount := 0; len(response.Rows) < len(request.Keys) && byteCount < pair.MaxPageBytes; {
 			row, err := view.GetRowOrTombstone(request.Keys[len(response.Rows)])
 			if err == nil {

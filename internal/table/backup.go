@@ -16,7 +16,7 @@ import (
 // maxUnconfirmedRows bounds protocol.TableBackupPage.UnconfirmedRows, at about 30 bytes each.
 const maxUnconfirmedRows = 10_000
 
-var errNoTable = errors.New("this member has no copy of the name table")
+var errNoTable = errors.New("this member has no copy of the name table; if that is on table servers, pass --names-from")
 
 // scanRows serves protocol.ScanTable. It needs no verified history, as the directory's backup does not.
 func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.TableBackupPage, err error) {
@@ -35,7 +35,7 @@ func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.Tabl
 func (l *leader) hasNeverStoredNames() bool {
 	meta := l.machine.GetMeta()
 	return meta.IsNew && max(meta.RowVersion, meta.RequiredVersion, l.requiredVersion.Load()) == 0 &&
-		l.hasAwaitedNodes.Load() && l.options.Directory.IsFirstIncarnation()
+		l.hasAwaitedNodes.Load() && l.isFirstIncarnation()
 }
 
 // readBackupPage takes the outbox entries below confirmedEnd, and the trimmed ones, as confirmed.
@@ -43,6 +43,9 @@ func readBackupPage(view state.View, start []byte, confirmedEnd uint64) (page pr
 	meta, err := view.GetMeta()
 	if err != nil {
 		return page, err
+	}
+	if !meta.Bounds.IsWhole() {
+		return page, protocol.ErrSeveralRanges
 	}
 	page.IsIncomplete = !meta.IsMerged() || checkRowVersion(meta, 0) != nil
 	// A restore replays logged rows from before the backup, and may lack the log that has their deletion.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -16,7 +17,7 @@ func (l *leader) checkBatch(request protocol.TableBatch) error {
 	if len(request.Transactions) == 0 {
 		return nil
 	}
-	if version := l.options.Directory.GetClusterVersion(); version < cluster.Version6 {
+	if version := l.GetClusterVersion(); version < cluster.Version6 {
 		return errcode.Errorf(errcode.Unavailable, "a batch needs cluster version %d, and this member has applied %d", cluster.Version6, version)
 	}
 	if len(request.Transactions) > protocol.MaxTableBatch || len(request.Write.Rows) > 0 {
@@ -50,6 +51,9 @@ func listLockedHashes(request protocol.TableBatch) []uint64 {
 
 // planBatch joins the commands of request.Transactions into one, with one receipt.
 func (l *leader) planBatch(view state.View, request protocol.TableBatch) (state.Write, error) {
+	if slices.ContainsFunc(request.Transactions, func(transaction protocol.TableWrite) bool { return !l.bounds.ContainsKey(transaction.Key) }) {
+		return state.Write{}, errExceedsRange
+	}
 	joined, err := l.planWrite(view, request.Write)
 	if err != nil || !joined.Outcome.HasEffect() {
 		return joined, err

@@ -146,7 +146,7 @@ func (l *leader) runOverduePublisher() {
 // readChanges returns a batch of the rows of site's queue from start on, up to the first one above maxVersion.
 func (l *leader) readChanges(site cluster.Site, start []byte, maxVersion uint64) (rows []protocol.TableRow, _ error) {
 	err := l.viewState(func(view state.View) (err error) {
-		rows, _, err = view.ScanRows(protocol.TableScan{Prefix: makeChangePrefix(site), Start: start, Limit: maxChangeBatchRows}, maxChangeBatchBytes)
+		rows, _, err = l.scanOwnRows(view, protocol.TableScan{Prefix: makeChangePrefix(site), Start: start, Limit: maxChangeBatchRows}, maxChangeBatchBytes)
 		return err
 	})
 	if index := slices.IndexFunc(rows, func(row protocol.TableRow) bool { return row.Version > maxVersion }); index >= 0 {

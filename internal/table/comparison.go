@@ -44,7 +44,7 @@ func (l *leader) comparePage(start []byte) (next []byte, err error) {
 		return nil, err
 	}
 	// A removed version or row of a queue has no tombstone, and would be copied back.
-	rows = slices.DeleteFunc(rows, func(row protocol.TableRow) bool { return protocol.IsWrittenOnce(row.Key) })
+	rows = slices.DeleteFunc(rows, func(row protocol.TableRow) bool { return protocol.IsWrittenOnce(row.Key) || !l.bounds.OwnsRow(row) })
 	var differingRows []protocol.TableRow
 	err = l.visitVersions(rows, func(row, ownRow, peerRow protocol.TableRow) {
 		if row.Version = max(ownRow.Version, peerRow.Version); ownRow.Version != peerRow.Version {

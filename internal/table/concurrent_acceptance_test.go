@@ -44,7 +44,7 @@ func TestConcurrentAcceptancesOutlastTheRollbackOfOneSite(t *testing.T) {
 		var acceptances sync.WaitGroup
 		for _, site := range []cluster.Site{cluster.SiteB, cluster.SiteA} {
 			acceptances.Go(func() {
-				_, err := rpc.CallDirectory(t.Context(), f.directories[site], protocol.AcceptNameLoss, protocol.Empty{})
+				_, err := rpc.CallDirectory(t.Context(), f.directories[site], protocol.AcceptNameLoss, protocol.RangeKey{})
 				assert.NoError(t, err)
 			})
 			time.Sleep(100 * time.Millisecond)

@@ -8,11 +8,17 @@ import (
 	"github.com/mipic/haystore/internal/config/validation"
 )
 
-// Config holds the settings of a member.
+// Config holds the settings of a process that holds replicas.
 type Config struct {
-	// MaxSize is the size on disk from which the table refuses new rows.
+	// MaxSize is the size on disk from which a range refuses new rows.
 	MaxSize units.Bytes `toml:"max_size"`
-	// CacheSize bounds Pebble's block cache.
+	// RangeSize is the size of its rows at which a range splits, and RangeLoad the lookups a second in one site, where a
+	// write counts as four. They let the table grow beyond one range without an operator. Both are zero, which means never,
+	// because a table of several ranges has no backup yet. Use 32 GiB and 20,000 if the other site is protection enough:
+	// journal/decisions/directory/ranges.md.
+	RangeSize units.Bytes `toml:"range_size"`
+	RangeLoad int         `toml:"range_load"`
+	// CacheSize bounds the block cache that the process's replicas share.
 	CacheSize units.Bytes `toml:"cache_size"`
 	// GarbageDelay is how long the object of a replaced or deleted name stays, for the downloads in progress.
 	GarbageDelay units.Duration `toml:"garbage_delay"`
@@ -25,5 +31,7 @@ func DefaultConfig() Config {
 
 // Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	return errors.Join(validation.CheckMinimum("max_size", c.MaxSize, 1), validation.CheckMinimum("cache_size", c.CacheSize, units.MiB))
+	return errors.Join(validation.CheckMinimum("max_size", c.MaxSize, 1), validation.CheckMinimum("cache_size", c.CacheSize, units.MiB),
+		validation.Check(c.RangeSize == 0 || c.RangeSize >= 256*units.KiB && c.RangeSize < c.MaxSize, "range_size", c.RangeSize, "0, or at least 256KiB and below max_size"),
+		validation.CheckMinimum("range_load", c.RangeLoad, 0))
 }

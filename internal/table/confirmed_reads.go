@@ -33,7 +33,7 @@ func (m *member) listRecentPrefixes(view state.View, meta state.Meta, request pr
 	if meta.OutboxStart == meta.OutboxEnd {
 		return recent, nil
 	}
-	recent.OutboxEnd = meta.OutboxEnd
+	recent.FirstKey, recent.OutboxEnd = m.firstKey, meta.OutboxEnd
 	for index, key := range request.Keys {
 		version := rows[index].Version
 		if version == 0 {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // A member discards a copy that it cannot open or read, but only while the other members form a quorum. A fault that
@@ -64,10 +63,10 @@ func (l *leader) stopIfUnreadable() {
 }
 
 // classifyOpenFailure adds errDamagedState to cause if another member leads the group.
-func (t *Table) classifyOpenFailure(ctx context.Context, name string, cause error) error {
+func (r *replica) classifyOpenFailure(ctx context.Context, name string, cause error) error {
 	ctx, cancel := context.WithTimeout(ctx, restartDelay)
 	defer cancel()
-	if _, err := rpc.CallDirectory(ctx, t.newGroupClient(t.options.Members), protocol.AttestTable, protocol.TableAttestation{Name: name}); err != nil {
+	if _, err := callOwnGroup(ctx, r.Table, r.firstKey, protocol.AttestTable, protocol.TableAttestation{FirstKey: r.firstKey, Name: name}); err != nil {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", errDamagedState, cause)

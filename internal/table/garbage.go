@@ -98,7 +98,7 @@ func (l *leader) readDueGarbage(limit int) (dueRows []protocol.TableRow, _ error
 	if err := l.sender.CheckLink(); err != nil {
 		return nil, err
 	}
-	if err := l.checkHistory(l.machine.GetMeta()); err != nil {
+	if err := cmp.Or(l.checkHistory(l.machine.GetMeta()), l.checkLease()); err != nil {
 		return nil, err
 	}
 	err := l.viewState(func(view state.View) error {
@@ -106,7 +106,7 @@ func (l *leader) readDueGarbage(limit int) (dueRows []protocol.TableRow, _ error
 		if err != nil {
 			return err
 		}
-		rows, _, err := view.ScanRows(protocol.TableScan{Prefix: l.getGarbagePrefix(), Start: l.garbage.cursor, Limit: limit}, maxGarbageBatchBytes)
+		rows, _, err := l.scanOwnRows(view, protocol.TableScan{Prefix: l.getGarbagePrefix(), Start: l.garbage.cursor, Limit: limit}, maxGarbageBatchBytes)
 		for _, row := range rows {
 			if err != nil || row.Version > l.garbage.dueVersion.Load() {
 				break
@@ -147,7 +147,7 @@ func applyGuard(view state.View, queued protocol.TableRow, restoredVersion uint6
 }
 
 // takeGarbage serves protocol.TakeGarbage.
-func (l *leader) takeGarbage(context.Context, protocol.Empty) ([]protocol.TableRow, error) {
+func (l *leader) takeGarbage(context.Context, protocol.RangeKey) ([]protocol.TableRow, error) {
 	queue := &l.garbage
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -160,6 +160,11 @@ func (l *leader) takeGarbage(context.Context, protocol.Empty) ([]protocol.TableR
 		queue.limiter.ReserveN(time.Now(), min(len(row.ObjectIDs), queue.limiter.Burst()))
 	}
 	return rows, err
+}
+
+// finishRangeGarbage serves protocol.FinishRangeGarbage.
+func (l *leader) finishRangeGarbage(ctx context.Context, request protocol.FinishedGarbage) (protocol.Empty, error) {
+	return l.finishGarbage(ctx, request.RowKeys)
 }
 
 // finishGarbage serves protocol.FinishGarbage.
@@ -226,10 +231,4 @@ func (l *leader) removeFinishedGarbage(prefix []byte) error {
 			return err
 		}
 	}
-}
-
-// TakeGarbageAnnouncement returns true about once a second while garbage is due. It does not block.
-func (t *Table) TakeGarbageAnnouncement() bool {
-	l := t.getLeader()
-	return l != nil && l.garbage.isAnnouncementDue.Swap(false)
 }

@@ -1,17 +1,33 @@
 package table
 
 import (
+	"context"
+
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
 )
 
-// ReadGarbage returns this member's first rows of the garbage queue whose keys have prefix and are at least start.
-func (t *Table) ReadGarbage(prefix, start []byte) (rows []protocol.TableRow, hasMore bool, err error) {
-	if m := t.member.Load(); m != nil {
-		err = m.viewState(func(view state.View) (err error) {
-			rows, hasMore, err = view.ScanRows(protocol.TableScan{Prefix: prefix, Start: start, Limit: maxGarbageBatchRows}, maxGarbageBatchBytes)
-			return err
-		})
+// scanOwnRows reads a batch of a queue, without the rows that a split has given to another range.
+func (m *member) scanOwnRows(view state.View, scan protocol.TableScan, maxBytes int) (rows []protocol.TableRow, hasMore bool, _ error) {
+	meta, err := view.GetMeta()
+	if err != nil {
+		return nil, false, err
 	}
+	return view.ScanFilteredRows(scan, maxBytes, func(row protocol.TableRow) (bool, error) { return !meta.Bounds.OwnsRow(row), nil })
+}
+
+func (m *member) scanGarbage(prefix, start []byte) (rows []protocol.TableRow, hasMore bool, err error) {
+	err = m.viewState(func(view state.View) (err error) {
+		rows, hasMore, err = m.scanOwnRows(view, protocol.TableScan{Prefix: prefix, Start: start, Limit: maxGarbageBatchRows}, maxGarbageBatchBytes)
+		return err
+	})
 	return rows, hasMore, err
+}
+
+// readGarbage serves protocol.ReadTableGarbage.
+func (l *leader) readGarbage(_ context.Context, request protocol.TableRead) (response protocol.TableReadResponse, err error) {
+	if request.Scan != nil && len(request.Scan.Prefix) > 0 && request.Scan.Prefix[0] == protocol.GarbageKeyPrefix {
+		response.Rows, response.HasMore, err = l.scanGarbage(request.Scan.Prefix, request.Scan.Start)
+	}
+	return response, err
 }

@@ -11,23 +11,23 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/consensus/pair"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const commitRetryDelay = 100 * time.Millisecond
 
-// leader holds all that lasts for one epoch. An epoch ends with the Raft term, or when a rollback is found.
+// leader holds all that lasts for one epoch. An epoch ends with the Raft term, a split, or the discovery of a rollback.
 type leader struct {
 	*member
-	epoch uint64
+	epoch  uint64
+	bounds protocol.RangeBounds
 	// branchTerm is constant within a Raft term.
 	branchTerm uint64
 	lifetime   context.Context
 	endEpoch   context.CancelCauseFunc
 	sender     *pair.Sender
-	peer       *rpc.DirectoryClient
 	locks      *lockTable
 	evidence   witnessEvidence
 	garbage    garbageQueue
@@ -38,6 +38,13 @@ type leader struct {
 	isPeerFull atomic.Bool
 	// peerMajorityAnsweredAt is when a majority of the peer's members last answered a round of pings, or nil.
 	peerMajorityAnsweredAt atomic.Pointer[time.Time]
+	// peerAnsweredAt is when the peer's leader last answered, or the start of the epoch.
+	peerAnsweredAt atomic.Pointer[time.Time]
+	// otherPeerSeenAt is when a group that replaces the peer first called, or nil.
+	otherPeerSeenAt atomic.Pointer[time.Time]
+	// firstOrderAt is when the directory first passed on marks, or nil. nodeContact is a time.Duration for runVerification.
+	firstOrderAt atomic.Pointer[time.Time]
+	nodeContact  atomic.Int64
 	// hasAwaitedNodes is set once the running nodes have had the time to present their marks.
 	hasAwaitedNodes atomic.Bool
 	// awaitsConfirmation is set while the group needs the other site or an operator.
@@ -51,23 +58,31 @@ func (m *member) getWallVersion() uint64 {
 	return uint64(max(m.options.Clock.GetWallTime().UnixMicro(), 0))
 }
 
-// leadEpoch returns whether a rollback has been found and is not committed yet, which the next call has to do.
-func (m *member) leadEpoch(term context.Context, isRolledBack bool) bool {
-	l := &leader{
-		member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm,
-		peer: m.newGroupClient(m.options.PeerMembers), locks: newLockTable(), writeMarks: newWriteMarks(),
-	}
+// leadEpoch takes and returns why the previous epoch has ended. It commits a rollback or a split with its first command.
+func (m *member) leadEpoch(term context.Context, previousCause error) error {
+	l := &leader{member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm, locks: newLockTable(), writeMarks: newWriteMarks()}
 	l.garbage.limiter = rate.NewLimiter(maxGarbageIDsPerSecond, maxGarbageIDsPerSecond)
+	l.peerAnsweredAt.Store(new(time.Now()))
 	l.lifetime, l.endEpoch = context.WithCancelCause(term)
 	defer l.endEpoch(nil)
-	begin := state.BeginEpoch{Ranges: m.options.Ranges, MinVersion: m.getWallVersion(), IsRolledBack: isRolledBack}
-	if _, err := l.commitCommand(state.Command{BeginEpoch: &begin}); err != nil {
-		wakeup.Sleep(term, commitRetryDelay)
-		return isRolledBack
+	begin := state.BeginEpoch{
+		Ranges: protocol.AllHashRanges, Bounds: protocol.RangeBounds{FirstKey: m.firstKey, End: m.getOrder().End},
+		MinVersion: m.getWallVersion(), IsRolledBack: errors.Is(previousCause, errRolledBack), Split: m.proposeSplit(previousCause),
 	}
+	meta, err := l.commitCommand(state.Command{BeginEpoch: &begin})
+	if err != nil {
+		wakeup.Sleep(term, commitRetryDelay)
+		return previousCause
+	}
+	if l.bounds = meta.Bounds; begin.Split != nil {
+		m.announceSplit(l.lifetime)
+	}
+	l.inheritVerification()
 	l.sender = pair.NewSender(l, m.options.Logger)
 	m.leader.Store(l)
 	defer m.leader.Store(nil)
+	m.splitPause.end()
+	m.forkPause.end()
 	var loops sync.WaitGroup
 	loops.Go(func() { l.sender.Run(l.lifetime) })
 	loops.Go(l.runPeerPings)
@@ -79,8 +94,10 @@ func (m *member) leadEpoch(term context.Context, isRolledBack bool) bool {
 	loops.Go(l.runOverduePublisher)
 	loops.Go(l.runVersionSweep)
 	loops.Go(l.runComparison)
+	loops.Go(l.runRecount)
+	loops.Go(l.runAutomaticSplits)
 	loops.Wait()
-	return errors.Is(context.Cause(l.lifetime), errRolledBack)
+	return context.Cause(l.lifetime)
 }
 
 // commitCommand returns only once the outcome is known or the epoch has ended, so the caller's locks cover the command.

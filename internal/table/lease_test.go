@@ -55,7 +55,7 @@ func TestLeaderReadsAloneUntilItsLeaseEnds(t *testing.T) {
 
 func TestLeaderHasNoLeaseUnderClusterVersion5(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		lookupAtLeader, namedAddress := isolateLeader(t, tabletest.StartPairAtVersion(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 3, cluster.Version5))
+		lookupAtLeader, namedAddress := isolateLeader(t, tabletest.StartPairAtVersion(t, rpctest.NewMemoryCluster(t), 3, cluster.Version5))
 		require.Empty(t, namedAddress)
 		require.ErrorIs(t, lookupAtLeader(), context.DeadlineExceeded)
 	})

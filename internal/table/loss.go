@@ -39,7 +39,7 @@ func checkRowVersion(meta state.Meta, requiredVersion uint64) error {
 
 // inheritLossExposure sets row.HasIDsFromBeforeLoss for a new version of row, whose IDs come from sources.
 func (l *leader) inheritLossExposure(view state.View, row *protocol.TableRow, sources ...protocol.TableRow) error {
-	if len(row.ObjectIDs) == 0 || len(sources) == 0 || l.options.Directory.GetClusterVersion() < cluster.Version6 {
+	if len(row.ObjectIDs) == 0 || len(sources) == 0 || l.GetClusterVersion() < cluster.Version6 {
 		return nil
 	}
 	lossVersion, err := view.GetLossVersion()
@@ -64,9 +64,9 @@ func (l *leader) commitRequirement() (err error) {
 }
 
 // acceptLoss serves protocol.AcceptNameLoss. Its tombstone reaches the peer and later merges as any other does.
-func (l *leader) acceptLoss(ctx context.Context, _ protocol.Empty) (none protocol.Empty, _ error) {
+func (l *leader) acceptLoss(ctx context.Context, _ protocol.RangeKey) (protocol.RangeBounds, error) {
 	if err := cmp.Or(l.confirmLeadership(ctx), l.commitRequirement()); err != nil {
-		return none, err
+		return l.bounds, err
 	}
 	for deadline := time.Now().Add(peerCatchUpTimeout); !l.isCaughtUp.Load() && ctx.Err() == nil && time.Now().Before(deadline); {
 		wakeup.Sleep(ctx, pair.PollInterval)
@@ -76,7 +76,7 @@ func (l *leader) acceptLoss(ctx context.Context, _ protocol.Empty) (none protoco
 	if err == nil && hasPeerRows {
 		_ = l.sender.AwaitConfirmedEnd(ctx, outboxEnd) // only saves the peer an acceptance of its own
 	}
-	return none, err
+	return l.bounds, err
 }
 
 // commitAcceptance returns zero if the group has lost nothing. Its lock excludes imports, which could raise the kept
@@ -96,7 +96,7 @@ func (l *leader) commitAcceptance(ctx context.Context, hasPeerRows bool) (outbox
 		return 0, err
 	}
 	l.options.Logger.Warn("an operator has accepted the loss of names", "row_version", meta.RowVersion, "required_version", meta.RequiredVersion)
-	tombstone := protocol.TableRow{Key: acceptanceKey, HashRange: meta.Ranges.Start, IsDeleted: true, Value: acceptance}
+	tombstone := protocol.TableRow{Key: acceptanceKey, IsDeleted: true, Value: acceptance}
 	meta, err = l.commitCommand(state.Command{Write: &state.Write{Rows: []protocol.TableRow{tombstone}}})
 	return meta.OutboxEnd, err
 }

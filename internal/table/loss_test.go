@@ -54,7 +54,7 @@ func (f *fixture) requireLossError() {
 }
 
 func (f *fixture) acceptLoss() {
-	_, err := rpc.CallDirectory(f.t.Context(), f.directories[cluster.SiteA], protocol.AcceptNameLoss, protocol.Empty{})
+	_, err := rpc.CallDirectory(f.t.Context(), f.directories[cluster.SiteA], protocol.AcceptNameLoss, protocol.RangeKey{})
 	require.NoError(f.t, err)
 	time.Sleep(5 * time.Second)
 }
@@ -148,7 +148,7 @@ func TestConfirmedOldDisksServeNoNameUntilTheOtherSiteReturns(t *testing.T) {
 
 func TestTableWithoutNamesNeedsNoAcceptance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Pair: tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1)}
+		f := &fixture{Pair: tabletest.StartPair(t, rpctest.NewMemoryCluster(t), 1)}
 		rollBack := f.snapshotDisks()
 		f.snapshotDisks()() // begins an epoch that the snapshot lacks
 		f.AwaitService()

@@ -2,10 +2,12 @@ package table
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
@@ -16,56 +18,113 @@ const (
 	handoverInterval = 5 * time.Second
 	// maxSuccessorLag is how many entries the successor may lack, by a report that is up to a second old.
 	maxSuccessorLag = 50_000
+	// A leader hands over after cutOffTimeout without an answer. All members may be cut off, so each does so at most once
+	// in cutOffHandoverInterval.
+	cutOffTimeout          = 5 * time.Second
+	cutOffHandoverInterval = 10 * time.Minute
 )
 
-// runMaintenance keeps the members and the leader equal to the directory's. The group thereby gets the directory's choice
-// of a leader that reaches the nodes and the other site, and the marks in the nodes' heartbeats.
+// runMaintenance keeps the members and the leader where the directory expects them.
 func (l *leader) runMaintenance() {
 	for handoverAt := (time.Time{}); l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, maintenanceInterval) {
 		l.stopIfUnreadable()
-		if err := l.reconcileMembers(); err != nil {
+		reconcile := l.followDirectoryMembers
+		if l.hasRanges.Load() {
+			reconcile = l.followOrder
+		}
+		successor, err := reconcile()
+		if err != nil {
 			l.options.Logger.Debug("cannot follow the directory's membership", "error", err)
 		}
-		status, successor := l.group.GetStatus(), l.options.Directory.GetGroup().GetStatus().Leader
-		isEligible := slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
-			return member.Name == successor && member.Voter && member.Live && member.AppliedIndex+maxSuccessorLag >= status.AppliedIndex
-		})
-		if successor != status.Name && isEligible && time.Since(handoverAt) >= handoverInterval {
+		if status := l.group.GetStatus(); isSuccessor(status, successor) && time.Since(handoverAt) >= handoverInterval {
 			handoverAt = time.Now()
 			l.group.TransferLeadership(l.lifetime, successor)
 		}
 	}
 }
 
-func (l *leader) reconcileMembers() error {
-	directory := l.options.Directory.GetGroup()
-	listDifferences := func() (added, removed []consensus.MemberStatus) {
-		own, expected := l.group.GetStatus(), directory.GetStatus()
-		return listMissingMembers(expected, own), listMissingMembers(own, expected)
-	}
-	if added, removed := listDifferences(); len(added)+len(removed) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(l.lifetime, membershipTimeout)
-	defer cancel()
-	if err := directory.AwaitReadBarrier(ctx); err != nil {
-		return err
-	}
-	added, removed := listDifferences()
-	for _, member := range added {
-		if err := l.group.AddMember(ctx, member.Member); err != nil {
-			return err
-		}
-	}
-	for _, member := range removed {
-		if err := l.group.RemoveMember(ctx, member.Name); err != nil {
-			return err
-		}
-	}
-	return nil
+// isSuccessor reports whether another member of that name can take over at once.
+func isSuccessor(status consensus.Status, name string) bool {
+	return name != status.Name && slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool {
+		return member.Name == name && member.Voter && member.Live && member.AppliedIndex+maxSuccessorLag >= status.AppliedIndex
+	})
 }
 
-// listMissingMembers returns the members of source whose names target lacks.
-func listMissingMembers(source, target consensus.Status) []consensus.MemberStatus {
-	return slices.DeleteFunc(slices.Clone(source.Members), func(member consensus.MemberStatus) bool { return hasMember(target, member.Name) })
+func hasMember(status consensus.Status, name string) bool {
+	return slices.ContainsFunc(status.Members, func(member consensus.MemberStatus) bool { return member.Name == name })
+}
+
+// followOrder takes one step towards the order's bounds and members, and returns the member that should lead.
+func (l *leader) followOrder() (successor string, _ error) {
+	ctx, cancel := context.WithTimeout(l.lifetime, membershipTimeout)
+	defer cancel()
+	order, status := l.getOrder(), l.group.GetStatus()
+	switch {
+	case !l.isRecorded():
+		l.endEpoch(errNotRecorded)
+		return "", nil
+	case len(order.End) > 0 && l.bounds.CanSplitAt(order.End): // both sites were rolled back
+		return "", l.requestSplit(ctx, order.End)
+	case l.isCutOff() && time.Since(l.cutOffHandoverAt) >= cutOffHandoverInterval:
+		l.cutOffHandoverAt = time.Now()
+		return drawSuccessor(status, order.Record.Members), nil
+	case l.checkLease() != nil:
+		return "", nil
+	}
+	for _, member := range order.Target {
+		if !hasMember(status, member.Name) {
+			if err := l.group.AddMember(ctx, consensus.Member{Name: member.Name, Address: member.Address}); err != nil {
+				return "", err
+			}
+			l.reportSignal.Notify()
+		}
+	}
+	switch surplus := selectSurplusMember(status, order.Target); surplus {
+	case "":
+		return order.Successor, nil
+	case status.Name:
+		return drawSuccessor(status, order.Target), nil
+	default:
+		defer l.reportSignal.Notify()
+		return "", l.group.RemoveMember(ctx, surplus)
+	}
+}
+
+// isCutOff reports whether another member might reach the directory or the peer, which this one does not.
+func (l *leader) isCutOff() bool {
+	orders := l.orders.Load()
+	return time.Since(orders.receivedAt) >= cutOffTimeout || orders.IsLinkUp && time.Since(*l.peerAnsweredAt.Load()) >= cutOffTimeout
+}
+
+// drawSuccessor returns "" if none of members can take over.
+func drawSuccessor(status consensus.Status, members []protocol.RangeMember) string {
+	for _, index := range rand.Perm(len(members)) {
+		if isSuccessor(status, members[index].Name) {
+			return members[index].Name
+		}
+	}
+	return ""
+}
+
+// selectSurplusMember returns a member that is not in target, unless the group would be left with fewer voters than that
+// has, or with fewer live ones. The leader is last.
+func selectSurplusMember(status consensus.Status, target []protocol.RangeMember) (surplus string) {
+	voterCount, liveCount := 0, 0
+	for _, member := range status.Members {
+		if member.Voter {
+			if voterCount++; member.Live {
+				liveCount++
+			}
+		}
+	}
+	for _, member := range status.Members {
+		switch {
+		case len(target) == 0 || protocol.HasRangeMember(target, member.Name):
+		case !member.Voter, !member.Live && voterCount > len(target):
+			return member.Name
+		case liveCount > len(target) && (surplus == "" || surplus == status.Name):
+			surplus = member.Name
+		}
+	}
+	return surplus
 }

@@ -25,7 +25,7 @@ func (l *leader) logRows(ctx context.Context, rows []protocol.TableRow, timeout 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return l.options.Directory.LogNameRows(ctx, rows)
+	return l.logNameRows(ctx, rows)
 }
 
 // logConfirmedRows takes the rows of a push that the peer has answered with peerResult. timeout applies if the peer has no entry.

@@ -24,8 +24,8 @@ const (
 )
 
 // answerPing serves protocol.PingTableMember.
-func (t *Table) answerPing(context.Context, protocol.Empty) (none protocol.Empty, _ error) {
-	if t.member.Load() == nil {
+func (t *Table) answerPing(_ context.Context, request protocol.RangeKey) (none protocol.Empty, _ error) {
+	if r := t.replicas.findByKey(request.Key); r == nil || r.member.Load() == nil {
 		return none, errNotRunning
 	}
 	return none, nil
@@ -39,7 +39,7 @@ func (l *leader) runPeerPings() {
 		if silence := time.Since(l.sender.GetStatus().ProgressAt); silence < peerPingDelay || silence >= peerElectionTimeout {
 			continue
 		}
-		members := l.options.PeerMembers.ListMembers()
+		members := l.peerRanges.FindGroup(l.firstKey).Members.ListMembers()
 		var answerCount atomic.Int64
 		for _, endpoint := range members {
 			pings.Go(func() {
@@ -54,7 +54,7 @@ func (l *leader) runPeerPings() {
 func (l *leader) pingPeerMember(endpoint cluster.Endpoint) error {
 	ctx, cancel := context.WithTimeout(l.lifetime, pair.LinkTimeout)
 	defer cancel()
-	_, err := rpc.Call(ctx, l.options.Client, endpoint, protocol.PingTableMember, protocol.Empty{})
+	_, err := rpc.Call(ctx, l.options.Client, endpoint, protocol.PingTableMember, protocol.RangeKey{Key: l.firstKey})
 	return err
 }
 

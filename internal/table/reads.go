@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
@@ -20,8 +21,12 @@ var (
 	errOverloaded = errcode.Errorf(errcode.Overloaded, "too many requests are waiting for the name table")
 )
 
-func newOwnershipError(owned protocol.HashRanges) error {
-	return errcode.Errorf(errcode.NotHeld, "this group owns the hash ranges from %d to %d, and the request names others", owned.Start, owned.End-1)
+// selectRequirement takes the RequiredVersion of a gateway, which witnesses only the first range.
+func (r *replica) selectRequirement(version uint64) uint64 {
+	if len(r.firstKey) > 0 {
+		return 0
+	}
+	return version
 }
 
 // readRows serves protocol.ReadTable.
@@ -29,15 +34,20 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	if len(request.Keys) > maxReadKeys || request.Scan != nil && request.Scan.Limit < 1 {
 		return response, errcode.Errorf(errcode.Invalid, "read has %d keys, expected at most %d, and a positive Limit in a scan", len(request.Keys), maxReadKeys)
 	}
-	m := t.member.Load()
-	if m == nil {
-		return response, cmp.Or(t.checkClusterVersion(), errNotRunning)
+	r, err := t.findReplica(ctx, request.Key)
+	if err != nil {
+		return response, cmp.Or(t.checkClusterVersion(), err)
 	}
+	m := r.member.Load()
+	if m == nil {
+		return response, errNotRunning
+	}
+	r.load.recordRequest(request.Key, lookupCost)
 	var recent protocol.RecentRead
 	var unprobed protocol.TableRow
 	var check *takedowns.Check
-	err := m.viewCurrentState(ctx, request, func(view state.View, meta state.Meta) (err error) {
-		response.Rows = make([]protocol.TableRow, len(request.Keys))
+	err = m.viewCurrentState(ctx, request, func(view state.View, meta state.Meta) (err error) {
+		response.Rows, response.Bounds = make([]protocol.TableRow, len(request.Keys)), meta.Bounds
 		for index, key := range request.Keys {
 			if response.Rows[index], err = view.GetRow(key); err != nil {
 				return err
@@ -95,7 +105,7 @@ func findUnprobedRow(keys [][]byte, rows []protocol.TableRow) (protocol.TableRow
 	return protocol.TableRow{}, false
 }
 
-// viewCurrentState calls read with a state that has every write of request.Ranges that was acknowledged before the call.
+// viewCurrentState calls read with a state that has every write of its range that was acknowledged before the call.
 func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRead, read func(state.View, state.Meta) error) error {
 	pending, active := m.limits.pendingReads, m.limits.activeLookups
 	if request.Scan != nil {
@@ -118,13 +128,16 @@ func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRea
 	return m.viewState(func(view state.View) error {
 		meta, err := m.machine.ReadMeta(view)
 		if err == nil {
-			err = cmp.Or(m.checkHistory(meta), checkRowVersion(meta, request.RequiredVersion))
+			err = cmp.Or(m.checkHistory(meta), m.checkLease(), checkRowVersion(meta, m.selectRequirement(request.RequiredVersion)))
 		}
 		if err != nil {
 			return err
 		}
-		if meta.Ranges != request.Ranges {
-			return newOwnershipError(meta.Ranges)
+		isForeignObject := func(key []byte) bool {
+			return len(key) > 0 && key[0] == protocol.ObjectRowPrefix && !meta.Bounds.ContainsKey(key)
+		}
+		if !meta.Bounds.ContainsKey(request.Key) || slices.ContainsFunc(request.Keys, isForeignObject) {
+			return protocol.ErrRangeNotHeld
 		}
 		return read(view, meta)
 	})

@@ -1,9 +1,12 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
@@ -17,23 +20,31 @@ func (l *leader) acceptSession(ctx context.Context, request protocol.TableSessio
 	meta := l.machine.GetMeta()
 	switch {
 	case err != nil:
-	case request.Ranges != meta.Ranges:
-		err = newOwnershipError(meta.Ranges)
+	case !request.Bounds.Equals(l.bounds):
+		err = l.followPeerBounds(ctx, request)
 	case meta.PeerMark.Epoch != request.Sender.Epoch && meta.PeerMark == request.Checked:
-		if err = l.checkPeerDirectory(ctx, request); err == nil {
-			meta, err = l.commitCommand(state.Command{AcceptPeer: &state.AcceptPeer{Checked: request.Checked, Mark: request.Sender}})
+		if err = cmp.Or(l.checkPeerDirectory(ctx, request.Directory), l.checkPeerGroup(meta.PeerGroup, request.Group)); err == nil {
+			accept := state.AcceptPeer{Checked: request.Checked, Mark: request.Sender}
+			if l.GetClusterVersion() >= cluster.Version6 {
+				accept.Group = request.Group
+			}
+			meta, err = l.commitCommand(state.Command{AcceptPeer: &accept})
+			l.otherPeerSeenAt.Store(nil)
+			l.peerRanges.FindGroup(l.firstKey).Members.PreferLeader(request.Address)
 		}
 	}
 	return protocol.TableSessionResponse{Receiver: meta.Mark, SenderMark: meta.PeerMark, MergePosition: meta.MergePosition}, err
 }
 
-// checkPeerDirectory leaves it to the directory to choose between a rebuilt site and the one that it has replaced.
-func (l *leader) checkPeerDirectory(ctx context.Context, request protocol.TableSessionRequest) error {
-	if err := l.options.Directory.GetGroup().AwaitReadBarrier(ctx); err != nil {
-		return err
+// checkPeerGroup delays a group that replaces accepted, until no replica of that one has a lease. They would not see the
+// writes that the new group confirms.
+func (l *leader) checkPeerGroup(accepted, presented protocol.PeerGroup) error {
+	if !accepted.IsLeased || presented.ID == accepted.ID && presented.MembershipVersion >= accepted.MembershipVersion {
+		return nil
 	}
-	if _, expected := l.options.Directory.GetIncarnations(); request.Directory != expected {
-		return errcode.Errorf(errcode.Conflict, "the sender belongs to directory %#x, expected %#x", request.Directory, expected)
+	l.otherPeerSeenAt.CompareAndSwap(nil, new(time.Now()))
+	if seenAt := l.otherPeerSeenAt.Load(); seenAt == nil || time.Since(*seenAt) < protocol.TableLeaseWait {
+		return errcode.Errorf(errcode.Conflict, "the sender's group replaces one whose table servers may still have a lease")
 	}
 	return nil
 }
@@ -87,7 +98,7 @@ func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows
 	defer unlock()
 	err = l.viewWithPermit(ctx, func(view state.View) error {
 		for _, row := range distinctRows {
-			if err := addIfNewer(view, &command, row); err != nil {
+			if err := addIfNewer(view, l.bounds, &command, row); err != nil {
 				return err
 			}
 		}
@@ -99,7 +110,7 @@ func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows
 	return l.commitCommand(state.Command{Import: &command})
 }
 
-func addIfNewer(view state.View, command *state.Import, row protocol.TableRow) error {
+func addIfNewer(view state.View, bounds protocol.RangeBounds, command *state.Import, row protocol.TableRow) error {
 	previous, err := view.GetRow(row.Key)
 	if err != nil || previous.Version >= row.Version {
 		return err
@@ -108,7 +119,9 @@ func addIfNewer(view state.View, command *state.Import, row protocol.TableRow) e
 		return err
 	}
 	command.Rows = append(command.Rows, row)
-	command.AddedRowCount += countAddedRows(previous, row)
+	if bounds.OwnsRow(row) {
+		command.AddedRowCount += countAddedRows(previous, row)
+	}
 	return nil
 }
 

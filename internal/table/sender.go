@@ -5,10 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
-	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // OpenSession implements pair.Source.
 func (l *leader) OpenSession(ctx context.Context) (session pair.Session, _ error) {
-	l.peer.SetAddresses(l.options.PeerMembers.ListAddresses())
+	l.peerDirectory.SetAddresses(l.options.PeerMembers.ListAddresses())
 	peer, err := l.exchangeMarks(ctx)
 	switch {
 	case err != nil, l.awaitsNodeMarks(): // the peer's pushes need the exchange meanwhile
@@ -48,13 +49,15 @@ func (l *leader) exchangeMarks(ctx context.Context) (session protocol.TableSessi
 	ctx, cancel := context.WithTimeout(ctx, 2*pair.GetPushTimeout(0))
 	defer cancel()
 	meta := l.machine.GetMeta()
-	request := protocol.TableSessionRequest{Sender: meta.Mark, Ranges: meta.Ranges}
-	request.Directory, _ = l.options.Directory.GetIncarnations()
+	request := protocol.TableSessionRequest{Sender: meta.Mark, Ranges: meta.Ranges, Bounds: meta.Bounds, Directory: l.getIncarnation(), Address: l.options.Endpoint.Address}
+	if status := l.group.GetStatus(); l.GetClusterVersion() >= cluster.Version6 {
+		request.Group = protocol.PeerGroup{ID: status.GroupID, MembershipVersion: status.MembershipVersion, IsLeased: l.options.Directory == nil}
+	}
 	if meta.Mark.Epoch != l.epoch {
 		return session, state.ErrEpochEnded
 	}
 	for {
-		if session, err = rpc.CallDirectory(ctx, l.peer, protocol.OpenTableSession, request); err != nil {
+		if session, err = callPeer(ctx, l, protocol.OpenTableSession, request); err != nil {
 			return session, err
 		} else if session.SenderMark.Epoch == l.epoch {
 			break
@@ -70,6 +73,14 @@ func (l *leader) exchangeMarks(ctx context.Context) (session protocol.TableSessi
 		}
 	}
 	return session, nil
+}
+
+func callPeer[Request, Response any](ctx context.Context, l *leader, method protocol.Method[Request, Response], request Request) (Response, error) {
+	response, err := rangemap.Call(ctx, l.peerRanges, l.firstKey, method, request)
+	if ctx.Err() == nil {
+		l.peerAnsweredAt.Store(new(time.Now()))
+	}
+	return response, err
 }
 
 // sendPage returns the start of the next page of the full scan, or nil after the last.
@@ -123,10 +134,11 @@ func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (pair.Po
 	for _, row := range push.Rows {
 		byteCount += estimateRowBytes(row)
 	}
+	push.FirstKey = l.firstKey
 	timeout := pair.GetPushTimeout(byteCount)
 	pushCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := rpc.CallDirectory(pushCtx, l.peer, protocol.PushTableRows, push)
+	response, err := callPeer(pushCtx, l, protocol.PushTableRows, push)
 	if err == nil && push.NeedsLog {
 		err = l.logConfirmedRows(ctx, push.Rows, response.LogResult, timeout)
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -23,11 +25,19 @@ const (
 func (m *member) measureCapacity() {
 	storedBytes, maxBytes := m.group.GetStoredBytes(), int64(m.options.Config.MaxSize)
 	if usage, err := m.options.FS.GetDiskUsage(m.dataDirectory); err == nil {
-		reservedBytes := min(maxReservedBytes, int64(usage.TotalBytes/20)) + m.options.Directory.GetGroup().GetStoredBytes()
-		maxBytes = min(maxBytes, max(storedBytes+int64(usage.AvailBytes)-reservedBytes, 0)/2)
+		maxBytes = min(maxBytes, max(storedBytes+m.getAvailableBytes(usage), 0)/2)
 	}
 	m.storedBytes.Store(storedBytes)
 	m.maxBytes.Store(maxBytes)
+}
+
+// getAvailableBytes may be negative.
+func (t *Table) getAvailableBytes(usage vfs.DiskUsage) int64 {
+	availableBytes := int64(usage.AvailBytes) - min(maxReservedBytes, int64(usage.TotalBytes/20))
+	if t.options.Directory != nil {
+		availableBytes -= t.options.Directory.GetGroup().GetStoredBytes()
+	}
+	return availableBytes
 }
 
 // runCapacityChecks has its own goroutine, because it blocks on a hung disk.
@@ -39,29 +49,33 @@ func (m *member) runCapacityChecks(ctx context.Context) {
 
 func (m *member) isFull() bool { return m.storedBytes.Load() >= m.maxBytes.Load() }
 
-// GetStatus returns nil until the directory has recorded the group's ID.
-func (t *Table) GetStatus() *protocol.TableStatus {
-	m := t.member.Load()
-	switch failure := t.failure.Load(); {
+// getStatus returns nil until the member has opened or failed.
+func (r *replica) getStatus() *protocol.TableStatus {
+	m := r.member.Load()
+	switch failure := r.failure.Load(); {
 	case m == nil && failure != nil:
 		return &protocol.TableStatus{Problem: fmt.Sprintf("the name table's member has stopped: %v", *failure)}
-	case m == nil || t.options.Directory.GetTableGroup().ID == 0:
+	case m == nil:
 		return nil
 	}
+	return new(m.describeGroup())
+}
+
+func (m *member) describeGroup() protocol.TableStatus {
 	group, meta := m.group.GetStatus(), m.machine.GetMeta()
-	status := &protocol.TableStatus{Leader: group.Leader, RowCount: meta.RowCount}
+	status := protocol.TableStatus{Leader: group.Leader, RowCount: meta.RowCount}
 	status.StoredBytes, status.MaxBytes = m.storedBytes.Load(), m.maxBytes.Load()
 	for _, member := range group.Members {
 		status.Members = append(status.Members, protocol.DirectoryMember{
 			Name: member.Name, Address: member.Address, Voter: member.Voter, Live: member.Live, Stuck: member.Stuck, AppliedIndex: member.AppliedIndex,
 		})
 	}
-	l := t.getLeader()
+	l := m.getLeader()
 	switch err := m.checkHistory(meta); {
 	case group.Leader == "" && group.StuckIndex == 0:
 		status.Problem = errNoLeader.Error()
 	case l != nil && l.awaitsConfirmation.Load():
-		status.Problem = protocol.DescribeUnconfirmedDisks(t.options.Endpoint.Site)
+		status.Problem = protocol.DescribeUnconfirmedDisks(m.options.Endpoint.Site)
 	case err != nil:
 		status.Problem, status.HasLostNames = err.Error(), errors.Is(err, protocol.ErrNamesLost)
 	}
@@ -73,18 +87,34 @@ func (t *Table) GetStatus() *protocol.TableStatus {
 	return status
 }
 
+// describeRange serves protocol.DescribeTableRange.
+func (l *leader) describeRange(ctx context.Context, _ protocol.RangeKey) (protocol.RangeDescription, error) {
+	err := l.confirmLeadership(ctx)
+	meta := l.machine.GetMeta()
+	return protocol.RangeDescription{Bounds: meta.Bounds, IsCounting: meta.NeedsRecount, Status: l.describeGroup()}, err
+}
+
+// summarizeReplicas omits those that are still joining their groups.
+func (t *Table) summarizeReplicas() (summary protocol.TableStatus) {
+	for _, r := range t.replicas.list() {
+		status := r.getStatus()
+		isOwnVote := func(member protocol.DirectoryMember) bool { return member.Voter && member.Name == t.getMemberName() }
+		if status != nil && (!t.hasRanges.Load() || r.member.Load() == nil || slices.ContainsFunc(status.Members, isOwnVote)) {
+			summary.AddRange(*status)
+		}
+	}
+	return summary
+}
+
 func (t *Table) registerMetrics() {
 	addGauge := func(name, help string, read func(protocol.TableStatus) int64) {
 		promauto.With(t.options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			if status := t.GetStatus(); status != nil {
-				return float64(read(*status))
-			}
-			return 0
+			return float64(read(t.summarizeReplicas()))
 		})
 	}
-	addGauge("haystore_table_rows", "Rows of the name table.", func(status protocol.TableStatus) int64 { return status.RowCount })
-	addGauge("haystore_table_stored_bytes", "Size of the name table on disk.", func(status protocol.TableStatus) int64 { return status.StoredBytes })
-	addGauge("haystore_table_max_bytes", "Size from which the name table refuses new names.", func(status protocol.TableStatus) int64 { return status.MaxBytes })
+	addGauge("haystore_table_rows", "Rows of the name table in this process.", func(status protocol.TableStatus) int64 { return status.RowCount })
+	addGauge("haystore_table_stored_bytes", "Size on disk of the fullest range of the name table in this process.", func(status protocol.TableStatus) int64 { return status.StoredBytes })
+	addGauge("haystore_table_max_bytes", "Size from which that range refuses new names.", func(status protocol.TableStatus) int64 { return status.MaxBytes })
 	addGauge("haystore_table_names_lost", "1 while the name table needs the other site or \"admin accept-name-loss\".", func(status protocol.TableStatus) int64 {
 		if status.HasLostNames {
 			return 1

@@ -44,7 +44,7 @@ type fixture struct {
 // runWithPair uses virtual time, so no timeout depends on the machine's load.
 func runWithPair(t *testing.T, memberCount int, run func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, memberCount)
+		pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), memberCount)
 		f := &fixture{Pair: pair, t: t, clients: tabletest.NewClients(pair), directories: pair.NewDirectoryClients(cluster.SiteA), expectedETags: map[string]string{}}
 		var err error
 		f.bucket, err = f.clients[0].CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
@@ -163,15 +163,16 @@ func TestRepeatedWriteKeepsItsFirstOutcome(t *testing.T) {
 	})
 }
 
-func TestGroupRefusesRangesThatItDoesNotOwnOrOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		siteA := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.HashRanges{End: 2}, 1).NewDirectoryClients(cluster.SiteA)[cluster.SiteA]
-		_, err := rpc.CallDirectory(t.Context(), siteA, protocol.ReadTable, protocol.TableRead{Ranges: protocol.AllHashRanges})
+func TestGroupRefusesKeysThatItDoesNotOwnOrOrder(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		f.SplitRange(f.bucket.Name, "m")
+		member, upperKey := f.directories[cluster.SiteA], tabletest.MakeObjectKey(f.bucket.Name, "z")
+		_, err := rpc.Call(t.Context(), member.Client, member.ListMembers()[0], protocol.ReadTable, protocol.TableRead{Keys: [][]byte{upperKey}})
+		require.ErrorContains(t, err, protocol.ErrRangeNotHeld.Error())
+		_, err = rpc.CallDirectory(t.Context(), member, protocol.WriteTable, protocol.TableWrite{Rows: []protocol.TableRow{{Key: upperKey}}})
+		assert.Equal(t, errcode.Invalid, errcode.GetCode(err))
+		_, err = rpc.CallDirectory(t.Context(), member, protocol.WriteTable, protocol.TableWrite{Hash: 1})
 		assert.Equal(t, errcode.NotHeld, errcode.GetCode(err))
-		for _, hash := range []protocol.TableHash{1, 2} {
-			_, err = rpc.CallDirectory(t.Context(), siteA, protocol.WriteTable, protocol.TableWrite{Hash: hash})
-			assert.Equal(t, errcode.NotHeld, errcode.GetCode(err), "hash %d", hash)
-		}
 	})
 }
 

@@ -72,9 +72,8 @@ func TestEveryMemberSeesTheTakedownOfALaterPart(t *testing.T) {
 		f.AwaitService()
 		directory, leaderName := f.directories[cluster.SiteA], f.getStatus(cluster.SiteA).Directory.Leader
 		index := slices.IndexFunc(f.Members[cluster.SiteA], func(member *tabletest.Member) bool { return member.Name != leaderName })
-		follower := names.Pair{Ranges: protocol.AllHashRanges, Members: f.directories}
-		follower.Members[cluster.SiteA] = rpc.NewDirectoryClient(directory.Client, cluster.SiteA, []string{f.Members[cluster.SiteA][index].Address})
-		client := names.NewClientForPairs(cluster.SiteA, []names.Pair{follower}, nil)
+		follower := rpc.NewDirectoryClient(directory.Client, cluster.SiteA, []string{f.Members[cluster.SiteA][index].Address})
+		client := names.NewClient(names.Options{Directory: follower, PeerDirectory: f.directories[cluster.SiteB]})
 		takeDownLastPart := func(ids ...objectid.ID) {
 			slowMember.Store(nil)
 			time.Sleep(time.Second)
@@ -104,7 +103,7 @@ func TestEveryMemberSeesTheTakedownOfALaterPart(t *testing.T) {
 
 func TestListingOmitsATakedownFromBeforeClusterVersion6(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		pair := tabletest.StartPairAtVersion(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1, cluster.Version5)
+		pair := tabletest.StartPairAtVersion(t, rpctest.NewMemoryCluster(t), 1, cluster.Version5)
 		client, directory := tabletest.NewClients(pair)[cluster.SiteA], pair.NewDirectoryClients(cluster.SiteA)[cluster.SiteA]
 		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
 		require.NoError(t, err)

@@ -14,7 +14,6 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/state"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // After each recovery in which it may have lost entries, a group reads nothing until its leader has verified the history:
@@ -22,8 +21,6 @@ import (
 
 const (
 	stepInterval = time.Second
-	// maxStaleHeartbeats is for how many heartbeats without a new mark a node stays a witness. They outlast a forced recovery.
-	maxStaleHeartbeats = 60
 )
 
 var (
@@ -62,19 +59,22 @@ func (m *member) runGuard(ctx context.Context) {
 
 // IsReplaced implements pair.History.
 func (m *member) IsReplaced(ctx context.Context) bool {
-	ownID, directory := m.group.GetStatus().GroupID, m.options.Directory
-	isOtherGroup := func() bool {
-		id := directory.GetTableGroup().ID
-		return id != 0 && ownID != 0 && id != ownID
+	if !m.hasRanges.Load() {
+		return m.isOtherGroupRecorded(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepInterval)
-	defer cancel()
-	return isOtherGroup() && directory.GetGroup().AwaitReadBarrier(ctx) == nil && isOtherGroup()
+	own, order := m.getHistory(), m.getOrder()
+	return order.IsServing && own.Generation == order.Record.History.Generation && own.GroupID != 0 && own.GroupID != order.Record.History.GroupID
 }
 
-// CanRestoreLoss implements pair.History. It holds once the directory has recovered with the same processes.
+// CanRestoreLoss implements pair.History. It holds once the directory has recovered with the same processes, or reaches the other site.
 func (m *member) CanRestoreLoss(context.Context) bool {
-	return m.group.GetStatus().Recovering && m.options.Directory.GetGroup().GetStatus().Leader != ""
+	if !m.group.GetStatus().Recovering {
+		return false
+	} else if !m.hasRanges.Load() {
+		return m.options.Directory.GetGroup().GetStatus().Leader != ""
+	}
+	orders := m.orders.Load()
+	return orders.IsLinkUp && time.Since(orders.receivedAt) < cutOffTimeout
 }
 
 // ResolveDivergence implements pair.History.
@@ -96,7 +96,7 @@ func (m *member) CheckMarks(ctx context.Context) error {
 	switch status := m.group.GetStatus(); {
 	case status.StuckIndex != 0:
 		return m.ResolveDivergence(ctx, status)
-	case m.options.IsUnattended || m.witness.IsWitness():
+	case m.options.IsUnattended || m.orders.Load().AreDisksConfirmed || m.witness.IsWitness():
 		return m.sendAttestation(ctx, true)
 	}
 	return nil
@@ -105,8 +105,8 @@ func (m *member) CheckMarks(ctx context.Context) error {
 func (m *member) sendAttestation(ctx context.Context, isWitness bool) error {
 	ctx, cancel := context.WithTimeout(ctx, stepInterval)
 	defer cancel()
-	attestation := protocol.TableAttestation{Name: m.group.GetStatus().Name, Witness: protocol.TableWitness{Mark: m.machine.GetMeta().Mark, IsWitness: isWitness}}
-	isAbandoned, err := rpc.CallDirectory(ctx, m.newGroupClient(m.options.Members), protocol.AttestTable, attestation)
+	attestation := protocol.TableAttestation{FirstKey: m.firstKey, Name: m.group.GetStatus().Name, Witness: protocol.TableWitness{Mark: m.machine.GetMeta().Mark, IsWitness: isWitness}}
+	isAbandoned, err := callOwnGroup(ctx, m.Table, m.firstKey, protocol.AttestTable, attestation)
 	if isAbandoned && m.group.GetStatus().Leader == "" {
 		m.stop(errAbandonedState)
 	}
@@ -154,14 +154,18 @@ func (e *witnessEvidence) takeWitnesses() (byEpoch map[uint64]protocol.TableWitn
 }
 
 // runVerification trusts a witness only after all nodes have had the time to present their marks. Their heartbeats go
-// to the directory's leader.
+// to the directory's leader, which passes them on.
 func (l *leader) runVerification() {
 	hasWitness := false
 	for leadsDirectorySince := time.Now(); l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, stepInterval/2) {
-		if !l.options.Directory.GetGroup().GetStatus().IsLeader {
-			leadsDirectorySince = time.Now()
+		waited, isDirectoryVerified := time.Duration(l.nodeContact.Load()), l.orders.Load().IsVerified
+		if directory := l.options.Directory; !l.hasRanges.Load() {
+			if !directory.GetGroup().GetStatus().IsLeader {
+				leadsDirectorySince = time.Now()
+			}
+			waited, isDirectoryVerified = time.Since(leadsDirectorySince), directory.IsVerified()
 		}
-		waited, meta, isDirectoryVerified := time.Since(leadsDirectorySince), l.machine.GetMeta(), l.options.Directory.IsVerified()
+		meta := l.machine.GetMeta()
 		for _, presented := range l.evidence.takeWitnesses() {
 			// A merge has replaced the marks of earlier incarnations.
 			if presented.Mark.Incarnation == meta.Mark.Incarnation && meta.IsMerged() {
@@ -232,31 +236,24 @@ func (l *leader) commitVerification() (err error) {
 	return err
 }
 
-// ExchangeWitness takes what a node has seen of the group, and returns what it has to present with its next heartbeat.
-// It does not block.
-func (t *Table) ExchangeWitness(presented protocol.TableWitness) protocol.TableWitness {
-	t.requiredVersion.RaiseTo(max(presented.SharedVersion, presented.LatestWrite.Version))
-	if l := t.getLeader(); l != nil {
-		if presented.Mark.Incarnation != 0 {
-			l.evidence.addWitness(presented)
-		}
-		presented.LatestWrite = l.writeMarks.exchangeMark(presented.LatestWrite)
+// presentWitness takes what a node or the directory has seen of the group. It returns the write that the node has to present next.
+func (r *replica) presentWitness(presented protocol.TableWitness) protocol.TableWriteMark {
+	r.requiredVersion.RaiseTo(max(presented.SharedVersion, presented.LatestWrite.Version))
+	l := r.getLeader()
+	if l == nil {
+		return presented.LatestWrite
 	}
-	if m := t.member.Load(); m != nil && m.witness.IsWitness() && m.group.GetStatus().Leader != "" {
-		if meta := m.machine.GetMeta(); m.checkVerification(meta) == nil {
-			return protocol.TableWitness{Mark: meta.Mark, IsWitness: true, SharedVersion: t.requiredVersion.Load(), LatestWrite: presented.LatestWrite}
-		}
+	if presented.Mark.Incarnation != 0 {
+		l.evidence.addWitness(presented)
 	}
-	if presented.IsWitness {
-		presented.StaleCount++
-		presented.IsWitness = presented.StaleCount <= maxStaleHeartbeats
-	}
-	return presented
+	return l.writeMarks.exchangeMark(presented.LatestWrite)
 }
 
-// ConfirmDisks takes an operator's statement that the site's disks are current, which makes this member a witness.
+// ConfirmDisks takes an operator's statement that the site's disks are current, which makes each member a witness.
 func (t *Table) ConfirmDisks() {
-	if m := t.member.Load(); m != nil {
-		m.witness.RecordEvidence(m.witness.CountPauses())
+	for _, r := range t.replicas.list() {
+		if m := r.member.Load(); m != nil {
+			m.witness.RecordEvidence(m.witness.CountPauses())
+		}
 	}
 }

@@ -47,6 +47,13 @@ func (w *writeMarks) exchangeMark(presented protocol.TableWriteMark) protocol.Ta
 	return presented
 }
 
+// listChecked also returns the latest acknowledged write.
+func (w *writeMarks) listChecked() (checked []protocol.TableWriteMark, latest protocol.TableWriteMark) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Collect(maps.Values(w.checkedByEpoch)), w.latest
+}
+
 func (w *writeMarks) listUnchecked() []protocol.TableWriteMark {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
@@ -15,7 +16,10 @@ import (
 // maxDeletedRows bounds the rows under a DeletePrefix.
 const maxDeletedRows = 16384
 
-var errStaleBase = errors.New("the receipts of the write's base are gone")
+var (
+	errStaleBase    = errors.New("the receipts of the write's base are gone")
+	errExceedsRange = errors.New("the batch has a key of another range")
+)
 
 // writeRows serves protocol.WriteTable.
 func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (protocol.TableWriteResponse, error) {
@@ -39,18 +43,19 @@ func (l *leader) writeBatch(ctx context.Context, request protocol.TableBatch) (r
 	if err := l.sender.AwaitContact(ctx); err != nil {
 		return response, err
 	}
-	if err := cmp.Or(l.sender.CheckLink(), l.options.Directory.CheckFence()); err != nil {
+	if err := cmp.Or(l.sender.CheckLink(), l.checkLease(), l.checkFence()); err != nil {
 		return response, err
 	}
+	l.load.recordRequest(request.Write.Key, writeCost)
 	write, meta, err := l.commitWrite(ctx, request)
-	response = protocol.TableWriteResponse{Outcome: write.Outcome, Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}}
-	if response.IsBaseStale = errors.Is(err, errStaleBase); response.IsBaseStale {
+	response = protocol.TableWriteResponse{Outcome: write.Outcome, Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}, Bounds: meta.Bounds}
+	if response.IsBaseStale, response.ExceedsRange = errors.Is(err, errStaleBase), errors.Is(err, errExceedsRange); response.IsBaseStale || response.ExceedsRange {
 		return response, nil
 	} else if err != nil {
 		return response, err
 	}
 	response.SharedVersion = meta.RowVersion
-	if err := cmp.Or(l.sender.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.options.Directory.CheckFence()); err != nil {
+	if err := cmp.Or(l.sender.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.checkFence()); err != nil {
 		return response, err
 	}
 	if len(write.Rows) > 0 {
@@ -64,8 +69,11 @@ func (l *leader) checkWrite(request protocol.TableWrite) error {
 	if slices.ContainsFunc(request.Rows, func(row protocol.TableRow) bool { return len(row.Key) == 0 }) {
 		return errcode.Errorf(errcode.Invalid, "a row of the write has an empty key")
 	}
-	if ranges := l.machine.GetMeta().Ranges; !ranges.ContainsHash(request.Hash) || request.Hash.GetHomeSite() != l.options.Endpoint.Site {
-		return newOwnershipError(ranges)
+	if home := request.Hash.GetHomeSite(); home != l.options.Endpoint.Site {
+		return errcode.Errorf(errcode.NotHeld, "the write's home is site %s", home)
+	}
+	if l.bounds.ContainsKey(request.Key) && slices.ContainsFunc(request.Rows, func(row protocol.TableRow) bool { return !l.bounds.OwnsRow(row) }) {
+		return errcode.Errorf(errcode.Invalid, "a row of the write is not in the range of its Key")
 	}
 	return nil
 }
@@ -83,12 +91,14 @@ func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch) (_ 
 		return state.Write{}, meta, err
 	}
 	defer unlock()
-	requiredVersion := max(request.RequiredVersion, l.requiredVersion.Load()) // loaded first, so that a current view has reached it
+	requiredVersion := max(l.selectRequirement(request.RequiredVersion), l.requiredVersion.Load()) // loaded first, so that a current view has reached it
 	write, hasReceipt := state.Write{ID: request.ID}, false
 	err = l.viewWithPermit(ctx, func(view state.View) (err error) {
 		switch meta, err = view.GetMeta(); {
 		case err != nil:
 			return err
+		case meta.Mark.Epoch != l.epoch: // a successor may have split the range
+			return errcode.ErrNotLeader
 		case !meta.IsMerged():
 			return errNotMerged
 		case request.ID.Base.Incarnation != meta.Mark.Incarnation || request.ID.Base.Sequence < meta.MinReceiptSequence:
@@ -127,7 +137,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 	isBound, hasLargerRow := map[string]bool{}, false
 	replaceRow := func(previous, next protocol.TableRow) {
 		if previous.Version != 0 || !next.IsDeleted {
-			next.HashRange = request.Hash.GetRange()
+			next.HashRange, next.OwnerKey = request.Hash.GetRange(), l.selectOwnerKey(request, next)
 			write.Rows, replacedIDs = append(write.Rows, next), append(replacedIDs, previous.ObjectIDs...)
 			write.AddedRowCount += countAddedRows(previous, next)
 		}
@@ -192,6 +202,15 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		replaceRow(protocol.TableRow{}, row)
 	}
 	return write, err
+}
+
+// selectOwnerKey returns protocol.TableRow.OwnerKey. The rows of an exclusive write are fences, which every range needs.
+func (l *leader) selectOwnerKey(request protocol.TableWrite, row protocol.TableRow) []byte {
+	if kind := row.Key[0]; request.IsExclusive || l.GetClusterVersion() < cluster.Version6 ||
+		kind == protocol.ObjectRowPrefix || kind == protocol.BucketRowPrefix || protocol.IsWrittenOnce(row.Key) {
+		return nil
+	}
+	return request.Key
 }
 
 // countAddedRows returns -1, 0 or 1.

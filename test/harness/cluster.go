@@ -38,13 +38,14 @@ var SeedFlag = flag.Uint64("seed", 1, "seed of the load and of the random faults
 type Options struct {
 	Build *Build
 	// LaterBuilds are those to which the test switches.
-	LaterBuilds  []*Build
-	NodesPerSite int
-	DisksPerNode int
-	HasFlash     bool
-	RackCount    int
-	VolumeSize   units.Bytes
-	Settings     []string
+	LaterBuilds         []*Build
+	NodesPerSite        int
+	TableServersPerSite int
+	DisksPerNode        int
+	HasFlash            bool
+	RackCount           int
+	VolumeSize          units.Bytes
+	Settings            []string
 	// HasEdgeCases is passed to the load of StartLoad.
 	HasEdgeCases bool
 	// BasePort replaces the reserved ports.
@@ -79,17 +80,18 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	c := &Cluster{T: t, Directory: directory, plans: map[string]faults.Plan{}, hasEdgeCases: options.HasEdgeCases}
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
-		Directory:      directory,
-		Executable:     build.GetExecutable(t),
-		NodesPerSite:   cmp.Or(options.NodesPerSite, 3),
-		BasePort:       cmp.Or(options.BasePort, basePort),
-		DisksPerNode:   options.DisksPerNode,
-		HasFlash:       options.HasFlash,
-		RackCount:      options.RackCount,
-		RoundTrip:      LinkRoundTrip,
-		VolumeSize:     cmp.Or(options.VolumeSize, 64*units.MiB),
-		Assignments:    options.Settings,
-		GetEnvironment: func(name string) []string { return []string{faults.PlanVariable + "=" + c.GetPlanPath(name)} },
+		Directory:           directory,
+		Executable:          build.GetExecutable(t),
+		NodesPerSite:        cmp.Or(options.NodesPerSite, 3),
+		TableServersPerSite: options.TableServersPerSite,
+		BasePort:            cmp.Or(options.BasePort, basePort),
+		DisksPerNode:        options.DisksPerNode,
+		HasFlash:            options.HasFlash,
+		RackCount:           options.RackCount,
+		RoundTrip:           LinkRoundTrip,
+		VolumeSize:          cmp.Or(options.VolumeSize, 64*units.MiB),
+		Assignments:         options.Settings,
+		GetEnvironment:      func(name string) []string { return []string{faults.PlanVariable + "=" + c.GetPlanPath(name)} },
 		OnFailure: func(name string, err error) {
 			if _, isExpected := c.MayExit.Load(name); !isExpected {
 				t.Error(err)
@@ -107,7 +109,9 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	limitsVersion := slices.ContainsFunc(options.Settings, func(setting string) bool { return strings.HasPrefix(setting, "directory.max_cluster_version=") })
 	if build.commit == "" && !limitsVersion && options.Prepare == nil {
 		c.WaitForNewestVersion(c.ListNodes()...)
-		c.WaitForNameTables()
+		if options.TableServersPerSite == 0 { // otherwise the start has waited
+			c.WaitForNameTables()
+		}
 	}
 	return c
 }

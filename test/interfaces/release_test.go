@@ -39,7 +39,7 @@ func TestDebianPackageInstallsAndKeepsDataWhenPurged(t *testing.T) {
 
 	// Every service requires this target. The verification also finds the binary of ExecStart.
 	require.NoError(t, os.WriteFile(root+"/usr/lib/systemd/system/sysinit.target", []byte("[Unit]\n"), 0o600))
-	runProgram(t, "systemd-analyze", "verify", "--root="+root, "--recursive-errors=no", "haystore-node.service", "haystore-directory.service")
+	runProgram(t, "systemd-analyze", "verify", "--root="+root, "--recursive-errors=no", "haystore-node.service", "haystore-directory.service", "haystore-table.service")
 
 	require.NoError(t, os.MkdirAll(root+"/var/lib/haystore/node", 0o700))
 	runDpkg("--purge", "haystore")

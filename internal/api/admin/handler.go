@@ -89,6 +89,8 @@ var endpoints = []endpoint{
 	{"PUT " + sitePath + unreachablePeerPath, callTimeout, bindSite(confirmUnreachable)},
 	{"PUT " + sitePath + newClusterConfirmationPath, callTimeout, bindSite(confirmNewCluster)},
 	{"PUT " + sitePath + nameLossAcceptancePath, callTimeout, bindSite(acceptNameLoss)},
+	{"GET " + sitePath + tableRangesPath, callTimeout, bindSite(listTableRanges)},
+	{"PUT " + sitePath + tableSplitsPath, callTimeout, bindSite(splitTableRange)},
 	{"GET " + sitePath + maintenanceRevisionPath, callTimeout, bindSite(getMaintenanceRevision)},
 	{"PUT " + sitePath + resyncLimitsPath, callTimeout, bindSite(setResyncLimits)},
 	{"GET " + sitePath + tenantsPath, callTimeout, bindSite(listTenants)},

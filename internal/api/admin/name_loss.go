@@ -6,13 +6,19 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const nameLossAcceptancePath = "/name-loss-acceptance"
 
 func acceptNameLoss(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.CallDirectory(r.Context(), directory, protocol.AcceptNameLoss, protocol.Empty{})
+	for groups, key := rangemap.NewPlain(directory), []byte(nil); ; {
+		bounds, err := rangemap.Call(r.Context(), groups, key, protocol.AcceptNameLoss, protocol.RangeKey{Key: key})
+		if key = bounds.End; err != nil || len(key) == 0 {
+			return protocol.Empty{}, err
+		}
+	}
 }
 
 // AcceptNameLoss lets the name table of site serve although it may lack acknowledged writes.

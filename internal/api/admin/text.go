@@ -35,6 +35,7 @@ func (s Status) WriteText(output io.Writer) error {
 	table.AddRow("", "site a", "site b")
 	table.AddRow("directory", describeDirectory(s.Sites[0].Directory), describeDirectory(s.Sites[1].Directory))
 	addNameTables(table, s.Sites[0].Directory.Names, s.Sites[1].Directory.Names)
+	addTableRanges(table, s.Sites[0].Directory.Names, s.Sites[1].Directory.Names)
 	for _, row := range siteRows {
 		cells := []string{row.label, "?", "?"}
 		for index, site := range s.Sites {

@@ -29,12 +29,13 @@ type Link struct {
 
 // Site lists the processes of one site.
 type Site struct {
-	Name      string    `json:"name"`
-	Nodes     []Process `json:"nodes"`
-	Directory []Process `json:"directory"`
+	Name         string    `json:"name"`
+	Nodes        []Process `json:"nodes"`
+	Directory    []Process `json:"directory"`
+	TableServers []Process `json:"table_servers,omitempty"`
 }
 
-// Process is a node or a directory member.
+// Process is a node, a directory member or a table server.
 type Process struct {
 	Name          string `json:"name"`
 	URL           string `json:"url"`
@@ -51,10 +52,10 @@ func (s Site) GetNodeURLs() []string {
 	return urls
 }
 
-// FindProcess returns the named node or directory member, or nil.
+// FindProcess returns the named process, or nil.
 func (c *Cluster) FindProcess(name string) *Process {
 	for _, site := range c.Sites {
-		for _, processes := range [][]Process{site.Nodes, site.Directory} {
+		for _, processes := range [][]Process{site.Nodes, site.Directory, site.TableServers} {
 			for i := range processes {
 				if processes[i].Name == name {
 					return &processes[i]

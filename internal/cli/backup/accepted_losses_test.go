@@ -50,7 +50,7 @@ func (p directoryPair) rollBackAndAcceptLoss(snapshots [2]*vfs.MemFS, bucket nam
 	})
 	waittest.WaitUntil(p.t, "the loss is accepted and the key is deleted", func() bool {
 		for site := range cluster.Site(2) {
-			if _, err := rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(site)[site], protocol.AcceptNameLoss, protocol.Empty{}); err != nil {
+			if _, err := rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(site)[site], protocol.AcceptNameLoss, protocol.RangeKey{}); err != nil {
 				return false
 			}
 		}

@@ -31,7 +31,7 @@ type directoryPair struct {
 
 func startDirectoryPair(t *testing.T) directoryPair {
 	network := rpctest.NewMemoryCluster(t)
-	return directoryPair{Pair: tabletest.StartPair(t, network, protocol.AllHashRanges, 1), t: t, network: network, heartbeatSenders: map[metadata.SkippedStore]func(){}}
+	return directoryPair{Pair: tabletest.StartPair(t, network, 1), t: t, network: network, heartbeatSenders: map[metadata.SkippedStore]func(){}}
 }
 
 func (p directoryPair) newClient(callerSite, site cluster.Site) *rpc.DirectoryClient {

@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table"
 	tablestate "github.com/mipic/haystore/internal/table/state"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -37,14 +38,20 @@ var ErrTableMerging = errors.New("this copy of the name table is new or was roll
 
 // AppendNames continues the output of Save with the rows of the running name table.
 func AppendNames(ctx context.Context, own *rpc.DirectoryClient, output io.Writer) (rowCount int, _ error) {
-	deadline := time.Now().Add(mergeTimeout)
+	deadline, groups := time.Now().Add(mergeTimeout), rangemap.NewPlain(own)
 	return copyNames(output, func(start []byte) (protocol.TableBackupPage, error) {
 		for ; ; wakeup.Sleep(ctx, mergePollInterval) {
-			if page, err := callDirectory(ctx, protocol.ScanTable, own, start); !page.IsIncomplete || time.Now().After(deadline) {
+			if page, err := scanTable(ctx, groups, start); !page.IsIncomplete || time.Now().After(deadline) {
 				return page, err
 			}
 		}
 	})
+}
+
+func scanTable(ctx context.Context, groups *rangemap.Plain, start []byte) (protocol.TableBackupPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return rangemap.Call(ctx, groups, nil, protocol.ScanTable, start)
 }
 
 // AppendNamesFromDisk continues the output of SaveFromDisk with the rows of the stopped member's name table.

@@ -31,7 +31,7 @@ func (p directoryPair) finishRestore() *names.Client {
 	}
 	client := tabletest.NewClients(p.Pair)[cluster.SiteA]
 	waittest.WaitUntil(p.t, "the restored table serves", func() bool {
-		_, _ = rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(cluster.SiteA)[cluster.SiteA], protocol.AcceptNameLoss, protocol.Empty{}) // repeated
+		_, _ = rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(cluster.SiteA)[cluster.SiteA], protocol.AcceptNameLoss, protocol.RangeKey{}) // repeated
 		_, err := client.ListObjects(p.t.Context(), names.Bucket{Name: "absent"}, names.ListQuery{Limit: 1})
 		return err == nil
 	})

@@ -60,6 +60,7 @@ var kindVersions = map[string]cluster.Version{
 	"BackfillTakedowns":   cluster.Version6,
 	"DropHistoryArchives": cluster.Version6,
 	"CountDeletes":        cluster.Version6,
+	"UpdateTableRanges":   cluster.Version6,
 	"FoldTombstones":      cluster.Version6,
 }
 

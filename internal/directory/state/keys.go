@@ -36,6 +36,9 @@
 //	E volume              UnexaminedVolume
 //	N needle              metadata.UnacknowledgedNeedle whose idempotency record may still choose a winner
 //	W needle              metadata.Duplicate whose winner is live
+//	R first key           protocol.RangeRecord of the name table
+//	M first key           protocol.RangeMarks
+//	S name                protocol.TableServer
 //	O                     SetOperations: the running and failed operations
 //	r disk volume shard    only in cluster version 1: a removal order that is not acknowledged
 //	x shard                only in cluster version 1: the shard is retired
@@ -92,6 +95,10 @@ const (
 
 	prefixRegisterLog = 'Y'
 	prefixTakedown    = 'D'
+
+	prefixTableRange  = 'R'
+	prefixRangeMarks  = 'M'
+	prefixTableServer = 'S'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {

@@ -66,6 +66,8 @@ type Meta struct {
 	Version4Time sitetime.Record `cbor:"Version4Time,omitzero" since:"5"`
 	// TableGroup is the name table's group in the members' processes.
 	TableGroup protocol.TableGroup `cbor:"TableGroup,omitzero" since:"4"`
+	// HasTableRanges is set once the records of ranges have replaced TableGroup.
+	HasTableRanges bool `cbor:"HasTableRanges,omitempty" since:"6"`
 	// ResyncLimits are those that an operator has set.
 	ResyncLimits protocol.ResyncLimits `cbor:"ResyncLimits,omitzero" since:"4"`
 	// MaintenanceRevision rises with each change of a drain or of ResyncLimits. ResyncRevision is its value at the last of the latter.

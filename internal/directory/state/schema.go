@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // CommandTypes maps the kind that a log entry names to its Command. A kind is part of the stored format and never
@@ -44,6 +45,7 @@ var CommandTypes = map[string]reflect.Type{
 	"RecordEarlierKeys":      reflect.TypeFor[RecordEarlierKeys](),
 	"RecordRegisterLog":      reflect.TypeFor[RecordRegisterLog](),
 	"RecordTableGroup":       reflect.TypeFor[RecordTableGroup](),
+	"UpdateTableRanges":      reflect.TypeFor[UpdateTableRanges](),
 	"RecordTime":             reflect.TypeFor[RecordTime](),
 	"RecountUsage":           reflect.TypeFor[RecountUsage](),
 	"RedateTombstones":       reflect.TypeFor[RedateTombstones](),
@@ -91,6 +93,9 @@ var RecordTypes = map[string]reflect.Type{
 	"OutboxEntry":     reflect.TypeFor[metadata.SyncRecords](),
 	"SkippedStore":    reflect.TypeFor[metadata.SkippedStore](),
 	"RegisterLayout":  reflect.TypeFor[metadata.RegisterLayout](),
+	"RangeMarks":      reflect.TypeFor[protocol.RangeMarks](),
+	"RangeRecord":     reflect.TypeFor[protocol.RangeRecord](),
+	"TableServer":     reflect.TypeFor[protocol.TableServer](),
 	"Tenant":          reflect.TypeFor[metadata.Tenant](),
 	"UndecidedNeedle": reflect.TypeFor[metadata.UnacknowledgedNeedle](),
 	"UnsettledDelete": reflect.TypeFor[metadata.UsageCounter](),

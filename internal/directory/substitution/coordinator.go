@@ -44,7 +44,9 @@ type Coordinator struct {
 	// peerDeployments are those of the other site's last response.
 	peerDeployments metadata.Deployments
 	fenceSentAt     time.Time
-	sealOperation   protocol.OperationID
+	// replacedAt is when this term first found that the site has a successor.
+	replacedAt    time.Time
+	sealOperation protocol.OperationID
 	// firstUncheckedVolume follows the volumes that have had a shard in this site.
 	firstUncheckedVolume cluster.VolumeID
 }

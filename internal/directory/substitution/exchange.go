@@ -73,7 +73,14 @@ func (c *Coordinator) syncDeployments(ctx context.Context) (err error) {
 
 // fenceOwnSite completes the fence of a replaced site, whose directory has granted no lease since it committed its successor.
 func (c *Coordinator) fenceOwnSite(ctx context.Context) error {
-	if _, err := callDirectory(ctx, c.Directory, protocol.FenceTable, protocol.Empty{}); err != nil {
+	if c.State.GetMeta().HasTableRanges { // it has granted no lease to a replica either
+		if c.replacedAt.IsZero() {
+			c.replacedAt = time.Now()
+		}
+		if time.Since(c.replacedAt) < protocol.TableLeaseWait {
+			return nil
+		}
+	} else if _, err := callDirectory(ctx, c.Directory, protocol.FenceTable, protocol.Empty{}); err != nil {
 		return err
 	}
 	if err := c.State.Group.AwaitAppliedQuorum(ctx); err != nil {

@@ -2,6 +2,7 @@ package tenancy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -169,4 +170,25 @@ func (t *garbageTally) addRow(segment *garbageSegment, row protocol.TableRow) er
 		}
 	}
 	return nil
+}
+
+// rangeTallies has a tally for the first key and the end of each range, so a split starts over.
+type rangeTallies map[[2]string]*garbageTally
+
+// updateSums takes the last sums of a range that does not answer, so that it cannot stop the updates of the usage.
+func (t *rangeTallies) updateSums(ctx context.Context, meter Meter) (sums metadata.UsageCounters, failure error) {
+	previous := *t
+	*t, sums = rangeTallies{}, metadata.UsageCounters{}
+	for _, bounds := range meter.ListRanges() {
+		key := [2]string{string(bounds.FirstKey), string(bounds.End)}
+		tally := previous[key]
+		if tally == nil {
+			tally = newGarbageTally(meter.Peer.Site, func(prefix, start []byte) ([]protocol.TableRow, bool, error) {
+				return meter.ReadGarbage(bounds.FirstKey, prefix, start)
+			}, meter.State.View)
+		}
+		(*t)[key], failure = tally, cmp.Or(tally.updateSums(ctx), failure)
+		addCounters(sums, tally.sums, 1)
+	}
+	return sums, failure
 }

@@ -36,8 +36,9 @@ type Meter struct {
 	Peer  *rpc.DirectoryClient
 	// GetExpiryUnixMilli returns a time that has certainly passed.
 	GetExpiryUnixMilli func() int64
-	// ReadGarbage returns a page of the name table's garbage queue, whose objects have lost their names.
-	ReadGarbage func(prefix, start []byte) (rows []protocol.TableRow, hasMore bool, _ error)
+	// ReadGarbage returns a page of the garbage queue of one of the name table's ranges. Its objects have lost their names.
+	ListRanges  func() []protocol.RangeBounds
+	ReadGarbage func(firstKey, prefix, start []byte) (rows []protocol.TableRow, hasMore bool, _ error)
 	// ListUnsettledUsage and ListObjects are those of outcomes.Recorder.
 	ListUnsettledUsage func() []protocol.UnsettledUsage
 	ListObjects        func(context.Context, *state.Volume, cluster.Sequence) (ids []objectid.ID, next cluster.Sequence, _ error)
@@ -51,20 +52,20 @@ func (m Meter) Run(ctx context.Context) {
 	var recounting sync.WaitGroup
 	defer recounting.Wait()
 	recounting.Go(func() { m.runRecounts(ctx) })
-	peerReadAt, garbage := time.Now(), newGarbageTally(m.Peer.Site, m.ReadGarbage, m.State.View)
+	peerReadAt, garbage := time.Now(), rangeTallies{}
 	for pause := time.Duration(0); ctx.Err() == nil; wakeup.Sleep(ctx, max(pause, publishInterval)) {
 		peerCtx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 		remote, peerErr := rpc.CallDirectory(peerCtx, m.Peer, protocol.GetUsage, protocol.Empty{})
 		if cancel(); peerErr == nil {
 			peerErr = m.initializeCounters(ctx, remote)
 		}
-		garbageErr := garbage.updateSums(ctx) // its time grows with the rate of overwrites, so it does not extend the pause
+		garbageSums, garbageErr := garbage.updateSums(ctx, m) // its time grows with the rate of overwrites, so it does not extend the pause
 		start := time.Now()
 		if remote[m.Peer.Site].IsKnown {
 			peerReadAt = start
 		}
-		command, err := m.sumCounters(garbage.sums, remote[m.Peer.Site], start.Sub(peerReadAt) > maxPeerUsageAge)
-		if pause = min(scanPauseFactor*time.Since(start), time.Minute); command != nil && err == nil && garbageErr == nil {
+		command, err := m.sumCounters(garbageSums, remote[m.Peer.Site], start.Sub(peerReadAt) > maxPeerUsageAge)
+		if pause = min(scanPauseFactor*time.Since(start), time.Minute); command != nil && err == nil {
 			_, err = m.State.Propose(ctx, *command)
 		}
 		if err = errors.Join(err, peerErr, garbageErr); err != nil {

@@ -67,6 +67,14 @@ func (c *Coordinator) AdmitNode(name string, build cluster.Build) error {
 	return nil
 }
 
+// AdmitTableServer is AdmitNode for a table server.
+func (c *Coordinator) AdmitTableServer(name string, build cluster.Build) error {
+	if err := build.CheckVersion(c.options.State.GetMeta().ClusterVersion); err != nil {
+		return errcode.Errorf(errcode.Conflict, "%v: upgrade %q", err, name)
+	}
+	return nil
+}
+
 func (c *Coordinator) recordBuild(observations map[string]observation, name string, build cluster.Build) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

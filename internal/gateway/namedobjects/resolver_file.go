@@ -1,15 +1,20 @@
 package namedobjects
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -44,17 +49,49 @@ func (r *Resolver) LoadQueue(fileSystem vfs.FS, directory, clusterID string) {
 	}
 }
 
-func (f *queueFile) encodeBindings(bindings []pendingBinding) []byte {
-	encoded, _ := binary.Append(nil, binary.LittleEndian, bindings) // all fields have a fixed size
-	return binary.LittleEndian.AppendUint32(encoded, needle.UpdateChecksum(f.salt, encoded))
+// fixedBinding is the part of a record that has a fixed size.
+type fixedBinding struct {
+	ID      objectid.ID
+	WriteID protocol.WriteID
+	Hash    protocol.TableHash
+}
+
+// encodeBindings follows each record by the length of its key and that key, and inverts the salt, if any has a key.
+func (f *queueFile) encodeBindings(bindings []pendingBinding) (encoded []byte) {
+	hasKeys, salt := slices.ContainsFunc(bindings, func(binding pendingBinding) bool { return binding.Write.Key != "" }), f.salt
+	for _, binding := range bindings {
+		encoded, _ = binary.Append(encoded, binary.LittleEndian, fixedBinding{binding.ID, binding.Write.ID, binding.Write.Hash})
+		if hasKeys {
+			encoded, salt = append(binary.LittleEndian.AppendUint16(encoded, uint16(len(binding.Write.Key))), binding.Write.Key...), ^f.salt
+		}
+	}
+	return binary.LittleEndian.AppendUint32(encoded, needle.UpdateChecksum(salt, encoded))
 }
 
 func (f *queueFile) decodeBindings(encoded []byte) ([]pendingBinding, error) {
-	bindings := make([]pendingBinding, len(encoded)/binary.Size(pendingBinding{}))
-	if _, err := binary.Decode(encoded, binary.LittleEndian, bindings); err != nil || !slices.Equal(encoded, f.encodeBindings(bindings)) {
-		return nil, errors.New("the file is corrupt, or from another format version or cluster")
+	for _, hasKeys := range []bool{false, true} {
+		if bindings := parseBindings(encoded, hasKeys); slices.Equal(encoded, f.encodeBindings(bindings)) {
+			return bindings, nil
+		}
 	}
-	return bindings, nil
+	return nil, errors.New("the file is corrupt, or from another format version or cluster")
+}
+
+// parseBindings ends at the first incomplete record.
+func parseBindings(encoded []byte, hasKeys bool) (bindings []pendingBinding) {
+	for reader := bytes.NewReader(encoded); ; {
+		var fixed fixedBinding
+		var keyLength uint16
+		err := binary.Read(reader, binary.LittleEndian, &fixed)
+		if err == nil && hasKeys {
+			err = binary.Read(reader, binary.LittleEndian, &keyLength)
+		}
+		key := make([]byte, keyLength)
+		if _, keyErr := io.ReadFull(reader, key); err != nil || keyErr != nil {
+			return bindings
+		}
+		bindings = append(bindings, pendingBinding{fixed.ID, names.PendingWrite{ID: fixed.WriteID, Hash: fixed.Hash, Key: string(key)}})
+	}
 }
 
 // mirrorQueue saves the queue after each change, and when ctx ends.

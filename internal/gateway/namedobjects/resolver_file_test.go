@@ -21,6 +21,11 @@ func TestQueueFileKeepsItsFormatAndRejectsDamagedOrForeignContent(t *testing.T) 
 	decoded, err := file.decodeBindings(encoded)
 	require.NoError(t, err)
 	require.Equal(t, bindings, decoded)
+	write.Key = "obucket\x00name"
+	withKeys := []pendingBinding{bindings[0], {id, write}}
+	decoded, err = file.decodeBindings(file.encodeBindings(withKeys))
+	require.NoError(t, err)
+	require.Equal(t, withKeys, decoded)
 	for _, invalid := range [][]byte{nil, encoded[:50], append([]byte{2}, encoded[1:]...), (&queueFile{salt: 2}).encodeBindings(bindings)} {
 		_, err := file.decodeBindings(invalid)
 		require.Error(t, err)

@@ -16,7 +16,6 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
-	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/table/tabletest"
 	"github.com/mipic/haystore/internal/testing/knownbug"
@@ -35,7 +34,7 @@ const (
 // stageFailedWrites passes writes of unknown outcome to a resolver, whose process may restart.
 // It returns a check that exactly the objects without a name are discarded.
 func stageFailedWrites(t *testing.T, crash crashPoint) (requireExactDiscards func(require.TestingT)) {
-	pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1)
+	pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), 1)
 	client := tabletest.NewClients(pair)[cluster.SiteA]
 	bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
 	require.NoError(t, err)

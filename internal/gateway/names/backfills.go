@@ -24,7 +24,7 @@ func makeBackfillKey(id uint64) []byte {
 // GetBackfill succeeds for an absent row too.
 func (c *Client) GetBackfill(ctx context.Context, id uint64) (BackfillRow, error) {
 	key := makeBackfillKey(id)
-	row, err := c.readRow(ctx, protocol.HashTableKey(key), key)
+	row, err := c.readRow(ctx, key, key)
 	return BackfillRow{ID: id, Revision: row.Tag, Value: row.Value}, err
 }
 
@@ -32,7 +32,7 @@ func (c *Client) GetBackfill(ctx context.Context, id uint64) (BackfillRow, error
 func (c *Client) ListBackfills(ctx context.Context) (backfills []BackfillRow, _ error) {
 	scan := protocol.TableScan{Prefix: []byte{prefixBackfill}, Start: []byte{prefixBackfill}, Limit: MaxPageSize}
 	for {
-		rows, hasMore, err := c.scanPairs(ctx, c.pairs, scan)
+		rows, hasMore, err := c.collectRows(ctx, nil, scan, true)
 		for _, row := range rows {
 			scan.Start, backfills = row.GetNextStart(), append(backfills, BackfillRow{ID: binary.BigEndian.Uint64(row.Key[1:]), Revision: row.Tag, Value: row.Value})
 		}

@@ -2,7 +2,6 @@ package names_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,22 +9,34 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/names"
-	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
 )
 
-func getPairIndex(key string) int { return int(protocol.HashTableKey([]byte(key)).GetRange() / 2048) }
+// listNames returns a name in the range of the bucket, and one in another range.
+func (f fixture) listNames() [2]string { return [2]string{"0", "z"} }
 
-// listNames returns a name in the pair of the bucket, and one in the other pair.
-func (f fixture) listNames() (listed [2]string) {
-	for number := 0; listed[0] == "" || listed[1] == ""; number++ {
-		listed[getPairIndex("b"+f.bucket.Name)^getPairIndex(fmt.Sprint("o", f.bucket.Name, "\x00", number))] = fmt.Sprint(number)
+// runWithSeparateRanges gives each of two ranges its own table servers.
+func runWithSeparateRanges(t *testing.T, run func(*testing.T, fixture)) {
+	runWithRanges(t, 10, []string{"m"}, func(t *testing.T, f fixture) {
+		for _, client := range f.clients { // locates the ranges
+			_, err := client.ListObjects(t.Context(), f.bucket, names.ListQuery{Limit: 1})
+			require.NoError(t, err)
+		}
+		run(t, f)
+	})
+}
+
+// stopRange stops site's group of name, and returns its servers.
+func (f fixture) stopRange(site cluster.Site, name string) []*tabletest.Member {
+	servers := f.pair.ListHolders(site, tabletest.MakeObjectKey(f.bucket.Name, name))
+	for _, server := range servers {
+		server.Stop()
 	}
-	return listed
+	return servers
 }
 
 func TestLookupNeedsOnlyItsOwnRangeUntilTheLeaseEnds(t *testing.T) {
-	runWithTable(t, func(t *testing.T, f fixture) {
+	runWithSeparateRanges(t, func(t *testing.T, f fixture) {
 		client, name := f.clients[0], f.listNames()[1]
 		lookUpName := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -38,12 +49,12 @@ func TestLookupNeedsOnlyItsOwnRangeUntilTheLeaseEnds(t *testing.T) {
 		}
 		require.ErrorIs(t, lookUpName(), names.ErrObjectNotFound)
 		startedAt := time.Now()
-		f.pairs[getPairIndex("b"+f.bucket.Name)].StopSite(cluster.SiteA)
-		f.pairs[0].SuspendedTime.Add(-int64(time.Since(startedAt)))
+		f.stopRange(cluster.SiteA, f.listNames()[0])
+		f.pair.SuspendedTime.Add(-int64(time.Since(startedAt)))
 		require.ErrorIs(t, lookUpName(), names.ErrObjectNotFound)
 		require.NoError(t, client.PutObject(t.Context(), f.bucket, newObject(name, 1), names.Condition{}))
 		require.NoError(t, lookUpName())
-		f.pairs[0].SuspendedTime.Add(int64(names.BucketLease))
+		f.pair.SuspendedTime.Add(int64(names.BucketLease))
 		require.ErrorIs(t, lookUpName(), context.DeadlineExceeded)
 	})
 }
@@ -64,9 +75,9 @@ func TestNoLookupHasTheOldSettingsAfterTheirChange(t *testing.T) {
 
 // The read of the name is slow, since site a's group is down, and the settings change during it.
 func TestLeaseHasToOutlastTheLookup(t *testing.T) {
-	runWithTable(t, func(t *testing.T, f fixture) {
+	runWithSeparateRanges(t, func(t *testing.T, f fixture) {
 		client, name := f.clients[0], f.listNames()[1]
-		f.pairs[1-getPairIndex("b"+f.bucket.Name)].StopSite(cluster.SiteA)
+		f.stopRange(cluster.SiteA, name)
 		_, err := client.GetBucketOfName(t.Context(), f.bucket.Name, name)
 		require.NoError(t, err)
 		time.Sleep(names.BucketLease * 6 / 10)
@@ -85,7 +96,7 @@ func TestCachedBucketIsNotUsedAfterItsDeletion(t *testing.T) {
 		for _, name := range f.listNames() {
 			var readers []*names.Client
 			for range 4 {
-				readers = append(readers, tabletest.NewClients(f.pairs...)[1])
+				readers = append(readers, tabletest.NewClients(f.pair)[1])
 				_, _, err := readers[len(readers)-1].GetObject(t.Context(), f.bucket.Name, name)
 				require.ErrorIs(t, err, names.ErrObjectNotFound)
 			}

@@ -43,7 +43,7 @@ func newBucketWrite(revision string, row protocol.TableRow) protocol.TableWrite 
 	if revision == "" {
 		condition.Kind = protocol.RowIsAbsent
 	}
-	return protocol.TableWrite{Hash: protocol.HashTableKey(row.Key), Conditions: []protocol.TableCondition{condition}, Rows: []protocol.TableRow{row}}
+	return protocol.TableWrite{Key: row.Key, Hash: protocol.HashTableKey(row.Key), Conditions: []protocol.TableCondition{condition}, Rows: []protocol.TableRow{row}}
 }
 
 func (c *Client) commitBucketWrite(ctx context.Context, write protocol.TableWrite) (bool, error) {
@@ -73,8 +73,8 @@ func (c *Client) CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error
 	}
 }
 
-func (c *Client) readRow(ctx context.Context, hash protocol.TableHash, key []byte) (protocol.TableRow, error) {
-	response, err := c.readPair(ctx, c.findPair(hash), protocol.TableRead{Keys: [][]byte{key}})
+func (c *Client) readRow(ctx context.Context, ownerKey, key []byte) (protocol.TableRow, error) {
+	response, err := c.readRange(ctx, ownerKey, protocol.TableRead{Keys: [][]byte{key}})
 	if err != nil {
 		return protocol.TableRow{}, err
 	}
@@ -83,7 +83,7 @@ func (c *Client) readRow(ctx context.Context, hash protocol.TableHash, key []byt
 
 func (c *Client) readBucket(ctx context.Context, name string) (_ Bucket, revision string, _ error) {
 	key := makeBucketKey(name)
-	row, err := c.readRow(ctx, protocol.HashTableKey(key), key)
+	row, err := c.readRow(ctx, nil, key)
 	if err != nil {
 		return Bucket{}, "", err
 	}
@@ -110,7 +110,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (Bucket, error) {
 func (c *Client) ListBuckets(ctx context.Context, query BucketQuery) (buckets []Bucket, _ error) {
 	scan := protocol.TableScan{Prefix: makeBucketKey(query.Prefix), Start: makeBucketKey(query.After + "\x00"), Limit: min(query.Limit, MaxPageSize), Tenant: &query.Tenant}
 	for {
-		rows, hasMore, err := c.mergeScans(ctx, c.pairs, scan, false)
+		rows, hasMore, err := c.collectRows(ctx, nil, scan, false)
 		if err != nil {
 			return nil, err
 		}
@@ -166,7 +166,7 @@ func (c *Client) DeleteBucket(ctx context.Context, bucket Bucket) error {
 	return err
 }
 
-// deleteBucketRow fences the bucket's generation in every group, so that no write can follow the check
+// deleteBucketRow fences the bucket's generation in each of its groups, so that no write can follow the check
 // for objects. A write that meets a fence starts the next generation, which makes this attempt fail.
 func (c *Client) deleteBucketRow(ctx context.Context, bucket Bucket) error {
 	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
@@ -217,19 +217,19 @@ func (c *Client) checkBucketEmpty(ctx context.Context, bucket Bucket) error {
 	return err
 }
 
+// fenceBucket writes one fence for each home site. A range that splits later passes them on.
 func (c *Client) fenceBucket(ctx context.Context, bucket Bucket) error {
 	writes, ctx := errgroup.WithContext(ctx)
-	for _, pair := range c.pairs {
-		for offset := range protocol.TableHash(len(pair.groups)) { // adjacent ranges have different home sites
-			hash := protocol.TableHash(pair.ranges.Start) + offset
-			writes.Go(func() error {
-				fence := protocol.TableRow{Key: makeFenceKey(bucket, hash.GetHomeSite()), Tag: formatFenceTag(bucket)}
-				_, err := c.writeRows(ctx, protocol.TableWrite{
-					Hash: hash, IsExclusive: true, Conditions: []protocol.TableCondition{newFenceCondition(bucket, hash)}, Rows: []protocol.TableRow{fence},
-				})
-				return err
+	for hash := range protocol.TableHash(len(c.groups)) { // adjacent hashes have different home sites
+		fence := protocol.TableRow{Key: makeFenceKey(bucket, hash.GetHomeSite()), Tag: formatFenceTag(bucket)}
+		writes.Go(func() error {
+			return c.visitRanges(ctx, hash.GetHomeSite(), makeObjectKey(bucket.Name, ""), func(ctx context.Context, key []byte) (protocol.RangeBounds, error) {
+				response, err := c.sendWrite(ctx, protocol.TableWrite{
+					Key: key, Hash: hash, IsExclusive: true, Conditions: []protocol.TableCondition{newFenceCondition(bucket, hash)}, Rows: []protocol.TableRow{fence},
+				}, nil)
+				return response.Bounds, err
 			})
-		}
+		})
 	}
 	return writes.Wait()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -28,18 +29,36 @@ const (
 	refusedReadTimeout = 2 * time.Second
 )
 
-// group locates the members of one Raft group.
+// group has what the client has learned of one Raft group.
 type group struct {
 	members *rpc.DirectoryClient
-	// leaderIndex and readerIndex select the members that last served a write, and a read that has no lookupRoute.
+	// leaderIndex and readerIndex select the members that last served a write, and a scan.
 	leaderIndex, readerIndex atomic.Int64
 	// leaderAnsweredAt is when a write last got its answer, or nil.
 	leaderAnsweredAt atomic.Pointer[time.Time]
+	// base is the latest protocol.WriteBase.
+	base  atomic.Pointer[protocol.WriteBase]
+	route *lookupRoute
 }
 
-func (g *group) initialize(members *rpc.DirectoryClient) {
-	g.members = members
+type groupMap = rangemap.Map[*group]
+
+// newGroup keeps the leader of predecessor, which usually leads both halves of a split.
+func newGroup(members *rpc.DirectoryClient, predecessor **group) *group {
+	g := &group{members: members, route: newLookupRoute(members)}
 	g.readerIndex.Store(int64(rand.Int32()))
+	g.base.Store(&protocol.WriteBase{})
+	if predecessor != nil {
+		previous := *predecessor
+		convertIndex := func(index *atomic.Int64) int64 {
+			endpoints := previous.members.ListMembers()
+			return int64(max(slices.Index(members.ListMembers(), endpoints[int(index.Load())%len(endpoints)]), 0))
+		}
+		g.base.Store(previous.base.Load())
+		g.leaderIndex.Store(convertIndex(&previous.leaderIndex))
+		g.route.memberIndex.Store(convertIndex(&previous.route.memberIndex))
+	}
+	return g
 }
 
 // includesLiveLeader reports whether one of endpoints has just answered another write. Hedges to its followers would
@@ -51,11 +70,13 @@ func (g *group) includesLiveLeader(endpoints []cluster.Endpoint) bool {
 
 // callPlan says where a call goes. A write has neither fallback nor policy.
 type callPlan struct {
-	group, fallback *group
-	policy          *hedge.Policy
-	retriesLinkDown bool
-	// route, unless nil, selects the first member of group.
-	route *lookupRoute
+	// key selects the range in the maps of the call's site, and of the other one.
+	key              []byte
+	groups, fallback *groupMap
+	policy           *hedge.Policy
+	retriesLinkDown  bool
+	// isLookup makes the lookupRoute select the first member in groups.
+	isLookup bool
 }
 
 // isRetryable reports whether another member, or a later attempt, may answer better than with code.
@@ -65,17 +86,27 @@ func (p callPlan) isRetryable(code errcode.Code) bool {
 
 // memberRotation yields the members of a group in turn, from the preferred one on.
 type memberRotation struct {
+	groups           *groupMap
+	group            *group
 	members          *rpc.DirectoryClient
 	firstIndex, turn int
 	// recordAnswer takes the index of the member that has answered.
 	recordAnswer func(index int)
 }
 
-func (p callPlan) newRotation(flags protocol.Flags) *memberRotation {
-	if p.route != nil {
-		return p.route.newRotation()
+// updateRotation returns rotation, unless that is nil or groups has located the range anew.
+func (p callPlan) updateRotation(rotation *memberRotation, groups *groupMap, flags protocol.Flags) *memberRotation {
+	current := groups.FindGroup(p.key).State
+	switch {
+	case rotation != nil && (rotation.group == current || slices.Equal(rotation.members.ListMembers(), current.members.ListMembers())):
+		return rotation
+	case p.isLookup && groups == p.groups:
+		rotation = current.route.newRotation()
+	default:
+		rotation = current.newRotation(flags)
 	}
-	return p.group.newRotation(flags)
+	rotation.groups, rotation.group = groups, current
+	return rotation
 }
 
 func (g *group) newRotation(flags protocol.Flags) *memberRotation {
@@ -110,10 +141,20 @@ func needsOtherSite(err error) bool {
 	return isCoded && (refusal.Code == errcode.NamesLost || refusal.Message == protocol.ErrTableNotMerged.Error())
 }
 
+// isRangeNotHeld reports whether the process has not executed the request, because the map is outdated.
+func isRangeNotHeld(err error) bool {
+	refusal, isCoded := errors.AsType[*errcode.Error](err)
+	return isCoded && refusal.Message == protocol.ErrRangeNotHeld.Error()
+}
+
+// boundedResponse names the range that has answered.
+type boundedResponse interface{ GetBounds() protocol.RangeBounds }
+
 // callGroup calls members until one gives an answer that another could not improve, or ctx ends. isOnlyAttempt means
 // that no other member can have executed the request.
-func callGroup[Request, Response any](ctx context.Context, plan callPlan, method protocol.Method[Request, Response], request Request) (none Response, isOnlyAttempt bool, _ error) {
+func callGroup[Request any, Response boundedResponse](ctx context.Context, plan callPlan, method protocol.Method[Request, Response], request Request) (none Response, isOnlyAttempt bool, _ error) {
 	type outcome struct {
+		groups   *groupMap
 		endpoint cluster.Endpoint
 		response Response
 		err      error
@@ -124,7 +165,11 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 	defer cancel()
 	outcomes := make(chan outcome)
 	var pending []cluster.Endpoint
+	calledAt := time.Now()
 	startAttempt := func(rotation *memberRotation) bool {
+		if rotation.turn >= len(rotation.members.ListMembers()) || time.Since(calledAt) >= maxHedgeDelay {
+			rotation.groups.StartRefresh(ctx, plan.key)
+		}
 		endpoint, index := rotation.takeMember()
 		if slices.Contains(pending, endpoint) {
 			return false
@@ -132,12 +177,12 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 		pending = append(pending, endpoint)
 		go func() {
 			startedAt := time.Now()
-			result := outcome{endpoint: endpoint, recordSuccess: func() {
+			result := outcome{groups: rotation.groups, endpoint: endpoint, recordSuccess: func() {
 				rotation.recordAnswer(index)
 				if plan.policy != nil {
 					plan.policy.RecordLatency(time.Since(startedAt))
 				} else {
-					plan.group.leaderAnsweredAt.Store(new(time.Now()))
+					rotation.group.leaderAnsweredAt.Store(new(time.Now()))
 				}
 			}}
 			result.response, result.err = rpc.Call(ctx, rotation.members.Client, endpoint, method, request)
@@ -149,7 +194,7 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 		return true
 	}
 
-	startedAt, rotation, hedgeDelay := time.Now(), plan.newRotation(method.Flags), maxHedgeDelay
+	rotation, hedgeDelay := plan.updateRotation(nil, plan.groups, method.Flags), maxHedgeDelay
 	if plan.policy != nil {
 		hedgeDelay = min(plan.policy.GetDelay(), maxHedgeDelay)
 	}
@@ -166,7 +211,7 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 	for needsToken, hasUnknownOutcome := plan.policy != nil, false; ; {
 		select {
 		case <-timer.C:
-			if plan.policy == nil && plan.group.includesLiveLeader(pending) {
+			if rotation = plan.updateRotation(rotation, plan.groups, method.Flags); plan.policy == nil && rotation.group.includesLiveLeader(pending) {
 				timer.Reset(maxHedgeDelay)
 				continue
 			}
@@ -175,11 +220,8 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 			} else {
 				timer.Reset(maxHedgeDelay)
 			}
-			if needsToken = false; plan.fallback != nil && time.Since(startedAt) >= RemoteReadDelay {
-				if fallback == nil {
-					fallback = plan.fallback.newRotation(method.Flags)
-				}
-				if fallback.turn <= int((time.Since(startedAt)-RemoteReadDelay)/maxHedgeDelay) {
+			if needsToken = false; plan.fallback != nil && time.Since(calledAt) >= RemoteReadDelay {
+				if fallback = plan.updateRotation(fallback, plan.fallback, method.Flags); fallback.turn <= int((time.Since(calledAt)-RemoteReadDelay)/maxHedgeDelay) {
 					startAttempt(fallback)
 				}
 			}
@@ -191,16 +233,23 @@ func callGroup[Request, Response any](ctx context.Context, plan callPlan, method
 					return result.response, false, result.err
 				}
 			} else if !plan.isRetryable(code) {
-				result.recordSuccess()
+				if result.recordSuccess(); result.err == nil {
+					result.groups.RecordBounds(result.response.GetBounds())
+				}
 				return result.response, !hasUnknownOutcome && len(pending) == 0, result.err
 			}
-			if refusalTimeout == nil && plan.fallback != nil && result.endpoint.Site == plan.group.members.Site && needsOtherSite(result.err) {
-				refusalTimeout = time.After(refusedReadTimeout - time.Since(startedAt))
+			if refusalTimeout == nil && plan.fallback != nil && result.groups == plan.groups && needsOtherSite(result.err) {
+				refusalTimeout = time.After(refusedReadTimeout - time.Since(calledAt))
 			}
-			if lastErr == nil || code != errcode.NotLeader {
+			isMisdirected := code == errcode.NotLeader
+			if isRangeNotHeld(result.err) {
+				isMisdirected = true
+				result.groups.StartRefresh(ctx, plan.key)
+			}
+			if lastErr == nil || !isMisdirected {
 				lastErr = result.err
 			}
-			needsToken, hasUnknownOutcome = false, hasUnknownOutcome || code != errcode.NotLeader
+			needsToken, hasUnknownOutcome = false, hasUnknownOutcome || !isMisdirected
 			timer.Reset(rotation.getRetryDelay(len(pending) > 0))
 		case <-refusalTimeout:
 			return none, false, describeFailure(nil)

@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -34,15 +33,14 @@ const (
 // ErrReceiptLost follows a rollback or a rebuild of the home group, or a million later writes.
 var ErrReceiptLost = errors.New("the name table no longer knows whether an earlier attempt of the write took effect")
 
-// Pair locates the two groups that own Ranges. Members is indexed by site.
-type Pair struct {
-	Ranges  protocol.HashRanges
-	Members [2]*rpc.DirectoryClient
-}
+// rangeExceededError refuses a batch with keys of several ranges. No attempt was executed.
+type rangeExceededError struct{ bounds protocol.RangeBounds }
+
+func (rangeExceededError) Error() string { return "the batch has keys of several ranges" }
 
 // Options are the dependencies of a Client.
 type Options struct {
-	// Directory is that of the gateway's site. The members of both directories hold the table.
+	// Directory is that of the gateway's site.
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// Witness is the node's. If it is nil, the client remembers only its own writes.
 	Witness *Witness
@@ -59,88 +57,56 @@ type Options struct {
 
 // Client implements Table. It caches only buckets.
 type Client struct {
-	site                   cluster.Site
-	pairs                  []*pairClient
-	lookups, scans, writes *semaphore.Weighted
-	retriesLinkDown        bool
-	commitLinks            func(context.Context, []metadata.CopyLink) error
-	getClusterVersion      func() cluster.Version
+	site cluster.Site
+	// groups is indexed by site.
+	groups                   [2]*groupMap
+	witness                  *Witness
+	lookupPolicy, scanPolicy hedge.Policy
+	lookups, scans, writes   *semaphore.Weighted
+	retriesLinkDown          bool
+	commitLinks              func(context.Context, []metadata.CopyLink) error
+	getClusterVersion        func() cluster.Version
 	// buckets may be nil.
 	buckets *bucketCache
 }
 
 var _ Table = (*Client)(nil)
 
-type pairClient struct {
-	ranges protocol.HashRanges
-	groups [2]group
-	// bases has the latest protocol.WriteBase of each group.
-	bases                    [2]atomic.Pointer[protocol.WriteBase]
-	lookupPolicy, scanPolicy hedge.Policy
-	route                    *lookupRoute
-	witness                  *Witness
-}
-
-// NewClient returns a client for the one pair in the directory members' processes.
+// NewClient returns a client, which locates the table's ranges when it needs them.
 func NewClient(options Options) *Client {
-	pair := Pair{Ranges: protocol.AllHashRanges}
-	site := options.Directory.Site
-	pair.Members[site], pair.Members[site.GetPeer()] = options.Directory, options.PeerDirectory
-	client := NewClientForPairs(site, []Pair{pair}, options.Clock)
-	client.retriesLinkDown, client.commitLinks = options.RetriesLinkDown, options.CommitLinks
-	client.pairs[0].witness = cmp.Or(options.Witness, client.pairs[0].witness)
-	if options.GetClusterVersion != nil {
-		client.getClusterVersion = options.GetClusterVersion
-	}
-	return client
-}
-
-// NewClientForPairs returns a client in site. Each hash range must belong to one of pairs. leaseClock is Options.Clock.
-func NewClientForPairs(site cluster.Site, pairs []Pair, leaseClock *clock.Clock) *Client {
 	c := &Client{
-		site: site, lookups: semaphore.NewWeighted(maxConcurrentLookups), scans: semaphore.NewWeighted(maxConcurrentScans),
-		writes: semaphore.NewWeighted(maxConcurrentWrites), getClusterVersion: func() cluster.Version { return cluster.NewestVersion },
+		site: options.Directory.Site, witness: cmp.Or(options.Witness, &Witness{}),
+		lookups: semaphore.NewWeighted(maxConcurrentLookups), scans: semaphore.NewWeighted(maxConcurrentScans), writes: semaphore.NewWeighted(maxConcurrentWrites),
+		lookupPolicy:    hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 10 * time.Millisecond, Percent: 5, Burst: 20},
+		scanPolicy:      hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 100 * time.Millisecond, Percent: 5, Burst: 5},
+		retriesLinkDown: options.RetriesLinkDown, commitLinks: options.CommitLinks, getClusterVersion: options.GetClusterVersion,
 	}
-	if leaseClock != nil {
-		c.buckets = &bucketCache{clock: *leaseClock}
+	c.groups[c.site], c.groups[c.site.GetPeer()] = rangemap.New(options.Directory, newGroup), rangemap.New(options.PeerDirectory, newGroup)
+	if options.Clock != nil {
+		c.buckets = &bucketCache{clock: *options.Clock}
 	}
-	for _, pair := range pairs {
-		client := &pairClient{
-			ranges:       pair.Ranges,
-			witness:      &Witness{},
-			route:        newLookupRoute(pair.Members[site]),
-			lookupPolicy: hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 10 * time.Millisecond, Percent: 5, Burst: 20},
-			scanPolicy:   hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 100 * time.Millisecond, Percent: 5, Burst: 5},
-		}
-		for site, members := range pair.Members {
-			client.groups[site].initialize(members)
-			client.bases[site].Store(&protocol.WriteBase{})
-		}
-		c.pairs = append(c.pairs, client)
+	if c.getClusterVersion == nil {
+		c.getClusterVersion = func() cluster.Version { return cluster.NewestVersion }
 	}
 	return c
 }
 
-func (c *Client) findPair(hash protocol.TableHash) *pairClient {
-	return c.pairs[slices.IndexFunc(c.pairs, func(pair *pairClient) bool { return pair.ranges.ContainsHash(hash) })]
-}
-
-// readPair asks the other site too if this one has not answered within RemoteReadDelay.
-func (c *Client) readPair(ctx context.Context, pair *pairClient, request protocol.TableRead) (protocol.TableReadResponse, error) {
+// readRange reads from the range that has ownerKey. It asks the other site too if this one has not answered within RemoteReadDelay.
+func (c *Client) readRange(ctx context.Context, ownerKey []byte, request protocol.TableRead) (protocol.TableReadResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	permits, plan := c.lookups, callPlan{group: &pair.groups[c.site], fallback: &pair.groups[c.site.GetPeer()], policy: &pair.lookupPolicy, route: pair.route}
+	permits, plan := c.lookups, callPlan{key: ownerKey, groups: c.groups[c.site], fallback: c.groups[c.site.GetPeer()], policy: &c.lookupPolicy, isLookup: true}
 	if request.Scan != nil {
-		permits, plan.policy, plan.route = c.scans, &pair.scanPolicy, nil
+		permits, plan.policy, plan.isLookup = c.scans, &c.scanPolicy, false
 	}
 	if err := permits.Acquire(ctx, 1); err != nil {
 		return protocol.TableReadResponse{}, fmt.Errorf("wait to read the name table: %w", err)
 	}
 	defer permits.Release(1)
-	request.Ranges, request.RequiredVersion = pair.ranges, pair.witness.getRecord().Version
+	request.Key, request.Ranges, request.RequiredVersion = ownerKey, protocol.AllHashRanges, c.witness.getRecord().Version
 	response, _, err := callGroup(ctx, plan, protocol.ReadTable, request)
-	if err == nil && plan.route != nil {
-		plan.route.recordLeader(response.LeaderAddress)
+	if err == nil && plan.isLookup {
+		plan.groups.FindGroup(ownerKey).State.route.recordLeader(response.LeaderAddress)
 	}
 	return response, err
 }
@@ -153,37 +119,40 @@ func (c *Client) writeRows(ctx context.Context, request protocol.TableWrite) (fa
 
 // writeLinkedRows returns the outcome also if the commit of its links fails.
 func (c *Client) writeLinkedRows(ctx context.Context, request protocol.TableWrite, batch []protocol.TableWrite) (protocol.WriteOutcome, error) {
-	outcome, err := c.sendWrite(ctx, request, batch)
+	response, err := c.sendWrite(ctx, request, batch)
+	outcome := response.Outcome
 	if err == nil && len(outcome.RepeatLinks) > 0 && c.commitLinks != nil {
 		err = c.commitLinks(ctx, outcome.RepeatLinks)
 	}
 	return outcome, err
 }
 
-func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, batch []protocol.TableWrite) (none protocol.WriteOutcome, _ error) {
+func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, batch []protocol.TableWrite) (none protocol.TableWriteResponse, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := c.writes.Acquire(ctx, 1); err != nil {
 		return none, &PendingWriteError{cause: fmt.Errorf("wait to write the name table: %w", err)}
 	}
 	defer c.writes.Release(1)
-	pair, home := c.findPair(request.Hash), request.Hash.GetHomeSite()
-	request.RequiredVersion = pair.witness.getRecord().Version
+	plan := callPlan{key: request.Key, groups: c.groups[request.Hash.GetHomeSite()], retriesLinkDown: c.retriesLinkDown}
+	request.RequiredVersion = c.witness.getRecord().Version
 	_, _ = rand.Read(request.ID.Nonce[:]) // never fails
-	for request.ID.Base = *pair.bases[home].Load(); ; {
-		response, isOnlyAttempt, err := callWrite(ctx, callPlan{group: &pair.groups[home], retriesLinkDown: c.retriesLinkDown}, request, batch)
+	for request.ID.Base = *plan.groups.FindGroup(plan.key).State.base.Load(); ; {
+		response, isOnlyAttempt, err := callWrite(ctx, plan, request, batch)
 		if err != nil {
-			return none, &PendingWriteError{cause: err, Write: PendingWrite{ID: request.ID, Hash: request.Hash}}
+			return none, c.newPendingWriteError(err, request)
 		}
-		pair.bases[home].Store(&response.Base)
-		if err := pair.witness.recordWrite(ctx, response); err != nil && !response.IsBaseStale && response.Outcome.HasEffect() {
-			return none, &PendingWriteError{cause: err, Write: PendingWrite{ID: request.ID, Hash: request.Hash}}
+		plan.groups.FindGroup(plan.key).State.base.Store(&response.Base)
+		if err := c.witness.recordWrite(ctx, response); err != nil && !response.IsBaseStale && response.Outcome.HasEffect() {
+			return none, c.newPendingWriteError(err, request)
 		}
 		switch {
 		case response.Outcome.IsTableFull:
 			return none, ErrTableFull
+		case response.ExceedsRange:
+			return none, NewUnsentWriteError(rangeExceededError{response.Bounds})
 		case !response.IsBaseStale:
-			return response.Outcome, nil
+			return response, nil
 		case !isOnlyAttempt && request.ID.Base.Incarnation != 0:
 			return none, ErrReceiptLost
 		}

@@ -7,13 +7,14 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
-	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 )
 
 const (
@@ -31,42 +32,65 @@ type Collector struct {
 	SelectPurged func(ctx context.Context, ids []objectid.ID) map[objectid.ID]bool
 
 	table         *Client
-	directory     *rpc.DirectoryClient
 	deleteObjects func(context.Context, []objectid.ID) []error
 	logger        *slog.Logger
 	signal        wakeup.Signal
+
+	mutex sync.Mutex
+	// dueKeys has the first keys of the ranges that have garbage.
+	dueKeys []string
 }
 
-// NewCollector takes a client of one pair. deleteObjects returns a result for each ID, which is nil once both sites have the tombstone.
+// NewCollector returns a collector, which needs Run. deleteObjects returns a result for each ID, which is nil once both sites have the tombstone.
 func NewCollector(table *Client, deleteObjects func(context.Context, []objectid.ID) []error, logger *slog.Logger) *Collector {
-	return &Collector{table: table, directory: table.pairs[0].groups[table.site].members, deleteObjects: deleteObjects, logger: logger, signal: wakeup.NewSignal()}
+	return &Collector{table: table, deleteObjects: deleteObjects, logger: logger, signal: wakeup.NewSignal()}
 }
 
 // HandleHeartbeat does not block.
 func (c *Collector) HandleHeartbeat(response protocol.HeartbeatResponse) {
 	if response.HasGarbage {
-		c.signal.Notify()
+		c.queueRange("")
+	}
+	for _, firstKey := range response.GarbageRanges {
+		c.queueRange(string(firstKey))
 	}
 }
 
-// Run collects until ctx ends.
+func (c *Collector) queueRange(firstKey string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !slices.Contains(c.dueKeys, firstKey) {
+		c.dueKeys = append(c.dueKeys, firstKey)
+	}
+	c.signal.Notify()
+}
+
+func (c *Collector) takeDueKeys() (firstKeys []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	firstKeys, c.dueKeys = c.dueKeys, nil
+	return firstKeys
+}
+
+// Run collects until ctx ends, one batch of each range in turn.
 func (c *Collector) Run(ctx context.Context) {
-	for c.signal.WaitIndefinitely(ctx); ctx.Err() == nil; {
-		rowCount, err := c.collectBatch(ctx)
-		if err != nil && ctx.Err() == nil {
-			c.logger.Warn("cannot delete the objects of replaced names; the name table repeats the request", "error", err)
-		}
-		if rowCount == 0 || err != nil {
-			c.signal.WaitIndefinitely(ctx)
+	for c.signal.WaitIndefinitely(ctx); ctx.Err() == nil; c.signal.WaitIndefinitely(ctx) {
+		for _, firstKey := range c.takeDueKeys() {
+			if rowCount, err := c.collectBatch(ctx, []byte(firstKey)); err == nil && rowCount > 0 {
+				c.queueRange(firstKey)
+			} else if err != nil && ctx.Err() == nil {
+				c.logger.Warn("cannot delete the objects of replaced names; the name table repeats the request", "error", err)
+			}
 		}
 	}
 }
 
 // collectBatch leaves only the rows that have failed in the queue.
-func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
+func (c *Collector) collectBatch(ctx context.Context, firstKey []byte) (rowCount int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
 	defer cancel()
-	rows, err := rpc.CallDirectory(ctx, c.directory, protocol.TakeGarbage, protocol.Empty{})
+	groups := c.table.groups[c.table.site]
+	rows, err := rangemap.Call(ctx, groups, firstKey, protocol.TakeGarbage, protocol.RangeKey{Key: firstKey})
 	if err != nil || len(rows) == 0 {
 		return 0, err
 	}
@@ -96,8 +120,10 @@ func (c *Collector) collectBatch(ctx context.Context) (rowCount int, _ error) {
 			keys = append(keys, row.Key)
 		}
 	}
-	if len(keys) > 0 {
-		_, err = rpc.CallDirectory(ctx, c.directory, protocol.FinishGarbage, keys)
+	if len(keys) > 0 && len(firstKey) == 0 {
+		_, err = rangemap.Call(ctx, groups, firstKey, protocol.FinishGarbage, keys)
+	} else if len(keys) > 0 {
+		_, err = rangemap.Call(ctx, groups, firstKey, protocol.FinishRangeGarbage, protocol.FinishedGarbage{Key: firstKey, RowKeys: keys})
 	}
 	return len(rows), cmp.Or(err, cmp.Or(failures...))
 }

@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -22,6 +23,8 @@ const maxLookupAttempts = 3
 // errBucketReplaced keeps a caller that was authorized for one bucket from the names of its successor.
 var errBucketReplaced = errcode.Errorf(errcode.Unavailable, "the bucket was changed, or deleted and created again, during the request")
 
+var errBucketInOtherRange = errors.New("the range of the name does not have the buckets")
+
 // lookupResult has a row of version zero if the name is absent or was not requested.
 type lookupResult struct {
 	bucket    Bucket
@@ -34,7 +37,7 @@ type lookupResult struct {
 // GetObject implements Table.
 func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error) {
 	key := makeObjectKey(bucketName, name)
-	result, err := c.lookUpName(ctx, bucketName, protocol.HashTableKey(key), [][]byte{key})
+	result, err := c.lookUpName(ctx, bucketName, key, [][]byte{key})
 	switch {
 	case err != nil:
 		return Bucket{}, Object{}, err
@@ -58,29 +61,30 @@ func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket
 
 // GetBucketOfName implements Table.
 func (c *Client) GetBucketOfName(ctx context.Context, bucketName, name string) (Bucket, error) {
-	result, err := c.lookUpName(ctx, bucketName, hashName(bucketName, name), nil)
+	result, err := c.lookUpName(ctx, bucketName, makeObjectKey(bucketName, name), nil)
 	return result.bucket, err
 }
 
-// lookUpName reads objectKeys, which is the key with hash or nothing, and the bucket as it was at that moment.
-func (c *Client) lookUpName(ctx context.Context, bucketName string, hash protocol.TableHash, objectKeys [][]byte) (none lookupResult, err error) {
-	pair, cache := c.findPair(hash), c.getBucketCache()
+// lookUpName reads objectKeys, which is ownerKey or nothing, and the bucket as it was at that moment.
+func (c *Client) lookUpName(ctx context.Context, bucketName string, ownerKey []byte, objectKeys [][]byte) (none lookupResult, err error) {
+	home, cache := protocol.HashTableKey(ownerKey).GetHomeSite(), c.getBucketCache()
 	var entry *bucketEntry
 	if cache != nil {
 		entry = cache.findEntry(bucketName)
 	}
 	if entry == nil {
-		bucketPair := c.findPair(protocol.HashTableKey(makeBucketKey(bucketName)))
-		if len(objectKeys) == 0 || bucketPair == pair {
-			result, _, err := c.readWithBucket(ctx, bucketName, objectKeys)
-			return result, err
-		} else if _, entry, err = c.readWithBucket(ctx, bucketName, nil); err != nil {
+		if len(objectKeys) == 0 || c.groups[c.site].FindGroup(nil).Bounds.ContainsKey(ownerKey) {
+			if result, _, err := c.readWithBucket(ctx, bucketName, objectKeys); !errors.Is(err, errBucketInOtherRange) {
+				return result, err
+			}
+		}
+		if _, entry, err = c.readWithBucket(ctx, bucketName, nil); err != nil {
 			return none, err
 		}
 	}
 	for range maxLookupAttempts {
-		keys := append(slices.Clip(objectKeys), makeFenceKey(entry.bucket, hash.GetHomeSite()))
-		response, err := c.readPair(ctx, pair, protocol.TableRead{Keys: keys, StopsAtFirstRow: true})
+		keys := append(slices.Clip(objectKeys), makeFenceKey(entry.bucket, home))
+		response, err := c.readRange(ctx, ownerKey, protocol.TableRead{Keys: keys, StopsAtFirstRow: true})
 		if err != nil {
 			return none, err
 		}
@@ -116,9 +120,12 @@ func (c *Client) readWithBucket(ctx context.Context, bucketName string, objectKe
 	if cache != nil {
 		entry.sentAt = cache.clock.Now()
 	}
-	response, err := c.readPair(ctx, c.findPair(protocol.HashTableKey(key)), protocol.TableRead{Keys: append(slices.Clip(objectKeys), key)})
+	keys := append(slices.Clip(objectKeys), key)
+	response, err := c.readRange(ctx, keys[0], protocol.TableRead{Keys: keys})
 	if err != nil {
 		return none, nil, err
+	} else if !response.Bounds.IsFirst() {
+		return none, nil, errBucketInOtherRange
 	}
 	row := response.Rows[len(objectKeys)]
 	bucket, bucketErr := decodeBucket(bucketName, row)

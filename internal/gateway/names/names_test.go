@@ -25,35 +25,42 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-// fixture is a table of two pairs with one bucket.
+// splitNames start the ranges of a fixture, within its bucket. They divide the tests' names and common prefixes.
+var splitNames = []string{"1", "5", "a/", "a/b", "b", "name", "o"}
+
+// fixture is a table of several ranges with one bucket.
 type fixture struct {
-	pairs   []*tabletest.Pair
+	pair    *tabletest.Pair
 	clients [2]*names.Client
 	bucket  names.Bucket
 }
 
-// runWithTable uses virtual time, so no timeout depends on the machine's load.
-func runWithTable(t *testing.T, run func(*testing.T, fixture)) {
+// runWithTable uses virtual time, so no timeout depends on the machine's load. The clients know of no split yet.
+func runWithTable(t *testing.T, run func(*testing.T, fixture)) { runWithRanges(t, 0, splitNames, run) }
+
+func runWithRanges(t *testing.T, serverCount int, firstNames []string, run func(*testing.T, fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		var f fixture
-		network := rpctest.NewMemoryCluster(t)
-		for _, ranges := range []protocol.HashRanges{{End: 2048}, {Start: 2048, End: protocol.HashRangeCount}} {
-			f.pairs = append(f.pairs, tabletest.StartPair(t, network, ranges, 1))
-		}
-		f.clients = tabletest.NewClients(f.pairs...)
+		f := fixture{pair: tabletest.StartPair(t, rpctest.NewMemoryCluster(t), 1)}
+		f.clients = tabletest.NewClients(f.pair)
 		var err error
 		f.bucket, err = f.clients[0].CreateBucket(t.Context(), names.Bucket{Name: "photos", Tenant: "default"})
 		require.NoError(t, err)
+		for _, name := range firstNames {
+			f.pair.SplitRange(f.bucket.Name, name)
+		}
+		if f.pair.AddServers(serverCount); serverCount > 0 {
+			f.pair.AwaitRanges()
+		}
 		run(t, f)
 	})
 }
 
 func (f fixture) listGarbage(t *testing.T) (ids []string) {
-	for index, pair := range f.pairs {
-		response, err := rpc.CallDirectory(t.Context(), pair.NewDirectoryClients(cluster.SiteA)[cluster.SiteA], protocol.ReadTable, protocol.TableRead{
-			Ranges: protocol.HashRanges{Start: uint16(index * 2048), End: uint16(index*2048 + 2048)},
-			Scan:   &protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix}, Limit: 1000},
-		})
+	ranges, err := f.pair.ListRanges(cluster.SiteA)
+	require.NoError(t, err)
+	for _, listed := range ranges {
+		read := protocol.TableRead{Key: listed.Bounds.FirstKey, Scan: &protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix}, Limit: 1000}}
+		response, err := tabletest.CallRange(f.pair, cluster.SiteA, read.Key, protocol.ReadTable, read)
 		require.NoError(t, err)
 		for _, row := range response.Rows {
 			ids = append(ids, row.ObjectIDs...)
@@ -288,7 +295,7 @@ func TestDeletedBucketGivesNoAccessToItsSuccessor(t *testing.T) {
 }
 
 func TestInvalidNamesAreRefusedWithoutACall(t *testing.T) {
-	client := names.NewClientForPairs(cluster.SiteA, nil, nil)
+	client := names.NewClient(names.Options{Directory: &rpc.DirectoryClient{}, PeerDirectory: &rpc.DirectoryClient{}})
 	for _, name := range []string{"", "a\x00b", strings.Repeat("a", names.MaxNameBytes+1)} {
 		require.ErrorIs(t, client.PutObject(t.Context(), names.Bucket{}, newObject(name, 1), names.Condition{}), names.ErrInvalidArgument)
 	}

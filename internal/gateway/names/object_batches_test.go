@@ -13,15 +13,17 @@ import (
 
 // A caller discards the object of a write that CancelWrite reports as without effect.
 func TestEachPutOfABatchGetsTheResultOfItsOwnWrite(t *testing.T) {
-	runWithTable(t, func(t *testing.T, f fixture) {
+	runWithSeparateRanges(t, func(t *testing.T, f fixture) {
 		var puts []names.Put
 		for index := range 60 {
-			puts = append(puts, names.Put{Object: names.Object{Name: fmt.Sprint(index)}, Condition: names.Condition{IfPresent: index%5 == 0}})
+			puts = append(puts, names.Put{Object: names.Object{Name: fmt.Sprint(f.listNames()[index%2], index)}, Condition: names.Condition{IfPresent: index%5 == 0}})
 		}
-		f.pairs[1].StopSite(cluster.SiteB)
+		stopped := f.stopRange(cluster.SiteB, f.listNames()[1])
 		results, counts := f.clients[0].PutCopies(t.Context(), f.bucket, puts), map[string]int{}
-		f.pairs[1].StartSite(cluster.SiteB)
-		f.pairs[1].AwaitService()
+		for _, server := range stopped {
+			server.Start()
+		}
+		f.pair.AwaitRanges()
 		for index, result := range results {
 			kind, isBound := "definite", result == nil
 			if pending, isPending := errors.AsType[*names.PendingWriteError](result); isPending {

@@ -30,7 +30,7 @@ type transaction struct {
 }
 
 func newTransaction(bucket Bucket, name string, rows ...protocol.TableRow) *transaction {
-	return &transaction{TableWrite: protocol.TableWrite{Hash: hashName(bucket.Name, name), Rows: rows}, bucket: bucket, name: name}
+	return &transaction{TableWrite: protocol.TableWrite{Key: makeObjectKey(bucket.Name, name), Hash: hashName(bucket.Name, name), Rows: rows}, bucket: bucket, name: name}
 }
 
 // recordResult takes a one-based index into t.Conditions, or zero.

@@ -3,6 +3,7 @@ package names
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -17,6 +18,16 @@ type PendingWrite struct {
 	// ID has no incarnation if no attempt can be executed.
 	ID   protocol.WriteID
 	Hash protocol.TableHash
+	// Key is protocol.TableWrite.Key, or empty before cluster version 6.
+	Key string
+}
+
+func (c *Client) newPendingWriteError(cause error, request protocol.TableWrite) error {
+	pending := PendingWrite{ID: request.ID, Hash: request.Hash}
+	if c.getClusterVersion() >= cluster.Version6 {
+		pending.Key = string(request.Key)
+	}
+	return &PendingWriteError{cause: cause, Write: pending}
 }
 
 // NewUnsentWriteError describes a write that has had no effect and never will, so that CancelWrite reports none.
@@ -34,11 +45,10 @@ func (c *Client) CancelWrite(ctx context.Context, pending PendingWrite) (hasEffe
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	pair := c.findPair(pending.Hash)
 	falseCondition := protocol.TableCondition{Kind: protocol.TagIsBelow} // no tag is below the empty one
-	request := protocol.TableWrite{ID: pending.ID, Hash: pending.Hash, Conditions: []protocol.TableCondition{falseCondition}, RequiredVersion: pair.witness.getRecord().Version}
-	response, _, err := callGroup(ctx, callPlan{group: &pair.groups[pending.Hash.GetHomeSite()]}, protocol.WriteTable, request)
-	if err == nil && response.IsBaseStale {
+	request := protocol.TableWrite{Key: []byte(pending.Key), ID: pending.ID, Hash: pending.Hash, Conditions: []protocol.TableCondition{falseCondition}, RequiredVersion: c.witness.getRecord().Version}
+	response, _, err := callGroup(ctx, callPlan{key: request.Key, groups: c.groups[pending.Hash.GetHomeSite()]}, protocol.WriteTable, request)
+	if err == nil && (response.IsBaseStale || pending.Key == "" && !response.Bounds.IsWhole()) { // another range may have the receipt
 		err = ErrReceiptLost
 	}
 	return response.Outcome.HasEffect(), err

@@ -21,7 +21,7 @@ import (
 
 func TestWriteOutlastsAShortOutageOfTheOtherGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1)
+		pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), 1)
 		directories := pair.NewDirectoryClients(cluster.SiteA)
 		client := names.NewClient(names.Options{Directory: directories[0], PeerDirectory: directories[1], RetriesLinkDown: true})
 		bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
@@ -42,7 +42,7 @@ func TestWriteOutlastsAShortOutageOfTheOtherGroup(t *testing.T) {
 func TestDeleteBucketEndsIfConcurrentWritesKeepInterruptingIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := rpctest.NewMemoryCluster(t)
-		pair := tabletest.StartPair(t, network, protocol.AllHashRanges, 1)
+		pair := tabletest.StartPair(t, network, 1)
 		writer := tabletest.NewClients(pair)[cluster.SiteA]
 		bucket, err := writer.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
 		require.NoError(t, err)

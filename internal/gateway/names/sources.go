@@ -109,7 +109,7 @@ func (c *Client) ConfirmUnwritten(ctx context.Context, bucket Bucket, name strin
 func (c *Client) GetKeyState(ctx context.Context, bucket Bucket, name string) (KeyState, error) {
 	hash := hashName(bucket.Name, name)
 	keys := [][]byte{makeObjectKey(bucket.Name, name), makeMarkerKey(bucket, name), makeFenceKey(bucket, hash.GetHomeSite())}
-	response, err := c.readPair(ctx, c.findPair(hash), protocol.TableRead{Keys: keys})
+	response, err := c.readRange(ctx, keys[0], protocol.TableRead{Keys: keys})
 	if err == nil && response.Rows[2].Tag >= formatFenceTag(bucket) {
 		err = c.checkSource(ctx, bucket)
 	}
@@ -138,7 +138,7 @@ func (c *Client) checkSource(ctx context.Context, bucket Bucket) error {
 func (c *Client) FindWrittenKeys(ctx context.Context, bucket Bucket, query ListQuery, entries []string) (map[string]Object, error) {
 	written := map[string]Object{}
 	// The markers follow the rows, since a delete replaces a row by a marker.
-	err := c.visitEntries(ctx, makeObjectKey(bucket.Name, ""), query, entries, func(name string, row protocol.TableRow) (err error) {
+	err := c.visitEntries(ctx, mapBucketRows(makeObjectKey(bucket.Name, ""), bucket), query, entries, func(name string, row protocol.TableRow) (err error) {
 		var object Object
 		if !row.IsCommonPrefix {
 			object, _, err = decodeObject(name, row)
@@ -151,7 +151,7 @@ func (c *Client) FindWrittenKeys(ctx context.Context, bucket Bucket, query ListQ
 		return nil, err
 	}
 	entries = slices.DeleteFunc(slices.Clone(entries), func(name string) bool { _, isWritten := written[name]; return isWritten })
-	err = c.visitEntries(ctx, makeMarkerKey(bucket, ""), query, entries, func(name string, _ protocol.TableRow) error {
+	err = c.visitEntries(ctx, mapBucketRows(makeMarkerKey(bucket, ""), bucket), query, entries, func(name string, _ protocol.TableRow) error {
 		written[name] = Object{}
 		return nil
 	})
@@ -162,11 +162,12 @@ func (c *Client) FindWrittenKeys(ctx context.Context, bucket Bucket, query ListQ
 }
 
 // visitEntries scans from each entry that the previous page has not reached, so it skips the rows between distant entries.
-func (c *Client) visitEntries(ctx context.Context, keyPrefix []byte, query ListQuery, entries []string, visit func(name string, row protocol.TableRow) error) error {
-	scan := protocol.TableScan{Prefix: slices.Concat(keyPrefix, []byte(query.Prefix)), Delimiter: []byte(query.Delimiter), OmitObjectIDs: true}
+func (c *Client) visitEntries(ctx context.Context, mapping protocol.KeyMapping, query ListQuery, entries []string, visit func(name string, row protocol.TableRow) error) error {
+	keyPrefix := mapping.RowPrefix
+	scan := protocol.TableScan{Mapping: mapping, Prefix: slices.Concat(keyPrefix, []byte(query.Prefix)), Delimiter: []byte(query.Delimiter), OmitObjectIDs: true}
 	for len(entries) > 0 {
 		scan.Start, scan.Limit = slices.Concat(keyPrefix, []byte(entries[0])), min(2*len(entries), MaxPageSize)
-		rows, hasMore, err := c.mergeScans(ctx, c.pairs, scan, false)
+		rows, hasMore, err := c.collectRows(ctx, nil, scan, false)
 		if err != nil {
 			return err
 		}
@@ -234,7 +235,7 @@ func (c *Client) WriteMarkers(ctx context.Context, bucket Bucket, names []string
 // RemoveMarkers deletes a page of the markers of a source that bucketName no longer has.
 func (c *Client) RemoveMarkers(ctx context.Context, bucketName string, sourceID uint64) (hasMore bool, _ error) {
 	bucket, prefix := Bucket{Name: bucketName}, makeMarkerPrefix(bucketName, sourceID)
-	rows, hasMore, err := c.scanPairs(ctx, c.pairs, protocol.TableScan{Prefix: prefix, Start: prefix, Limit: MaxPageSize})
+	rows, hasMore, err := c.scanRanges(ctx, protocol.TableScan{Mapping: mapBucketRows(prefix, bucket), Prefix: prefix, Start: prefix, Limit: MaxPageSize})
 	var removals []*transaction
 	for _, row := range rows {
 		t := newTransaction(bucket, string(row.Key[len(prefix):]), protocol.TableRow{Key: row.Key, IsDeleted: true})

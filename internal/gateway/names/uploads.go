@@ -29,7 +29,7 @@ func (c *Client) CreateUpload(ctx context.Context, bucket Bucket, name string, a
 
 // GetUpload implements Table.
 func (c *Client) GetUpload(ctx context.Context, bucket Bucket, name, uploadID string) (Upload, error) {
-	row, err := c.readRow(ctx, hashName(bucket.Name, name), makeUploadKey(bucket, name, uploadID))
+	row, err := c.readRow(ctx, makeObjectKey(bucket.Name, name), makeUploadKey(bucket, name, uploadID))
 	if err != nil {
 		return Upload{}, err
 	}
@@ -73,7 +73,7 @@ func (c *Client) ListParts(ctx context.Context, bucket Bucket, name, uploadID st
 		return nil, false, err
 	}
 	scan := protocol.TableScan{Prefix: makePartPrefix(uploadID), Start: makePartKey(uploadID, min(max(afterNumber, 0), MaxPartNumber)+1), Limit: limit}
-	rows, isTruncated, err := c.scanPairs(ctx, []*pairClient{c.findPair(hashName(bucket.Name, name))}, scan)
+	rows, isTruncated, err := c.collectRows(ctx, makeObjectKey(bucket.Name, name), scan, true)
 	if err == nil {
 		_, err = c.GetUpload(ctx, bucket, name, uploadID)
 	}

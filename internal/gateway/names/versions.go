@@ -63,6 +63,7 @@ func ListVersionIDs(versions []Version) (ids []objectid.ID) {
 // ListVersions implements Table.
 func (c *Client) ListVersions(ctx context.Context, query VersionQuery) (versions []Version, hasMore bool, _ error) {
 	scan := protocol.TableScan{Prefix: []byte{protocol.VersionRowPrefix}, Limit: cmp.Or(query.Limit, MaxPageSize)}
+	scan.Mapping = protocol.KeyMapping{RowPrefix: []byte{protocol.VersionRowPrefix}, OwnerPrefix: []byte{prefixObject}}
 	if query.BucketName != "" {
 		scan.Prefix = append(scan.Prefix, makeObjectKey(query.BucketName, query.Name)[1:]...)
 	}
@@ -70,7 +71,7 @@ func (c *Client) ListVersions(ctx context.Context, query VersionQuery) (versions
 		scan.Prefix = append(scan.Prefix, 0)
 	}
 	scan.Start = append(slices.Clip(query.After), 0)
-	rows, hasMore, err := c.scanPairs(ctx, c.pairs, scan)
+	rows, hasMore, err := c.scanRanges(ctx, scan)
 	if err != nil {
 		return nil, false, err
 	}

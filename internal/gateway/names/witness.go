@@ -34,7 +34,7 @@ type witnessRecord struct {
 	LatestWrite protocol.TableWriteMark
 }
 
-// Witness remembers what a node has seen of the table. A table that lacks it has lost writes, and serves nothing.
+// Witness remembers what a node has seen of the table's first range. A table that lacks it has lost writes, and serves nothing.
 // The zero value has no file.
 type Witness struct {
 	changed    wakeup.Signal
@@ -105,6 +105,9 @@ func (w *Witness) addRecord(seen witnessRecord) (saveDone <-chan struct{}, _ err
 
 // recordWrite returns nil once the file has the write, so that its acknowledgement outlasts a crash of all processes.
 func (w *Witness) recordWrite(ctx context.Context, response protocol.TableWriteResponse) error {
+	if !response.Bounds.IsFirst() { // only the directories keep the marks of the other ranges
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	for seen := (witnessRecord{Version: response.SharedVersion, LatestWrite: response.LatestWrite}); ; {

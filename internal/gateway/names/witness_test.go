@@ -56,7 +56,7 @@ func TestWriteReturnsOnlyOnceTheWitnessFileHasIt(t *testing.T) {
 		openWitness := func() *names.Witness {
 			return names.OpenWitness(vfs.OS{}, dataDirectory, "cluster", slog.New(slog.DiscardHandler))
 		}
-		directories := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1).NewDirectoryClients(cluster.SiteA)
+		directories := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), 1).NewDirectoryClients(cluster.SiteA)
 		witness := openWitness()
 		client := names.NewClient(names.Options{Directory: directories[0], PeerDirectory: directories[1], Witness: witness})
 		time.AfterFunc(500*time.Millisecond, func() { witness.Run(t.Context()) })
@@ -75,7 +75,7 @@ func TestWriteReturnsOnlyOnceTheWitnessFileHasIt(t *testing.T) {
 func TestWriteIsNotAcknowledgedWithoutTheWitnessFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dataDirectory := filepath.Join(t.TempDir(), "absent")
-		directories := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1).NewDirectoryClients(cluster.SiteA)
+		directories := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), 1).NewDirectoryClients(cluster.SiteA)
 		witness := names.OpenWitness(vfs.OS{}, dataDirectory, "cluster", slog.New(slog.DiscardHandler))
 		client := names.NewClient(names.Options{Directory: directories[0], PeerDirectory: directories[1], Witness: witness})
 		requirePendingWrite := func(name string) {

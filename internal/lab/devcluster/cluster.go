@@ -24,6 +24,7 @@ import (
 const (
 	DefaultNodesPerSite = 8
 	DefaultBasePort     = 9000
+	maxTableServers     = 1000
 )
 
 // Options describe a cluster. A resumed cluster keeps its NodesPerSite, BasePort and RackCount where they are zero.
@@ -31,9 +32,10 @@ type Options struct {
 	Directory string
 	// Executable is the haystore binary.
 	Executable string
-	// NodesPerSite never shrinks a resumed cluster.
-	NodesPerSite int
-	BasePort     int
+	// NodesPerSite and TableServersPerSite never shrink a resumed cluster.
+	NodesPerSite        int
+	TableServersPerSite int
+	BasePort            int
 	// RackCount spreads each site's nodes over that many rack labels.
 	RackCount int
 	// DisksPerNode and HasFlash give each node further directories as disks. A resumed cluster loses none.
@@ -79,7 +81,8 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.NodesPerSite != 0 && options.NodesPerSite < cluster.ReplicasPerSite {
 		return nil, fmt.Errorf("--nodes-per-site is %d, expected at least %d", options.NodesPerSite, cluster.ReplicasPerSite)
 	}
-	if err := validation.CheckRange("--disks", options.DisksPerNode, 0, maxDisksPerNode); err != nil {
+	if err := errors.Join(validation.CheckRange("--disks", options.DisksPerNode, 0, maxDisksPerNode),
+		validation.CheckRange("--table-servers", options.TableServersPerSite, 0, maxTableServers)); err != nil {
 		return nil, err
 	}
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
@@ -108,7 +111,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (names []string, err error
 	if err := c.WaitUntilReady(ctx, LinkName); err != nil {
 		return nil, err
 	}
-	for _, role := range []cluster.Role{cluster.DirectoryRole, cluster.NodeRole} {
+	for _, role := range []cluster.Role{cluster.DirectoryRole, tableRole, cluster.NodeRole} {
 		for _, process := range slices.Concat(c.layout.listProcesses(cluster.SiteA, role), c.layout.listProcesses(cluster.SiteB, role)) {
 			names = append(names, process.getName())
 			if err := c.StartProcess(process.getName()); err != nil {
@@ -200,7 +203,7 @@ func (c *Cluster) stopProcesses(signal syscall.Signal) {
 		_ = c.controlServer.Close()
 	}
 	// Nodes stop first, because they seal their volumes through the directories and the link.
-	for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
+	for _, role := range []cluster.Role{cluster.NodeRole, tableRole, cluster.DirectoryRole} {
 		var stops sync.WaitGroup
 		for _, process := range processes {
 			if running := children[process.getName()]; running != nil && process.Role == role {

@@ -34,8 +34,11 @@ func (c *Cluster) describeSite(id cluster.Site, generation cluster.SiteGeneratio
 			continue
 		}
 		list := &site.Nodes
-		if process.Role == cluster.DirectoryRole {
+		switch process.Role {
+		case cluster.DirectoryRole:
 			list = &site.Directory
+		case tableRole:
+			list = &site.TableServers
 		}
 		*list = append(*list, clusterfile.Process{
 			Name: name, URL: c.layout.getURL(process.HTTPPort), PID: c.children[name].command.Process.Pid, DataDirectory: c.getPath(name),

@@ -19,6 +19,8 @@ const (
 	MembersPerSite = 5
 	// LinkName is the name of the link process.
 	LinkName = "link"
+	// tableRole is the command of a table server, which has the certificate of a directory member.
+	tableRole cluster.Role = "table"
 )
 
 // Sites lists both sites.
@@ -54,7 +56,7 @@ type layout struct {
 	Generations [2]cluster.SiteGeneration `json:"generations,omitzero"`
 }
 
-// processLayout describes a node or a directory member.
+// processLayout describes a node, a directory member or a table server.
 type processLayout struct {
 	Site     cluster.Site `json:"site"`
 	Role     cluster.Role `json:"role"`

@@ -148,6 +148,9 @@ func CheckInventories(ctx context.Context, nodeURL, adminToken string, sites []c
 		if versions := status.Sites[site].ClusterVersion; versions.Committed < versions.Supported {
 			return fmt.Errorf("site %s has committed cluster version %d of %d", expected.Name, versions.Committed, versions.Supported)
 		}
+		if err := checkTableServers(status.Sites[site].Directory.Names, len(expected.TableServers)); err != nil {
+			return fmt.Errorf("site %s: %w", expected.Name, err)
+		}
 		nodes := status.Sites[site].Nodes
 		if len(nodes) < len(expected.Nodes) {
 			return fmt.Errorf("site %s has registered %d of %d nodes", expected.Name, len(nodes), len(expected.Nodes))
@@ -157,6 +160,23 @@ func CheckInventories(ctx context.Context, nodeURL, adminToken string, sites []c
 				return fmt.Errorf("node %s has not reported every disk's inventory", node.Name)
 			}
 		}
+	}
+	return nil
+}
+
+// checkTableServers fails until the name table has moved to serverCount table servers.
+func checkTableServers(table *admin.NameTable, serverCount int) error {
+	if serverCount == 0 {
+		return nil
+	} else if table == nil || len(table.Servers) < serverCount {
+		return errors.New("a table server has not registered")
+	}
+	replicaCount := 0
+	for _, server := range table.Servers {
+		replicaCount += server.ReplicaCount
+	}
+	if replicaCount < min(serverCount, MembersPerSite) || table.MovingCount > 0 || table.Problem != "" {
+		return fmt.Errorf("the name table has not moved to its servers: they have %d replicas, and its problem is %q", replicaCount, table.Problem)
 	}
 	return nil
 }

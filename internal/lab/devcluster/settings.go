@@ -29,6 +29,10 @@ func splitAssignments(assignments []string) (map[cluster.Role][]string, error) {
 		if memberErr == nil {
 			byRole[cluster.DirectoryRole] = append(byRole[cluster.DirectoryRole], assignment)
 		}
+		serverErr := config.Assign(new(node.DefaultTableConfig()), strings.TrimPrefix(assignment, "directory."))
+		if serverErr == nil { // which takes directory.consensus too
+			byRole[tableRole] = append(byRole[tableRole], strings.TrimPrefix(assignment, "directory."))
+		}
 		if nodeErr == nil || memberErr == nil {
 			continue
 		}
@@ -49,6 +53,10 @@ func (c *Cluster) listMemberAddresses(site cluster.Site, generation cluster.Site
 }
 
 func (c *Cluster) buildProcessConfig(process processLayout) node.ProcessConfig {
+	role := process.Role
+	if role == tableRole {
+		role = cluster.DirectoryRole
+	}
 	return node.ProcessConfig{
 		Name:                 process.getName(),
 		DataDirectory:        c.getPath(process.getName()),
@@ -57,20 +65,25 @@ func (c *Cluster) buildProcessConfig(process processLayout) node.ProcessConfig {
 		DirectoryMembers:     c.listMemberAddresses(process.Site, process.Generation),
 		PeerDirectoryMembers: c.listMemberAddresses(process.Site.GetPeer(), c.layout.Generations[process.Site.GetPeer()]),
 		LinkProxy:            c.layout.getLinkAddress(process.Index/nodesPerLinkShard, c.layout.LinkProxyPorts[process.Site]),
-		Security:             provision.GetGenerationSecurityConfig(c.getPath(secretsDirectoryName), process.Site, process.Generation, process.Role),
+		Security:             provision.GetGenerationSecurityConfig(c.getPath(secretsDirectoryName), process.Site, process.Generation, role),
 	}
 }
 
 func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
 	settings := node.DefaultConfig()
 	settings.ProcessConfig, settings.Machine = c.buildProcessConfig(process), process.getName()
-	if c.layout.RackCount > 0 {
-		settings.Rack = fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
-	}
+	settings.Rack = c.getRack(process)
 	settings.Disks, settings.FlashDisks = c.listDisks(process)
 	settings.MemoryLimit = max(c.getNodeMemory(), settings.GetMinMemoryLimit())
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[cluster.NodeRole]})
 	return settings, err
+}
+
+func (c *Cluster) getRack(process processLayout) string {
+	if c.layout.RackCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
 }
 
 // getNodeMemory returns a node's share of this machine.
@@ -96,6 +109,12 @@ func (c *Cluster) formatSettings(process processLayout) (string, error) {
 	if process.Role == cluster.NodeRole {
 		settings, err := c.buildNodeConfig(process)
 		return config.FormatChanges(&settings, new(node.DefaultConfig())), err
+	}
+	if process.Role == tableRole {
+		settings := node.DefaultTableConfig()
+		settings.ProcessConfig, settings.Machine, settings.Rack = c.buildProcessConfig(process), process.getName(), c.getRack(process)
+		err := config.Load(&settings, config.Sources{Assignments: c.assignments[tableRole]})
+		return config.FormatChanges(&settings, new(node.DefaultTableConfig())), err
 	}
 	settings, err := c.buildDirectoryConfig(process)
 	return config.FormatChanges(&settings, new(node.DefaultDirectoryConfig())), err

@@ -64,6 +64,7 @@ func (c *Cluster) planLayout() (err error) {
 	if c.options.NodesPerSite > 0 {
 		c.layout.addProcesses(cluster.NodeRole, max(c.options.NodesPerSite-len(c.layout.listProcesses(cluster.SiteA, cluster.NodeRole)), 0))
 	}
+	c.layout.addProcesses(tableRole, max(c.options.TableServersPerSite-len(c.layout.listProcesses(cluster.SiteA, tableRole)), 0))
 	c.layout.BasePort = cmp.Or(c.options.BasePort, c.layout.BasePort, DefaultBasePort)
 	c.layout.RackCount = cmp.Or(c.options.RackCount, c.layout.RackCount)
 	c.layout.DisksPerNode, c.layout.HasFlash = max(c.options.DisksPerNode, c.layout.DisksPerNode), c.options.HasFlash || c.layout.HasFlash

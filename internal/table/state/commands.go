@@ -18,6 +18,7 @@ type Command struct {
 	FinishMerge *FinishMerge `cbor:"FinishMerge,omitempty"`
 	Verify      *Verify      `cbor:"Verify,omitempty"`
 	Trim        *Trim        `cbor:"Trim,omitempty"`
+	Prune       *Prune       `cbor:"Prune,omitempty" since:"6"`
 	// RequiredVersion raises Meta.RequiredVersion.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 	// IsFenced sets Meta.IsFenced.
@@ -26,8 +27,11 @@ type Command struct {
 
 // BeginEpoch is a leader's first command.
 type BeginEpoch struct {
-	// Ranges count only in the group's first epoch.
-	Ranges protocol.HashRanges `cbor:"Ranges"`
+	// Ranges and Bounds count only in the group's first epoch.
+	Ranges protocol.HashRanges  `cbor:"Ranges"`
+	Bounds protocol.RangeBounds `cbor:"Bounds,omitzero" since:"6"`
+	// Split, unless nil, precedes the epoch.
+	Split *Split `cbor:"Split,omitempty" since:"6"`
 	// MinVersion grows with the wall time, so that an unacknowledged write on a disk of an abandoned history loses to
 	// later ones. The order of acknowledged writes does not depend on it.
 	MinVersion uint64 `cbor:"MinVersion"`
@@ -39,6 +43,7 @@ type BeginEpoch struct {
 type AcceptPeer struct {
 	Checked protocol.TableMark `cbor:"Checked"`
 	Mark    protocol.TableMark `cbor:"Mark"`
+	Group   protocol.PeerGroup `cbor:"Group,omitzero" since:"6"`
 	// Origin is only in commands of older builds.
 	Origin cluster.Incarnation `cbor:"Origin,omitempty"`
 }
@@ -100,7 +105,7 @@ func (t *transaction) applyCommand(c Command) bool {
 		if t.meta.HasCoverage() {
 			t.coverMark(t.meta.PeerMark)
 		}
-		t.meta.PeerMark, t.meta.PeerOrigin = c.AcceptPeer.Mark, c.AcceptPeer.Origin
+		t.meta.PeerMark, t.meta.PeerOrigin, t.meta.PeerGroup = c.AcceptPeer.Mark, c.AcceptPeer.Origin, c.AcceptPeer.Group
 	case c.Write != nil:
 		t.applyWrite(*c.Write)
 	case c.Import != nil:
@@ -118,13 +123,18 @@ func (t *transaction) applyCommand(c Command) bool {
 		t.meta.VerifiedBranch = &c.Verify.BranchTerm
 	case c.Trim != nil:
 		return t.applyTrim(*c.Trim)
+	case c.Prune != nil:
+		t.applyPrune(*c.Prune)
 	}
 	return true
 }
 
 func (t *transaction) beginEpoch(epoch uint64, c BeginEpoch) {
+	if c.Split != nil {
+		t.applySplit(*c.Split)
+	}
 	if previous := t.meta.Mark; previous.Epoch == 0 {
-		t.meta.Ranges, t.meta.IsNew = c.Ranges, true
+		t.meta.Ranges, t.meta.Bounds, t.meta.IsNew = c.Ranges, c.Bounds, true
 	} else {
 		t.setRecord(makeNumericKey(prefixEpoch, previous.Epoch), previous.Index)
 		if t.meta.HasCoverage() {

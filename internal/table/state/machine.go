@@ -35,6 +35,8 @@ func EncodeCommand(command Command, version cluster.Version) ([]byte, error) {
 type Machine struct {
 	// NotifyCommit is called on the Raft goroutine, once GetMeta and views include new commands.
 	NotifyCommit func()
+	// CreateFork, unless nil, is called on the Raft goroutine for each Split. editState turns a copy of batch into the upper half.
+	CreateFork func(batch *pebble.Batch, split Split, editState func(*pebble.Batch) error) error
 	// pending includes the commands of the open batch.
 	pending   Meta
 	committed atomic.Pointer[Meta]
@@ -73,7 +75,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, entry []byte) (result
 	if err := errors.Join(cluster.GetBuild().CheckVersion(cluster.Version(entry[0])), codec.DecodeCommand(entry[1:], &command)); err != nil {
 		return nil, fmt.Errorf("table command at index %d: %w", index, err)
 	}
-	t := transaction{batch: batch, meta: m.pending}
+	t := transaction{batch: batch, meta: m.pending, createFork: m.CreateFork}
 	if version := cluster.Version(entry[0]); version >= cluster.Version5 {
 		t.meta.ClusterVersion = max(t.meta.ClusterVersion, version)
 	}
@@ -110,6 +112,8 @@ type transaction struct {
 	batch *pebble.Batch
 	meta  Meta
 	err   error
+	// createFork is Machine.CreateFork.
+	createFork func(*pebble.Batch, Split, func(*pebble.Batch) error) error
 }
 
 func (t *transaction) recordError(err error) {
@@ -137,6 +141,10 @@ func (t *transaction) storeRow(row protocol.TableRow) {
 		return
 	}
 	t.meta.Version, t.meta.RowVersion = max(t.meta.Version, row.Version), max(t.meta.RowVersion, row.Version)
+	if !t.meta.Bounds.OwnsRow(row) { // from the peer's outbox of before a split
+		t.storeRowVersion()
+		return
+	}
 	if t.meta.hasTenantIndex() && bytes.HasPrefix(row.Key, []byte{protocol.BucketRowPrefix}) {
 		t.updateTenantIndex(row)
 	}

@@ -34,7 +34,12 @@ const KeyDigestBytes = 16
 
 // Meta is the group's only mutable record besides the rows.
 type Meta struct {
-	Ranges protocol.HashRanges `cbor:"Ranges"`
+	Ranges protocol.HashRanges  `cbor:"Ranges"`
+	Bounds protocol.RangeBounds `cbor:"Bounds,omitzero" since:"6"`
+	// NeedsRecount is set from a split until the rows of the other half have left the state and RowCount.
+	NeedsRecount bool `cbor:"NeedsRecount,omitempty" since:"6"`
+	// PeerGroup is that of the last AcceptPeer.
+	PeerGroup protocol.PeerGroup `cbor:"PeerGroup,omitzero" since:"6"`
 	// Mark is that of the last command.
 	Mark protocol.TableMark `cbor:"Mark"`
 	// PeerMark is a position at which the peer group had every row of this one that is not in the outbox.
@@ -279,7 +284,11 @@ func (v View) ScanFilteredRows(scan protocol.TableScan, maxBytes int, isOmitted 
 		return v.scanTenantBuckets(scan, maxBytes)
 	}
 	prefix := makeKey(prefixRow, scan.Prefix)
-	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: protocol.GetPrefixEnd(prefix)})
+	end, err := v.findScanEnd(scan)
+	if err != nil {
+		return nil, false, err
+	}
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
 	if err != nil {
 		return nil, false, err
 	}

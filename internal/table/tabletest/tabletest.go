@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/node"
@@ -27,10 +29,13 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-// Pair is one group in each site.
+// RepairGrace is that of the directories.
+const RepairGrace = time.Minute
+
+// Pair is a name table in each site.
 type Pair struct {
-	// Members is indexed by site.
-	Members [2][]*Member
+	// Members has the directory members by site, and Servers the table servers.
+	Members, Servers [2][]*Member
 	// Config and MaxVersion apply to the members that start later.
 	Config     table.Config
 	MaxVersion cluster.Version
@@ -40,7 +45,6 @@ type Pair struct {
 
 	t       testing.TB
 	network *rpctest.Cluster
-	ranges  protocol.HashRanges
 }
 
 // Member is one process.
@@ -56,8 +60,9 @@ type Member struct {
 	// Stop ends the process, if it is running.
 	Stop func()
 
-	pair *Pair
-	site cluster.Site
+	pair     *Pair
+	site     cluster.Site
+	isServer bool
 	// latestTable is Table, for other goroutines.
 	latestTable atomic.Pointer[table.Table]
 }
@@ -69,17 +74,17 @@ func (m *Member) ExchangeWitness(presented protocol.TableWitness) protocol.Table
 
 // Start returns a client in each site of a table with one member per group, once it serves.
 func Start(t testing.TB) [2]*names.Client {
-	return NewClients(StartPair(t, rpctest.NewMemoryCluster(t), protocol.AllHashRanges, 1))
+	return NewClients(StartPair(t, rpctest.NewMemoryCluster(t), 1))
 }
 
 // StartPair returns once both groups serve. network must be in memory.
-func StartPair(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int) *Pair {
-	return StartPairAtVersion(t, network, ranges, memberCount, cluster.NewestVersion)
+func StartPair(t testing.TB, network *rpctest.Cluster, memberCount int) *Pair {
+	return StartPairAtVersion(t, network, memberCount, cluster.NewestVersion)
 }
 
 // StartPairAtVersion is StartPair for directories that commit at most maxVersion.
-func StartPairAtVersion(t testing.TB, network *rpctest.Cluster, ranges protocol.HashRanges, memberCount int, maxVersion cluster.Version) *Pair {
-	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, ranges: ranges, MaxVersion: maxVersion}
+func StartPairAtVersion(t testing.TB, network *rpctest.Cluster, memberCount int, maxVersion cluster.Version) *Pair {
+	p := &Pair{Config: table.DefaultConfig(), t: t, network: network, MaxVersion: maxVersion}
 	p.Clock.ReadInstant = func() clock.Instant {
 		return clock.Instant(time.Now().UnixNano()) + clock.Instant(p.SuspendedTime.Load())
 	}
@@ -95,14 +100,11 @@ func StartPairAtVersion(t testing.TB, network *rpctest.Cluster, ranges protocol.
 	return p
 }
 
-// NewClients returns a client in each site for pairs, which share a network.
-func NewClients(pairs ...*Pair) (clients [2]*names.Client) {
+// NewClients returns a client in each site.
+func NewClients(p *Pair) (clients [2]*names.Client) {
 	for site := range cluster.Site(2) {
-		var located []names.Pair
-		for _, p := range pairs {
-			located = append(located, names.Pair{Ranges: p.ranges, Members: p.NewDirectoryClients(site)})
-		}
-		clients[site] = names.NewClientForPairs(site, located, &pairs[0].Clock)
+		directories := p.NewDirectoryClients(site)
+		clients[site] = names.NewClient(names.Options{Directory: directories[site], PeerDirectory: directories[site.GetPeer()], Clock: &p.Clock})
 	}
 	return clients
 }
@@ -132,7 +134,7 @@ func (p *Pair) listAddresses(site cluster.Site) (addresses []string) {
 func (p *Pair) AddMember(site cluster.Site) *Member {
 	name := fmt.Sprintf("%s%d", site, len(p.Members[site]))
 	m := &Member{
-		Name: name, Address: fmt.Sprintf("%s:%d", name, p.ranges.End), Disk: vfs.NewCrashableMem(), DataDirectory: p.t.TempDir(),
+		Name: name, Address: name + ":1", Disk: vfs.NewCrashableMem(), DataDirectory: p.t.TempDir(),
 		Stop: func() {}, pair: p, site: site,
 	}
 	p.Members[site] = append(p.Members[site], m)
@@ -173,26 +175,38 @@ func (p *Pair) AwaitService() {
 			if status := site.Directory.Table; err != nil || !site.Directory.Imported || status == nil || status.Problem != "" || status.Leader != site.Directory.Leader {
 				return false
 			}
-			_, err = rpc.CallDirectory(ctx, members, protocol.WriteTable, protocol.TableWrite{Hash: protocol.TableHash(p.ranges.Start) + protocol.TableHash(members.Site)})
+			_, err = rpc.CallDirectory(ctx, members, protocol.WriteTable, protocol.TableWrite{Hash: protocol.TableHash(members.Site)})
 			return err == nil
 		})
 	}
 }
 
+// newLogger discards all unless TABLETEST_LOG is set.
+func newLogger(name string) *slog.Logger {
+	if os.Getenv("TABLETEST_LOG") == "" {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("name", name)
+}
+
 func (m *Member) newOptions() directory.Options {
 	config := directory.DefaultConfig()
-	config.MaxClusterVersion = int(m.pair.MaxVersion)
+	config.MaxClusterVersion, config.Detector.RepairGrace = int(m.pair.MaxVersion), units.Duration(RepairGrace)
 	for _, other := range m.pair.Members[m.site] {
 		config.MemberNames = append(config.MemberNames, other.Name)
 	}
 	return directory.Options{
 		Config: config, Clock: m.pair.Clock, FS: m.Disk, FileSystem: sysvfs.OS{}, DataDirectory: m.DataDirectory, Name: m.Name,
-		Endpoint: cluster.Endpoint{Site: m.site, Address: m.Address}, Members: m.pair.listAddresses(m.site), Logger: slog.New(slog.DiscardHandler),
+		Endpoint: cluster.Endpoint{Site: m.site, Address: m.Address}, Members: m.pair.listAddresses(m.site), Logger: newLogger(m.Name),
 	}
 }
 
 // Start runs a stopped member until Stop is called or the test ends.
 func (m *Member) Start() {
+	if m.isServer {
+		m.startServer()
+		return
+	}
 	p, options := m.pair, m.newOptions()
 	if m.WrapDisk != nil {
 		options.FS = m.WrapDisk(options.FS)
@@ -202,7 +216,7 @@ func (m *Member) Start() {
 	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, m.site.GetPeer(), p.listAddresses(m.site.GetPeer()))
 	directoryMember, err := directory.Open(options)
 	require.NoError(p.t, err)
-	tableMember := node.AttachTable(directoryMember, options, p.Config, p.ranges, p.network.NewClient(m.site, cluster.DirectoryRole))
+	tableMember := node.AttachTable(directoryMember, options, p.Config, p.network.NewClient(m.site, cluster.DirectoryRole))
 	stopServer := p.network.ServeListener(p.network.Network.Listen(m.Address), m.site, cluster.DirectoryRole, func(server *rpc.Server) {
 		directoryMember.RegisterHandlers(server)
 		tableMember.RegisterHandlers(server)

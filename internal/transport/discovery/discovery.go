@@ -54,6 +54,9 @@ type Options struct {
 
 // Tracker sets the members of two directory clients.
 type Tracker struct {
+	// IsMember makes the process poll the other site, and announce its own to it. It may be cleared before Run.
+	IsMember bool
+
 	options Options
 	sites   [2]*trackedSite
 
@@ -74,7 +77,7 @@ type trackedSite struct {
 
 // Open gives the clients the members in the file, if there is one.
 func Open(options Options) *Tracker {
-	t := &Tracker{options: options}
+	t := &Tracker{options: options, IsMember: options.Directory.Client.GetIdentity().Role == cluster.DirectoryRole}
 	stored, err := t.loadFile()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Warn("ignoring the saved directory members", "error", err)
@@ -115,7 +118,7 @@ func (t *Tracker) Run(ctx context.Context) {
 	own := t.options.Directory.Client.GetIdentity()
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	if own.Role == cluster.DirectoryRole {
+	if t.IsMember {
 		loops.Go(func() {
 			for ; ctx.Err() == nil; wakeup.Sleep(ctx, refreshInterval) {
 				t.announceMembers(ctx)
@@ -124,7 +127,7 @@ func (t *Tracker) Run(ctx context.Context) {
 	}
 	for _, site := range t.sites {
 		// A node hears of the other site from its own directory, so that a site's nodes do not all call across the link.
-		isPolled := site.client.Site == own.Site || own.Role == cluster.DirectoryRole
+		isPolled := site.client.Site == own.Site || t.IsMember
 		loops.Go(func() { t.followSite(ctx, site, func() bool { return isPolled || t.isSilent(t.sites[own.Site]) }) })
 	}
 }

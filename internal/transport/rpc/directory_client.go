@@ -72,6 +72,14 @@ func (d *DirectoryClient) GetLastLeader() cluster.Endpoint {
 	return members.endpoints[members.leader.Load()]
 }
 
+// PreferLeader makes LeaderOnly calls begin with address, if that is a member's.
+func (d *DirectoryClient) PreferLeader(address string) {
+	members := d.members.Load()
+	if index := slices.Index(members.endpoints, cluster.Endpoint{Site: d.Site, Address: address}); index >= 0 {
+		members.leader.Store(int32(index))
+	}
+}
+
 // ListAddresses returns the addresses of ListMembers.
 func (d *DirectoryClient) ListAddresses() (addresses []string) {
 	for _, member := range d.ListMembers() {
