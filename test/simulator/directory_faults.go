@@ -38,7 +38,7 @@ func (s *simulation) checkDirectories() error {
 			return fmt.Errorf("the directory of site %s is %+v", site.Name, site.Directory)
 		}
 	}
-	return nil
+	return s.checkRanges()
 }
 
 func (m *machine) wipeMember() {

@@ -65,6 +65,8 @@ var faultKinds = map[string]func(*fault){
 	substitutionKind:       substituteSite,
 	namesKind:              rollBackNames,
 	migrationKind:          rollBackNames,
+	tableServersKind:       hitTableServers,
+	splitsKind:             splitRange,
 	returningDisksKind:     returnCurrentDisks,
 
 	flashCacheKind:   fillFlashCaches,
@@ -123,10 +125,10 @@ type injector struct {
 	// isExclusive is set while a fault that is only tolerated alone is in progress.
 	isExclusive bool
 	// copiedIDs have had their content stored a second time on purpose.
-	copiedIDs        map[string]bool
-	largeUploadCount int
-	registerLosses   []registerLoss
-	endedFaults      []*fault
+	copiedIDs                    map[string]bool
+	largeUploadCount, splitCount int
+	registerLosses               []registerLoss
+	endedFaults                  []*fault
 }
 
 // fault is one fault in progress.
@@ -148,7 +150,8 @@ func drawKinds(list string) []string {
 		return kinds
 	}
 	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
-		return kind == laggingReplicaKind || kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind
+		return kind == laggingReplicaKind || kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind ||
+			kind == tableServersKind || kind == splitsKind
 	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))

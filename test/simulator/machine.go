@@ -29,7 +29,7 @@ const (
 	dataMount = "data"
 )
 
-// machine runs one node or one directory member.
+// machine runs one node, directory member or table server.
 type machine struct {
 	simulation *simulation
 	name, rack string
@@ -39,7 +39,8 @@ type machine struct {
 	// disks is keyed by mount name. All but dataMount belong to the store. A change takes effect at the next start.
 	disks map[string]*disk
 	// database is nil on a node. It is on the device of dataMount.
-	database *database
+	database      *database
+	isTableServer bool
 
 	wallClockOffset, suspendedTime time.Duration
 	// stopCount is the number of faults that keep the process from starting.
@@ -132,9 +133,12 @@ func (m *machine) startProcess() {
 	ctx, terminate := context.WithCancel(context.Background())
 	environment := m.newEnvironment()
 	m.process = &process{startedAt: time.Now(), terminate: terminate, Process: virtual.StartProcess(func() {
-		if m.isNode() {
+		switch {
+		case m.isNode():
 			m.lastError = node.Run(ctx, environment, s.getNodeConfig(m), s.logger)
-		} else {
+		case m.isTableServer:
+			m.lastError = node.RunTableServer(ctx, environment, s.getTableConfig(m), s.logger)
+		default:
 			m.lastError = node.RunDirectory(ctx, environment, s.getDirectoryConfig(m), s.logger)
 		}
 		s.logf("%s exited: %v", m, m.lastError)

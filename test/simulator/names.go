@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/identity"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -47,7 +48,7 @@ func (s *simulation) newNodeClient(site cluster.Site) *rpc.Client {
 
 func (s *simulation) startNameLoad() (stop func()) {
 	source := s.newNameSource()
-	if source == nil && !slices.Contains(s.kinds, namesKind) && !slices.Contains(s.kinds, returningDisksKind) {
+	if source == nil && !slices.ContainsFunc([]string{namesKind, returningDisksKind, tableServersKind, splitsKind}, func(kind string) bool { return slices.Contains(s.kinds, kind) }) {
 		return func() {}
 	}
 	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt, Source: source}}
@@ -138,11 +139,14 @@ func rollBackNames(f *fault) {
 
 // probeNames requires reads and writes in both sites, until a fault does something.
 func (s *simulation) probeNames() {
+	isSettled := func() bool { // a range may be on table servers and directory members
+		return s.isSettled() && max(s.countImpairedHolders(cluster.SiteA), s.countImpairedHolders(cluster.SiteB)) <= membersPerSite/2
+	}
 	for _, site := range bothSites {
 		var err error
 		if s.names != nil && !waitUntil(probeTimeout, time.Second, func() bool {
 			err = cmp.Or(s.names.WriteName(context.Background(), site), s.names.ReadName(context.Background(), site))
-			return err == nil || !s.isSettled()
+			return err == nil || !isSettled()
 		}) {
 			s.failf("names are unavailable for %s in site %s: %v", probeTimeout, site, err)
 		}
@@ -161,6 +165,7 @@ func (s *simulation) requireConvergedNames() {
 	if s.names == nil {
 		return
 	}
+	s.waitForCondition("all ranges are complete", s.checkRanges)
 	var referenceCounts [2]map[string]int
 	s.waitForCondition("both sites have the same names", func() (err error) {
 		for _, site := range bothSites {
@@ -191,15 +196,21 @@ func (l *nameLoad) countReferences(site cluster.Site) (map[string]int, error) {
 	for _, id := range etags {
 		counts[id]++
 	}
-	var response protocol.TableReadResponse
-	for start, hasMore := []byte{}, true; hasMore && err == nil; hasMore = response.HasMore {
-		scan := protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix}, Start: start, Limit: names.MaxPageSize}
-		response, err = rpc.CallDirectory(ctx, l.directories[site], protocol.ReadTable, protocol.TableRead{Ranges: protocol.AllHashRanges, Scan: &scan})
+	groups := rangemap.NewPlain(l.directories[site])
+	read := protocol.TableRead{Ranges: protocol.AllHashRanges, Scan: &protocol.TableScan{Prefix: []byte{protocol.GarbageKeyPrefix}, Limit: names.MaxPageSize}}
+	for hasMore := true; hasMore && err == nil; {
+		var response protocol.TableReadResponse
+		response, err = rangemap.Call(ctx, groups, read.Key, protocol.ReadTable, read)
 		for _, row := range response.Rows {
-			start = row.GetNextStart()
+			read.Scan.Start = row.GetNextStart()
 			for _, id := range row.ObjectIDs {
-				counts[id]++
+				if response.Bounds.OwnsRow(row) {
+					counts[id]++
+				}
 			}
+		}
+		if hasMore = response.HasMore || len(response.Bounds.End) > 0; !response.HasMore {
+			read.Key, read.Scan.Start = response.Bounds.End, nil
 		}
 	}
 	return counts, err

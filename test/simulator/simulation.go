@@ -40,6 +40,7 @@ type simulation struct {
 	authority *identity.Authority
 	// inactiveMachines belong to a standby or a replaced site.
 	inactiveMachines []*machine
+	tableServers     []*machine
 	// detachedDisks are in no machine, and will return.
 	detachedDisks []*disk
 	mountCount    int
@@ -115,6 +116,7 @@ func (s *simulation) runScenario() {
 	go s.monitorAvailability()
 	s.waitForCondition("the cluster starts", s.checkHealth)
 	stopLoad, stopNameLoad := s.startLoad(), s.startNameLoad()
+	s.startTableServers()
 	time.Sleep(warmUpTime)
 	s.injectFaults()
 	s.logf("all faults have ended")
