@@ -47,6 +47,7 @@ func TestOneReadServesTwoEqualRequests(t *testing.T) {
 		time.Sleep(defaultSharedReadTimeout / 2)
 		require.EqualValues(t, 2, disk.findReadNumber(t, 0, 100))
 		time.Sleep(defaultSharedReadTimeout)
+		synctest.Wait() // orders the timers before the read of byteCount
 		require.Zero(t, disk.byteCount)
 		require.EqualValues(t, 4, disk.findReadNumber(t, 1, 100), "after the timeout")
 	})
