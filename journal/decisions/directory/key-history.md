@@ -29,6 +29,22 @@ The other leader sends a row that has stayed for 5 s, so a site that goes dark j
 nginx blocks a purged ID with a file. A key can be written again, and is no valid file name. So its cache key has three random generations, which are cache entries themselves: of all keys, of its bucket and of itself.
 A purge replaces one and reads it back. A slow fill is stored under the old generation, and a lost generation only causes a miss.
 
+## Measured
+
+All on three cores of a busy machine. The first two rows alternate the builds.
+
+| case | before | after |
+|---|---|---|
+| `BenchmarkNameTable` with 60,000 new names, writes/s | 2,870; 2,768; 3,406 | 2,222; 2,463; 2,921 |
+| `directory-scale.sh` with 40,000 deletes/s offered, committed | 36,400; 36,800; 38,000 | 38,300; 37,800; 37,300 |
+
+The change and its removal thus cost 11 to 23% of the rate of writes, and nothing of their median latency of 44 ms. The highest rate of deletes was not measured again.
+
+One run with a link of 20 ms: a delete was in the feed 0.2 to 0.5 s after its response. `erase --wait` of 100 keys with two versions each took 3.9 s, and 1.6 s beside 20,000 other overwritten keys.
+5,000 such keys took 27 s, and one key with 2,000 versions 9 s. `recover` took 0.4 s for 100 keys, and 12 s for 3,000.
+
+`TestSimulatedFeedOfNamesSurvivesTheLossOfEitherSite` fails without the other leader's publication. Its first failures were its own: a new cluster commits version 6 only after its start.
+
 ## Limits
 
 - `recover --since` without a prefix reads all versions. The feed's names are ordered by time, but lag the writes.

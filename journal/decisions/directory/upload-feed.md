@@ -22,6 +22,8 @@ A page used to charge all tenants' IDs, so one delete took 3 pages beside 4,000 
 The leader now indexes each 4,096 positions by tenant and feed, in memory, when a consumer first passes them. An index in the state would add writes to Raft's apply loop, which limits the rate of deletes.
 The first position of an epoch and a missing record stop every consumer, so the checks for gaps are unchanged. After an election the index is built again, from the consumers' cursors on.
 
+One delete now takes one page beside both. One consumer read 1,000 uploads in 10 ms, and 30,000 in 0.2 s (one run, on tmpfs). No run had hard disks.
+
 ## Limits
 
 A volume is settled only up to its first upload in progress, so a slow large upload delays the IDs behind it. A tenant's page reads the headers of all needles in its ranges, also those of others.
