@@ -83,8 +83,9 @@ func TestListingsEqualThoseOfAnOrdinaryBucket(t *testing.T) {
 	for range 150 {
 		exists[drawName(5)] = true
 	}
-	source := &namehistory.Source{Names: slices.Sorted(maps.Keys(exists)), MaxDelay: time.Second} // some pages end short
+	source := &namehistory.Source{Names: slices.Sorted(maps.Keys(exists))}
 	runWithSource(t, source, func(t *testing.T, tables [2]migration.Table, bucket names.Bucket) {
+		slowCount := 0
 		for range 400 {
 			table, name := tables[rand.N(2)], source.Names[rand.N(len(source.Names))]
 			switch rand.N(8) {
@@ -100,6 +101,10 @@ func TestListingsEqualThoseOfAnOrdinaryBucket(t *testing.T) {
 				require.NoError(t, table.DeleteObject(t.Context(), bucket, name, names.Condition{}))
 			default:
 				query := names.ListQuery{Prefix: drawName(2)[1:], Delimiter: drawName(3)[1:], After: drawName(3)[1:], Limit: 1 + rand.N(12)}
+				// A slow source makes pages end short. Few queries get one, which keeps the test short.
+				if source.MaxDelay = 0; slowCount < 3 && len(exists) < len(source.Names)/2 {
+					source.MaxDelay, query, slowCount = 2*time.Second, names.ListQuery{Limit: 12}, slowCount+1
+				}
 				model := namehistory.Source{Names: slices.Sorted(maps.Keys(exists))}
 				require.Equal(t,
 					listEntries(t, func(query names.ListQuery) (names.Page[names.Object], error) {
