@@ -25,7 +25,7 @@ type LosingAttempt struct {
 	Attempt needle.Attempt `cbor:"Attempt"`
 	// SuccessorVolume has a later attempt of the same upload. It is zero in a writer's request.
 	SuccessorVolume cluster.VolumeID `cbor:"SuccessorVolume,omitempty"`
-	// IsCommitted is set by a writer to which all four stores have confirmed the record.
+	// IsCommitted is set by a writer to which two stores in each site have confirmed the record.
 	IsCommitted bool `cbor:"IsCommitted,omitempty"`
 }
 
