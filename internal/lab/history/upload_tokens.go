@@ -10,8 +10,8 @@ import (
 
 const (
 	maxRetryCount = 3
-	// maxSnapshotGap bounds the time after which a client resumes from a snapshot.
-	maxSnapshotGap = 12 * time.Second
+	// maxRetryDelay lets a gateway settle the first attempt and crash, so that only a search finds that.
+	maxRetryDelay = 12 * time.Second
 )
 
 // uploadToken is the latest one from a gateway.
@@ -52,12 +52,15 @@ func (r *loadRun) uploadWithToken(random *rand.Rand, url string, content Content
 	}
 	switch {
 	case !u.sendAttempt(first):
+		if scenario < 2 {
+			sleepUntilDone(r.done, maxRetryDelay)
+		}
 		u.sendRetries()
 	case scenario == 5:
 		u.first.URL = u.pickURL()
 		u.sendAttempt(u.first)
 	case scenario == 6:
-		sleepUntilDone(r.done, maxSnapshotGap>>random.IntN(8))
+		sleepUntilDone(r.done, maxRetryDelay>>random.IntN(8))
 		u.sendRetries()
 	}
 	return u.accepted
