@@ -71,6 +71,8 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [limiter](decisions/gateway/limiter.md) | How does one type of limiter serve every resource? |
 | [upload-registers](decisions/gateway/upload-registers.md) | Where do idempotency keys and resumable uploads keep their state? |
 | [first-attempt-claims](decisions/gateway/first-attempt-claims.md) | How does a retry avoid a duplicate without ever discarding an acknowledged first attempt? |
+| [register-calls](decisions/gateway/register-calls.md) | What does a failed holder cost an upload with a register, and what do its calls? |
+| [token-affinity](decisions/gateway/token-affinity.md) | How does a first attempt return to its token's gateway through a balancer? |
 | [upload-tokens](decisions/gateway/upload-tokens.md) | How does a retry stay safe if the first attempt has no register? |
 | [upload-cost](decisions/gateway/upload-cost.md) | What do a key and the wake-ups cost an upload? |
 | [upload-gateways](decisions/gateway/upload-gateways.md) | How does a large site keep few volumes open? |

@@ -27,7 +27,7 @@ It deletes the client's pause detector, the times in a retry, the rule that only
 | adopt a dead process's needle from its stores | The retry would wait for the failure detector and a seal, which take seconds, to learn that the needle is durable. |
 | supersede after a pause of over 3 s, on the process's word | That is also what a snapshot of the gateway looks like, and a client on the same VM resumes with it. |
 
-The model now lets the client accept any response, and resume at once. It catches 17 wrong rules, of which one is the old design.
+The model now lets the client accept any response, and resume at once. With `-full-token-model` it passes in four minutes. It catches 17 wrong rules, of which one is the old design.
 
 ## What failed
 

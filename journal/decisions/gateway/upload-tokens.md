@@ -21,7 +21,7 @@ The first design was a client's random token with an attempt number, a row for e
 | behind a balancer over several gateways | works | **gains nothing**, and costs a record at each trial of the token |
 | a client's first upload to a gateway | no register | a register |
 
-The balancer is the price of closing the replay: if any gateway may skip the register, two can, and nothing but an exchange of all keys would connect them. A balancer that routes by the token's process would get the gain back.
+The balancer is the price of closing the replay: if any gateway may skip the register, two can, and nothing but an exchange of all keys would connect them. [An affinity](token-affinity.md) has since got the gain back.
 
 | also rejected, by argument | why |
 |---|---|
