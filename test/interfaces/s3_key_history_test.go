@@ -18,6 +18,8 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -174,7 +176,10 @@ func checkUploadFeed(t *testing.T, f *s3Fixture) {
 		}
 		page = next
 		for _, upload := range page.Uploads {
-			require.Contains(t, []int64{0, 100, 17 << 20, 4, 37}, upload.Size, "%s is no part, chunk or object of a key", upload.ID)
+			id, err := objectid.Parse(string(upload.ID))
+			require.NoError(t, err)
+			require.False(t, id.IsNamed(), "%s is the object of a key", upload.ID)
+			require.NotContains(t, []int64{2, 1 << 20, manifest.PartSize}, upload.Size, "%s is a chunk or a part", upload.ID)
 			delete(missing, string(upload.ID))
 		}
 		for _, name := range page.Names {
