@@ -89,13 +89,13 @@ func (q *callQueue) takeOrEnqueue(now time.Time, isRefusable func() bool) *queue
 	if q.limit < q.maxLimit && now.Sub(q.congestedAt) > congestionTime {
 		q.startRoundLocked(now, q.maxLimit)
 	}
-	if q.usedCount < q.limit {
+	if q.growth.RecordArrival(now); q.usedCount < q.limit {
 		q.usedCount++
 		return nil
 	}
 	added := &queuedCall{queuedAt: now, grantCount: q.grantCount, isRefusable: isRefusable(), outcome: make(chan error, 1)}
 	added.element = q.waiters.PushBack(added)
-	if q.growth.RecordArrival(now, 1); q.waiters.Len() <= queuedCallsPerSlot*q.maxLimit {
+	if q.waiters.Len() <= queuedCallsPerSlot*q.maxLimit {
 		return added
 	}
 	for _, refused := range [...]*queuedCall{q.waiters.Front().Value.(*queuedCall), added} {
@@ -121,8 +121,7 @@ func (q *callQueue) waitForSlot(ctx context.Context, queued *queuedCall) error {
 	if queued.element != nil {
 		q.dropLocked(queued, time.Now())
 	} else if <-queued.outcome == nil {
-		q.usedCount--
-		q.grantSlotsLocked()
+		q.releaseLocked()
 	}
 	return finalError{ctx.Err()}
 }
@@ -134,14 +133,19 @@ func (q *callQueue) dropLocked(dropped *queuedCall, now time.Time) {
 		q.overloadEnd = now.Add(overloadTime)
 	}
 	q.waiters.Remove(dropped.element)
-	q.growth.RecordDeparture(1)
+	q.growth.RecordDeparture()
 	dropped.element = nil
 }
 
 func (q *callQueue) release() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.releaseLocked()
+}
+
+func (q *callQueue) releaseLocked() {
 	q.usedCount--
+	q.growth.RecordDeparture()
 	q.grantSlotsLocked()
 }
 
@@ -153,7 +157,6 @@ func (q *callQueue) grantSlotsLocked() {
 			next = q.waiters.Back()
 		}
 		granted := q.waiters.Remove(next).(*queuedCall)
-		q.growth.RecordDeparture(1)
 		q.grantCount++
 		granted.element = nil
 		granted.outcome <- nil

@@ -12,8 +12,12 @@ func measureGrowth(stepCount int, getCounts func(step int) (arrivalCount, depart
 	growth := Growth{MaxPeakInterval: 250 * time.Millisecond}
 	for step, now := 0, time.Now(); step < stepCount; step, now = step+1, now.Add(10*time.Millisecond) {
 		arrivalCount, departureCount := getCounts(step)
-		growth.RecordArrival(now, arrivalCount)
-		growth.RecordDeparture(min(departureCount, growth.GetLength()))
+		for range arrivalCount {
+			growth.RecordArrival(now)
+		}
+		for range departureCount {
+			growth.RecordDeparture()
+		}
 		longest = max(longest, growth.GetDuration(now))
 	}
 	return longest

@@ -4,38 +4,35 @@ package backlog
 
 import "time"
 
-// Growth observes the length of a queue, in any unit of work. A burst raises it once, and a closed loop cannot raise it
-// beyond its clients.
+// Growth observes the number of requests that wait for a resource or use it. A burst raises that once, and a closed loop
+// cannot raise it beyond its clients. The waiters alone would also grow while the resource's limit falls.
 type Growth struct {
 	// MaxPeakInterval is the longest time between two peaks of one growth.
 	MaxPeakInterval time.Duration
 
-	length, peak      int64
+	count, peak       int
 	startedAt, peakAt time.Time
 }
 
-// RecordArrival counts work that has to wait.
-func (g *Growth) RecordArrival(now time.Time, work int64) {
-	if g.length += work; g.length <= g.peak {
+// RecordArrival counts a request.
+func (g *Growth) RecordArrival(now time.Time) {
+	if g.count++; g.count <= g.peak {
 		return
 	}
 	if now.Sub(g.peakAt) > g.MaxPeakInterval {
 		g.startedAt = now
 	}
-	g.peak, g.peakAt = g.length, now
+	g.peak, g.peakAt = g.count, now
 }
 
-// RecordDeparture counts work that leaves the queue for any reason.
-func (g *Growth) RecordDeparture(work int64) {
-	if g.length -= work; g.length <= g.peak/2 {
-		g.peak, g.startedAt = g.length, g.peakAt
+// RecordDeparture counts a request that has finished or failed.
+func (g *Growth) RecordDeparture() {
+	if g.count--; g.count <= g.peak/2 {
+		g.peak, g.startedAt = g.count, g.peakAt
 	}
 }
 
-// GetLength returns the work in the queue.
-func (g *Growth) GetLength() int64 { return g.length }
-
-// GetDuration returns for how long the queue has been growing, or zero if it has stopped.
+// GetDuration returns for how long the number has been growing, or zero if it has stopped.
 func (g *Growth) GetDuration(now time.Time) time.Duration {
 	if now.Sub(g.peakAt) > g.MaxPeakInterval {
 		return 0

@@ -54,9 +54,10 @@ type Limiter struct {
 
 	mutex  sync.Mutex
 	status Status
-	// queue holds the waiters in order of arrival, and growth has their sum.
-	queue  list.List
-	growth backlog.Growth
+	// queue holds the waiters in order of arrival, and waitingAmount is their sum.
+	queue         list.List
+	waitingAmount int64
+	growth        backlog.Growth
 	// grantedAt is when a waiter was last granted.
 	grantedAt time.Time
 	window    window
@@ -104,7 +105,11 @@ func New(options Options) *Limiter {
 func (l *Limiter) TryAcquire(amount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.queue.Len() == 0 && l.tryTakeLocked(int64(amount))
+	isTaken := l.queue.Len() == 0 && l.tryTakeLocked(int64(amount))
+	if isTaken {
+		l.growth.RecordArrival(time.Now())
+	}
+	return isTaken
 }
 
 // Acquire waits for amount units as WaitInQueue does.
@@ -123,7 +128,7 @@ func (l *Limiter) tryRefuseEarly(maxWait time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if l.growth.GetLength() < l.status.Limit || now.After(l.overloadEnd) {
+	if l.waitingAmount < l.status.Limit || now.After(l.overloadEnd) {
 		return false
 	}
 	l.recordRefusalLocked(now, maxWait)
@@ -146,7 +151,7 @@ func (l *Limiter) isOverloaded() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, maxAmount := time.Now(), l.options.MaxShortQueueAmount
-	hasMuchWork := maxAmount > 0 && l.growth.GetLength() > maxAmount && l.queue.Len() > minLongQueueLength
+	hasMuchWork := maxAmount > 0 && l.waitingAmount > maxAmount && l.queue.Len() > minLongQueueLength
 	return l.queue.Len() > MaxShortQueueLength || now.Before(l.overloadEnd) ||
 		hasMuchWork && l.growth.GetDuration(now) >= minGrowthTime && now.Sub(l.grantedAt) < minGrowthTime/2
 }
@@ -156,7 +161,8 @@ func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Dur
 	defer requesttrace.RecordStage(ctx, w.arrivedAt, func() string { return "wait for " + l.options.Name })
 	l.mutex.Lock()
 	element := l.queue.PushBack(w)
-	l.growth.RecordArrival(w.arrivedAt, w.amount)
+	l.waitingAmount += w.amount
+	l.growth.RecordArrival(w.arrivedAt)
 	l.grantWaitersLocked()
 	if l.options.MeasureDelay != nil && !l.isSampling {
 		l.isSampling = true
@@ -173,7 +179,8 @@ func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Dur
 		return nil
 	}
 	l.queue.Remove(element)
-	l.growth.RecordDeparture(w.amount)
+	l.waitingAmount -= w.amount
+	l.growth.RecordDeparture()
 	if errors.Is(err, ErrOverloaded) {
 		l.recordRefusalLocked(time.Now(), maxWait)
 	}
@@ -181,11 +188,12 @@ func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Dur
 	return err
 }
 
-// Release returns units that were acquired.
+// Release returns the units of one acquisition.
 func (l *Limiter) Release(amount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.status.Used -= int64(amount)
+	l.growth.RecordDeparture()
 	l.grantWaitersLocked()
 }
 
@@ -209,7 +217,7 @@ func (l *Limiter) grantWaitersLocked() {
 			return
 		}
 		l.queue.Remove(next)
-		l.growth.RecordDeparture(w.amount)
+		l.waitingAmount -= w.amount
 		w.isGranted, l.grantedAt = true, time.Now()
 		close(w.granted)
 	}

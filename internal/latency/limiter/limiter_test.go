@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/latency/requesttrace"
@@ -279,4 +280,28 @@ func TestFewLargeRequestsAreRefusedOnlyIfTheirQueueKeepsGrowing(t *testing.T) {
 			require.Equal(t, isRefusalExpected, l.GetStatus().RefusalCount > 0)
 		})
 	}
+}
+
+func TestClosedLoopOfLargeRequestsIsNotRefusedWhileItsLimitFalls(t *testing.T) {
+	const clipBytes = 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		l := New(Options{TargetDelay: time.Second, GetMinLimit: func() int64 { return 1 }, MaxShortQueueAmount: 8 * clipBytes})
+		link := make(chan struct{}, 1)
+		var clients sync.WaitGroup
+		for range 40 {
+			clients.Go(func() {
+				for range 3 {
+					if !assert.NoError(t, l.Acquire(t.Context(), clipBytes, time.Second)) {
+						return
+					}
+					link <- struct{}{}
+					time.Sleep(200 * time.Millisecond)
+					l.RecordDelay(time.Minute)
+					<-link
+					l.Release(clipBytes)
+				}
+			})
+		}
+		clients.Wait()
+	})
 }
