@@ -185,7 +185,13 @@ func verifyShards(ctx context.Context, files []shardFile, liveNeedles []cluster.
 	if infos[0].Form == cluster.Replica {
 		expectedCount = cluster.ReplicasPerSite
 	}
-	if len(infos) == cluster.MaxWriteReplicasPerSite && !slices.ContainsFunc(infos, func(info cluster.ShardInfo) bool { return !info.WriteReplica }) {
+	writeReplicas := map[cluster.ShardID]bool{}
+	for _, info := range infos {
+		if info.WriteReplica {
+			writeReplicas[info.Shard] = true
+		}
+	}
+	if len(infos) == cluster.MaxWriteReplicasPerSite && len(writeReplicas) == len(infos) {
 		return nil
 	}
 	// A volume without live objects needs no redundancy.

@@ -138,7 +138,7 @@ func (w *world) isFalselySafe(rules ruleSet) bool {
 func (w *world) checkHealed(rules ruleSet) (violation string) {
 	for id := range cluster.Site(2) {
 		s := &w.sites[id]
-		if w.replicaCounts[id] > cluster.ReplicasPerSite && !s.syncRecord.Sealed && w.mayStayOpen(id) {
+		if slices.Max(w.replicaCounts[:]) > cluster.ReplicasPerSite && !s.syncRecord.Sealed && w.mayStayOpen(id) {
 			continue
 		}
 		if len(slices.DeleteFunc(slices.Clone(s.listMachines()), func(m machine) bool { return !m.isWritable() })) < cluster.ReplicasPerSite {

@@ -87,7 +87,10 @@ type fixture struct {
 
 func newFixture(t *testing.T, memoryBytes int) *fixture {
 	t.Parallel()
-	servers := rpctest.NewCluster(t)
+	return startFixture(t, rpctest.NewCluster(t), memoryBytes)
+}
+
+func startFixture(t *testing.T, servers *rpctest.Cluster, memoryBytes int) *fixture {
 	f := &fixture{t: t, client: servers.NewClient(cluster.SiteA, cluster.NodeRole)}
 	for index := range f.nodes {
 		site, store := cluster.Site(min(index/2, 1)), &fakeStore{t: t, node: cluster.Node{Process: cluster.ProcessID(index + 1)}}
