@@ -69,7 +69,7 @@ func TestRestartedHoldersAreRefilled(t *testing.T) {
 		s.nodes["2"].isSilent.Store(true)
 		s.requireValues(t, 10, "first", "first")
 		time.Sleep(CallTimeout) // ends the late calls
-		s.nodes["2"].isSilent.Store(false)
+		s.setSilent(false, "2")
 		for _, name := range []string{"2", "0"} {
 			s.startNode(name, oldDisks[name])
 			s.nodes[name].StartRevision = s.layout.Load().Revision

@@ -20,7 +20,7 @@ func newSiteWithOneSilentCopy(t *testing.T, registerCount int) *site {
 	s.nodes["2"].isSilent.Store(true)
 	s.requireValues(t, registerCount, "first", "first")
 	time.Sleep(CallTimeout) // ends the late calls
-	s.nodes["2"].isSilent.Store(false)
+	s.setSilent(false, "2")
 	s.startNode("0", oldDisk)
 	s.nodes["0"].StartRevision = s.layout.Load().Revision
 	s.nodes["1"].isSilent.Store(true)
@@ -31,7 +31,7 @@ func TestRefillWaitsForTheLastHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSiteWithOneSilentCopy(t, 10)
 		s.settleLayout()
-		s.nodes["1"].isSilent.Store(false)
+		s.setSilent(false, "1")
 		s.settleLayout()
 		require.Len(t, s.layout.Load().Epochs, 1)
 		s.nodes["1"].isSilent.Store(true)
@@ -85,7 +85,7 @@ func TestOldLogHidesNoValueBeforeTheRefill(t *testing.T) {
 				require.ErrorIs(t, err, ErrRefillPending, "step %d", step)
 			}
 		}
-		s.nodes["1"].isSilent.Store(false)
+		s.setSilent(false, "1")
 		for index := range registerCount {
 			value, err := s.readChecked(index, 0)
 			require.NoError(t, err)
@@ -105,7 +105,7 @@ func TestOldLogAcceptsNoValueThatWasPreparedBeforeItsRestart(t *testing.T) {
 		s.nodes["2"].isSilent.Store(true)
 		s.requireValues(t, 1, "first", "first")
 		time.Sleep(CallTimeout) // ends the late calls
-		s.nodes["2"].isSilent.Store(false)
+		s.setSilent(false, "2")
 		s.startNode("0", oldDisk)
 		chosen, err := setOnce(t.Context(), delayed, "second")
 		require.NoError(t, err)
@@ -118,7 +118,7 @@ func TestOpenRegisterLearnsThatTheRefillHasEnded(t *testing.T) {
 		s := newSiteWithOneSilentCopy(t, 0)
 		s.settleLayout()
 		opened := s.openRegister(0)
-		s.nodes["1"].isSilent.Store(false)
+		s.setSilent(false, "1")
 		s.settleLayout()
 		s.nodes["1"].isSilent.Store(true)
 		_, err := opened.ReadValue(t.Context())
@@ -130,7 +130,7 @@ func TestOpenRegisterLearnsThatTheRefillHasEnded(t *testing.T) {
 func TestReadAwaitsTheLayoutOfAHolderThatHasEnteredTheNextEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSiteWithOneSilentCopy(t, 0)
-		s.nodes["1"].isSilent.Store(false)
+		s.setSilent(false, "1")
 		opened, table := s.openRegister(0), s.nodes["1"].table.Load()
 		s.planLayout()
 		_, err := table.ServeTransfer(t.Context(), protocol.RegisterTransfer{Epoch: s.layout.Load().GetEpoch()})

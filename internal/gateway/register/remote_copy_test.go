@@ -40,7 +40,11 @@ func (s *site) copyLogs(names ...string) (rollBack func()) {
 	}
 }
 
+// setSilent ends a silence only once the nodes have missed the requests that are queued or in transit.
 func (s *site) setSilent(isSilent bool, names ...string) {
+	if !isSilent {
+		time.Sleep(maxLocalBatchDelay + s.maxDelay)
+	}
 	for _, name := range names {
 		s.nodes[name].isSilent.Store(isSilent)
 	}

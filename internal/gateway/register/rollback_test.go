@@ -39,7 +39,7 @@ func newSiteWithOldLogs(t *testing.T, rolledBack []string, directories ...Exchan
 	s.nodes["2"].isSilent.Store(true)
 	s.requireValues(t, 1, "first", "first")
 	time.Sleep(time.Minute)
-	s.nodes["2"].isSilent.Store(false)
+	s.setSilent(false, "2")
 	for name, disk := range oldDisks {
 		s.startNode(name, disk)
 		s.nodes[name].StartRevision = s.layout.Load().Revision
@@ -57,7 +57,7 @@ func TestOldLogAbstainsWhileTheLastHolderIsSilent(t *testing.T) {
 			require.ErrorIs(t, err, ErrNoQuorum)
 			s.settleLayout()
 		}
-		last.isSilent.Store(false)
+		s.setSilent(false, last.Name)
 		s.settleLayout()
 		last.isSilent.Store(true)
 		s.requireValues(t, 1, "second", "first")

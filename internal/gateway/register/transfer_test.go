@@ -46,14 +46,14 @@ func TestHolderWithANewLogAbstainsUntilItIsRefilled(t *testing.T) {
 		s.requireValues(t, 10, "first", "first")
 		s.startNode("0", vfs.NewMemory())
 		time.Sleep(CallTimeout)
-		s.nodes["2"].isSilent.Store(false)
+		s.setSilent(false, "2")
 		s.nodes["1"].isSilent.Store(true)
 		for range 2 {
 			_, err := s.openRegister(0).ReadValue(t.Context())
 			require.ErrorIs(t, err, ErrNoQuorum)
 			s.settleLayout()
 		}
-		s.nodes["1"].isSilent.Store(false)
+		s.setSilent(false, "1")
 		for _, name := range []string{"1", "2"} {
 			s.settleLayout()
 			s.startNode(name, vfs.NewMemory())
