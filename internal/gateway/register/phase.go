@@ -25,6 +25,8 @@ type phase struct {
 	// value is the latest among the answers.
 	value    []byte
 	isChosen bool
+	// hasAllAnswers is set if each holder has answered.
+	hasAllAnswers bool
 	// isRedirected is set if the phase has ended because the holders have changed.
 	isRedirected bool
 	// err is the failure of some call.
@@ -132,6 +134,7 @@ func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte)
 	}
 	if len(answers) > 0 {
 		latest := selectValue(answers)
+		result.hasAllAnswers = !slices.ContainsFunc(quorums, func(quorum protocol.RegisterQuorum) bool { return !haveAllAnswered(quorum.Holders, answers) })
 		result.value, result.isChosen = latest.Value, latest.Accepted > firstBallot && latest.AcceptedEpoch == r.Holders.Epoch &&
 			hasQuorums(quorums[:1], answers, func(a answer) bool {
 				return !a.IsTransferred && compareAccepted(a.RegisterState, latest.RegisterState) == 0

@@ -23,7 +23,9 @@ const (
 	CallTimeout = 4 * time.Second
 	// contentionTimeout is how long an operation starts new rounds while other proposers preempt it.
 	contentionTimeout = 8 * time.Second
-	maxBackoff        = 250 * time.Millisecond
+	// maxRelayedPrepareAge exceeds the append of an image.
+	maxRelayedPrepareAge = 250 * time.Millisecond
+	maxBackoff           = 250 * time.Millisecond
 )
 
 // ErrNoQuorum means that a majority of the holders did not answer or agree in time. A change may have happened.
@@ -154,10 +156,12 @@ func (r *Register) UpdateValue(ctx context.Context, change Change) (next []byte,
 	return next, changeErr
 }
 
-// takePrepared prepares a ballot, unless PrepareUpdate has promises that are far from their expiry.
+// takePrepared prepares a ballot, unless PrepareUpdate has promises that are far from their expiry. If a holder
+// did not answer, it reads again: HasCompleteHistory would need that holder to settle a value proposed from a stale read.
+// Across the link that costs a round trip, so there it keeps a prepare that is younger than maxRelayedPrepareAge.
 func (r *Register) takePrepared(ctx context.Context) phase {
-	prepared := r.prepared
-	if r.prepared = nil; prepared != nil && prepared.isGranted && time.Now().Before(prepared.usableUntil) {
+	prepared, isRecent := r.prepared, r.Relay != nil && time.Since(r.preparedAt) < maxRelayedPrepareAge
+	if r.prepared = nil; prepared != nil && prepared.isGranted && (prepared.hasAllAnswers || isRecent) && time.Now().Before(prepared.usableUntil) {
 		return *prepared
 	}
 	return r.callHolders(ctx, r.generateBallot(), nil)
