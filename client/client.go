@@ -110,7 +110,7 @@ func New(options Options) (*Client, error) {
 		options.Transport = newDefaultTransport(options)
 	}
 	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: checkRedirect}}
-	c.gateways = &gatewaySet{isConfigured: map[string]bool{}, health: newGatewayHealth(c.sendProbe)}
+	c.gateways = &gatewaySet{isConfigured: map[string]bool{}, health: newGatewayHealth(c.sendProbe), countReads: c.countReads}
 	c.uploadHedges, c.deleteHedges = newWriteHedges(options.MaxRequestsInFlight), newWriteHedges(options.MaxRequestsInFlight)
 	c.hedges = hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
 	c.retries = hedge.Policy{Percent: retryPercent, Burst: retryBurst}

@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/api/locations"
@@ -203,5 +205,42 @@ func TestUnreachableNodesSuspendDirectReads(t *testing.T) {
 func TestRedirectFromHTTPSToHTTPIsNotFollowed(t *testing.T) {
 	runInVirtualSite(t, "https://balancer", func(t *testing.T, _ *virtualSite, readNeedles readFunc) {
 		require.Equal(t, 10, readNeedles(10, time.Second, getStripedNeedle).proxied)
+	})
+}
+
+// slowHolderSite delays the responses of slowURL by less than a hedge's delay, and those of the others by a tenth of that.
+type slowHolderSite struct {
+	virtualSite
+	slowURL   string
+	slowCount atomic.Int64
+}
+
+func (s *slowHolderSite) RoundTrip(request *http.Request) (*http.Response, error) {
+	delay := minHedgeDelay / 20
+	if "http://"+request.Host == s.slowURL {
+		s.slowCount.Add(1)
+		delay *= 10
+	}
+	time.Sleep(delay)
+	return s.virtualSite.RoundTrip(request)
+}
+
+func TestReadsPreferTheHolderThatAnswersSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 2000
+		site, needle := &slowHolderSite{virtualSite: virtualSite{usedAt: map[string]time.Time{}}}, cluster.NeedleKey{Volume: 1}
+		site.slowURL = site.locateNeedle(needle).URLs[1]
+		store, err := New(Options{URLs: []string{balancerURL}, Transport: site})
+		require.NoError(t, err)
+		var reads sync.WaitGroup
+		for range readCount {
+			reads.Go(func() {
+				_, err := store.Head(t.Context(), ID(objectid.ID{Needle: needle, MediaCode: 1}.String()))
+				assert.NoError(t, err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		reads.Wait()
+		require.Less(t, site.slowCount.Load(), int64(readCount/4))
 	})
 }

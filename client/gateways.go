@@ -38,6 +38,8 @@ type gatewaySet struct {
 	isConfigured map[string]bool // for the nearest site
 	health       *gatewayHealth
 	keys         keyGenerator
+	// countReads returns the small reads that a gateway has yet to answer.
+	countReads func(url string) int64
 }
 
 // sortURLs orders the gateways by a hash, so that all clients write through the same ones, which are spread over the racks.
@@ -47,7 +49,22 @@ func (s *gatewaySet) sortURLs() {
 	}
 }
 
-// pickInSite returns a random holder or else a random gateway, among those in the best state. It starts at most one
+// findLeastBusy returns the index of the URL with the fewest reads in flight, preferring first. A slow holder would otherwise
+// get half of its volumes' reads, and those would take all slots of the client.
+func (s *gatewaySet) findLeastBusy(urls []string, first int) int {
+	if len(urls) < 2 {
+		return first
+	}
+	leastCount := s.countReads(urls[first])
+	for index := 0; index < len(urls) && leastCount > 0; index++ {
+		if count := s.countReads(urls[index]); count < leastCount {
+			first, leastCount = index, count
+		}
+	}
+	return first
+}
+
+// pickInSite returns the least busy holder or else a random gateway, among those in the best state. It starts at most one
 // probe of a gateway whose avoidance has ended.
 func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) gateway {
 	configured, hasProbed := s.urls[site], false
@@ -58,6 +75,9 @@ func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []
 	}
 	for listIndex, urls := range [...][]string{holders, writers, configured} {
 		first := rand.IntN(max(len(urls), 1))
+		if listIndex == 0 {
+			first = s.findLeastBusy(urls, first)
+		}
 		for offset := range urls {
 			key := healthKey{urls[(first+offset)%len(urls)], isForWrites}
 			if slices.Contains(usedURLs, key.url) {

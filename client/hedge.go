@@ -89,6 +89,8 @@ func (h *hedgedRead) runAttempt(attempt *readAttempt, queuedAt time.Time) {
 	if h.isPaced {
 		key := attempt.gateway.getHealthKey()
 		limit, previousState := client.getGatewayLimit(key.url), attempt.gateway.state
+		limit.readCount.Add(1)
+		defer limit.readCount.Add(-1)
 		hasWaited, err := h.call.acquireGatewaySlot(attempt.ctx, limit, queuedAt)
 		if attempt.err = err; err != nil {
 			return

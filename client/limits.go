@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,9 +46,18 @@ func (c *Client) getGatewayLimit(url string) *gatewayLimit {
 	return found.(*gatewayLimit)
 }
 
+func (c *Client) countReads(url string) int64 {
+	if found, isKnown := c.gatewayLimits.Load(url); isKnown {
+		return found.(*gatewayLimit).readCount.Load()
+	}
+	return 0
+}
+
 // gatewayLimit holds all of its slots but limit itself.
 type gatewayLimit struct {
 	slots semaphore
+	// readCount reads have a slot or wait for one.
+	readCount atomic.Int64
 
 	mutex                             sync.Mutex
 	limit, waiterCount, idleTickCount int
