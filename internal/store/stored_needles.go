@@ -24,9 +24,10 @@ type needleSearch struct {
 
 // findStoredNeedles serves protocol.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
 func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
-	stored, garbage, hasTornTail := roaring.New(), request.Garbage.ToBitmap(), false
+	stored, garbage, hasUnreadNeedles := roaring.New(), request.Garbage.ToBitmap(), false
 	search := needleSearch{request: request, isFound: make([]bool, len(request.Contents)), knownMismatches: request.Mismatches.ToBitmap()}
 	for _, shard := range s.ListShards(request.Volume) {
+		pending := s.listPendingDeletedNeedles(shard, request) // before the index, so that a concurrent append is in one of them
 		indexes := []*index.Index{shard.GetIndex()}
 		largeNeedles, hasKinds := shard.ListPartsAndManifests()
 		if shard.GetInfo().Form == cluster.ParityFragment {
@@ -42,8 +43,9 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 		response.Shards = append(response.Shards, shard.GetInfo().Shard)
 		if shard.HasTornTail() { // it may have bytes of any later needle
 			stored.AddRange(uint64(shard.GetState().End), cluster.MaxNeedleCount)
-			hasTornTail = true
 		}
+		stored.Or(pending)
+		hasUnreadNeedles = hasUnreadNeedles || shard.HasTornTail() || !pending.IsEmpty()
 		purged := shard.ListPurgedNeedles()
 		for _, needles := range indexes {
 			for sequence, extent := range needles.IterateFrom(0) {
@@ -63,17 +65,28 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 		}
 	}
 	for position, content := range request.Contents {
-		if hasTornTail || search.isFound[position] {
+		if hasUnreadNeedles || search.isFound[position] {
 			response.Contents = append(response.Contents, content)
 		}
 	}
-	if response.HasDeletedParts = hasTornTail || !search.parts.IsEmpty(); !hasTornTail {
+	if response.HasDeletedParts = hasUnreadNeedles || !search.parts.IsEmpty(); !hasUnreadNeedles {
 		response.DeletedParts = metadata.NewNeedleSet(&search.parts)
 	}
 	response.DeletedObjects, response.Duplicates = metadata.NewNeedleSet(&search.objects), metadata.NewNeedleSet(&search.duplicates)
 	response.Unidentified, response.Mismatches = metadata.NewNeedleSet(&search.unidentified), metadata.NewNeedleSet(&search.mismatches)
 	response.Needles = metadata.NewNeedleSet(roaring.And(stored, request.Needles.ToBitmap()))
 	return response, context.Cause(ctx)
+}
+
+// listPendingDeletedNeedles returns the deleted needles beyond a write replica's index, which it may have written or still write.
+// The other write replicas may have confirmed and purged them meanwhile.
+func (s *Store) listPendingDeletedNeedles(shard *Shard, request protocol.FindStoredNeedlesRequest) *roaring.Bitmap {
+	pending := roaring.New()
+	if start := shard.FindUnindexedStart(); start < cluster.MaxNeedleCount {
+		pending.AddRange(uint64(start), cluster.MaxNeedleCount)
+		pending.And(roaring.Or(s.leases.GetTombstones(request.Volume), roaring.And(request.Garbage.ToBitmap(), request.Needles.ToBitmap())))
+	}
+	return pending
 }
 
 // compareContents reads the header of a deleted needle once, if it has the length of a requested content.

@@ -190,11 +190,25 @@ func (sh *Shard) endAppendsLocked(pace boundPacer) error {
 	sh.appender = nil
 	a.checkpoint.Wait()
 	final := *sh.contents.Load()
-	final.isOpen = false
+	final.isOpen, final.hasFailedAppend = false, a.failure != nil
 	if a.failure == nil {
 		final.index = a.index.Finish()
 	}
 	sh.contents.Store(&final)
-	// The truncation only frees space, so it needs no sync.
-	return errors.Join(a.file.Truncate(sh.GetState().SizeBytes), a.file.Close(), sh.writeIndexFilePaced(&final, pace))
+	err := a.file.Truncate(sh.GetState().SizeBytes) // needs no sync, because a mount finds the remaining bytes
+	if err == nil && final.hasFailedAppend {
+		truncated := final
+		truncated.hasFailedAppend = false
+		sh.contents.Store(&truncated)
+	}
+	return errors.Join(err, a.file.Close(), sh.writeIndexFilePaced(&final, pace))
+}
+
+// FindUnindexedStart returns the first sequence number for which the file may have, or still get, a record that is not in the index.
+// That is cluster.MaxNeedleCount unless the shard is open, or keeps the bytes of a failed append.
+func (sh *Shard) FindUnindexedStart() cluster.Sequence {
+	if current := sh.contents.Load(); current.isOpen || current.hasFailedAppend {
+		return current.intactEnd
+	}
+	return cluster.MaxNeedleCount
 }

@@ -56,6 +56,8 @@ type contents struct {
 	hasTornTail  bool
 	intactEnd    cluster.Sequence
 	isOpen       bool
+	// hasFailedAppend is set in a closed write replica until the bytes of its failed append are truncated.
+	hasFailedAppend bool
 	// An incomplete index is never saved, so the next mount scans again.
 	isIncomplete bool
 	unreadBytes  int64
