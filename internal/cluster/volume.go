@@ -42,6 +42,11 @@ func (v *Volume) CountWriteReplicas(site Site) int {
 	return MaxWriteReplicasPerSite
 }
 
+// IsThirdReplica reports whether shard is the third write replica of a site.
+func (v *Volume) IsThirdReplica(shard ShardID) bool {
+	return shard == v.ThirdReplicas[SiteA].Shard || shard == v.ThirdReplicas[SiteB].Shard
+}
+
 // GetReadQuorum returns the least number of write replicas in site of which one has every acknowledged needle. As many fences
 // end the acknowledgements.
 func (v *Volume) GetReadQuorum(site Site) int {

@@ -68,6 +68,8 @@ func (l *layout) compareShards(left, right state.Shard) int {
 		cmp.Compare(leftDisk.Availability, rightDisk.Availability),
 		compareFlags(leftDisk.Draining, rightDisk.Draining),
 		compareFlags(left.Retired, right.Retired),
+		// Otherwise the order of the stores' reports would decide. Only the first two are on partners.
+		compareFlags(l.Volume.Volume.IsThirdReplica(left.ID), l.Volume.Volume.IsThirdReplica(right.ID)),
 		compareFlags(left.Open, right.Open),
 		cmp.Compare(right.Generation, left.Generation),
 	)
