@@ -1,6 +1,7 @@
 package interfaces
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"html/template"
 	"maps"
@@ -86,6 +87,11 @@ func checkS3Forms(t *testing.T, f *s3Fixture) {
 	f.postForm(map[string]string{"key": "in/a b.jpg"}, "refused").requireResult(403, "AccessDenied")
 	require.Contains(t, f.postForm(f.signForm(-time.Hour, nil), "refused").requireResult(403, "AccessDenied").body, "expired")
 	f.postForm(f.signForm(time.Hour, map[string]string{"x-amz-server-side-encryption": "AES256"}), "refused").requireResult(501, "NotImplemented")
+	originalHash := map[string]string{"x-amz-content-sha256": fmt.Sprintf("%x", sha256.Sum256([]byte("original")))}
+	f.postForm(f.signForm(time.Hour, originalHash), "original").requireResult(204, "")
+	f.postForm(f.signForm(time.Hour, originalHash), "refused").requireResult(400, "XAmzContentSHA256Mismatch")
+	f.postForm(f.signForm(time.Hour, map[string]string{"x-amz-trailer": "x-amz-checksum-crc32"}), "refused").requireResult(400, "InvalidRequest")
+	f.postForm(f.signForm(time.Hour, map[string]string{"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER"}), "refused").requireResult(400, "InvalidArgument")
 	f.postForm(f.limitScopes("upload,delete").signForm(time.Hour, nil), "refused").requireResult(403, "AccessDenied")
 	uploader := f.limitScopes("upload,sign")
 	f.postForm(uploader.signForm(time.Hour, nil), "refused").requireResult(403, "AccessDenied")

@@ -55,7 +55,12 @@ func checkS3ObjectACLs(t *testing.T, f *s3Fixture) {
 	f.sendAnonymous("PUT", f.presignWithQuery("PUT", "", time.Now()), "unsigned", "X-Amz-Acl", "public-read").requireResult(403, "AccessDenied")
 
 	const block = "<PublicAccessBlockConfiguration><BlockPublicAcls>true</BlockPublicAcls><IgnorePublicAcls>true</IgnorePublicAcls></PublicAccessBlockConfiguration>"
+	upload, err := f.sites[0].CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("open"), ACL: "public-read"})
+	require.NoError(t, err)
+	partETag := f.sendSigned("PUT", "/open?partNumber=1&uploadId="+*upload.UploadId, "text").header.Get("ETag")
 	f.sendSigned("PUT", "?publicAccessBlock", block).requireResult(200, "")
+	f.sendSigned("POST", "/open?uploadId="+*upload.UploadId,
+		"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+partETag+"</ETag></Part></CompleteMultipartUpload>").requireResult(403, "AccessDenied")
 	f.requirePublic("key", false)
 	for _, path := range []string{"/new", "/copy?acl", "?acl"} {
 		f.sendSigned("PUT", path, "", "X-Amz-Acl", "public-read").requireResult(403, "AccessDenied")

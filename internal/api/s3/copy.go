@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/api/frontend"
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/gateway/objects"
 )
@@ -199,11 +200,17 @@ func (r *request) bindSelfCopy(id objectid.ID, parsed objectCopy, source names.O
 		if err := r.bindObject(id, write); !errors.Is(err, names.ErrPreconditionFailed) {
 			return err
 		}
-		if current, err = r.loadCopySource(); err != nil {
+		if current, err = r.loadCopySource(); isCopySourceChanged(err) {
 			break
+		} else if err != nil {
+			return names.NewUnsentWriteError(err)
 		}
 	}
 	return errCopyConflict
+}
+
+func isCopySourceChanged(err error) bool {
+	return errors.Is(err, names.ErrObjectNotFound) || errors.Is(err, namedobjects.ErrContentDeleted) || errors.Is(err, errPreconditionFailed)
 }
 
 // guardSelfCopy returns the condition of a copy onto its source, which must not undo any write of the key that is

@@ -146,6 +146,9 @@ func (r *request) storeForm() error {
 	if err != nil {
 		return err
 	}
+	if err := r.requirePlainContent(content); err != nil {
+		return err
+	}
 	if err := r.preparePut(content); err != nil {
 		return err
 	}

@@ -98,6 +98,9 @@ func (r *request) assembleObject(requested []requestedPart, etag string, expecte
 	if err != nil {
 		return object, err
 	}
+	if err := r.settings.AccessBlock.checkACL(upload.ACL); err != nil { // the block may be newer than the upload
+		return object, err
+	}
 	partCount := min(max(requested[len(requested)-1].PartNumber, 1), names.MaxPartNumber)
 	if err := r.reserveMemory(partCount * listedPartBytes); err != nil {
 		return object, err

@@ -78,8 +78,7 @@ func (r *request) openPayload(limit int64) (*payload, error) {
 		return nil, err
 	}
 	r.body.Limit, p.trailerName = limit, strings.ToLower(r.header[headerTrailer])
-	switch payloadHash := r.header[headerContentSHA256]; payloadHash {
-	case "", unsignedPayload:
+	switch r.header[headerContentSHA256] {
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
 		err = r.decodeChunks(p, nil)
 	case "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER":
@@ -88,15 +87,25 @@ func (r *request) openPayload(limit int64) (*payload, error) {
 		}
 		err = r.decodeChunks(p, r.signer)
 	default:
-		p.sha256 = sha256.New()
-		if p.expectedSHA256, err = hex.DecodeString(payloadHash); err != nil || len(p.expectedSHA256) != sha256.Size {
-			return nil, newInvalidArgument("%s is %q, expected a SHA-256 in hexadecimal, %s or a streaming mode of %s", headerContentSHA256, payloadHash, unsignedPayload, signatureAlgorithm)
+		if err := r.requirePlainContent(p); err != nil {
+			return nil, err
 		}
 	}
-	if p.chunks == nil && (p.trailerName != "" || r.hasHeader(headerDecodedLength)) { // the framing would be stored as content
-		return nil, newInvalidRequest("%s and %s need a streaming mode in %s", headerTrailer, headerDecodedLength, headerContentSHA256)
-	}
 	return p, cmp.Or(err, checkSize(p.size, limit))
+}
+
+// requirePlainContent makes p check the SHA-256 of a request without chunks.
+func (r *request) requirePlainContent(p *payload) (err error) {
+	if payloadHash := r.header[headerContentSHA256]; payloadHash != "" && payloadHash != unsignedPayload {
+		p.sha256 = sha256.New()
+		if p.expectedSHA256, err = hex.DecodeString(payloadHash); err != nil || len(p.expectedSHA256) != sha256.Size {
+			return newInvalidArgument("%s is %q, expected a SHA-256 in hexadecimal, %s or, except in a form, a streaming mode of %s", headerContentSHA256, payloadHash, unsignedPayload, signatureAlgorithm)
+		}
+	}
+	if r.header[headerTrailer] != "" || r.hasHeader(headerDecodedLength) { // the framing would be stored as content
+		return newInvalidRequest("%s and %s need a streaming mode in %s", headerTrailer, headerDecodedLength, headerContentSHA256)
+	}
+	return nil
 }
 
 func (r *request) decodeChunks(p *payload, chunkSigner *signer) error {
