@@ -13,6 +13,9 @@ import (
 // byte, a zero byte, and a number that ascends with the writes of that key.
 const VersionRowPrefix = 'v'
 
+// MarkerRowPrefix starts the keys of the rows that hide a key of a bucket's source.
+const MarkerRowPrefix = 'x'
+
 // VersionNumberBytes is the length of that number.
 const VersionNumberBytes = 8
 

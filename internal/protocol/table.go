@@ -101,6 +101,8 @@ type TableRead struct {
 	StopsAtFirstRow bool `cbor:"StopsAtFirstRow,omitempty"`
 	// RequiredVersion is the caller's TableWitness.SharedVersion, which only the first range checks.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	// Takedowns are needles of a NewEmptyObjectID, from cluster version 6 on. Any range can check them.
+	Takedowns []cluster.NeedleKey `cbor:"Takedowns,omitempty"`
 }
 
 // TableScan selects up to Limit rows whose keys have Prefix and are at least Start.
@@ -153,6 +155,8 @@ type TableReadResponse struct {
 	HasMore bool `cbor:"HasMore,omitempty"`
 	// DeletedID, unless empty, is among the several ObjectIDs of a key's row, and is deleted in the member's site.
 	DeletedID string `cbor:"DeletedID,omitempty"`
+	// Takedowns has those of the request that the member's site has recorded.
+	Takedowns []cluster.NeedleKey `cbor:"Takedowns,omitempty"`
 	// LeaderAddress is set by a follower from cluster version 6 on, when its leader reads without a round trip.
 	LeaderAddress string `cbor:"LeaderAddress,omitempty"`
 	// Bounds are those of the range that has answered.

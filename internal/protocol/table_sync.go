@@ -144,6 +144,8 @@ type TablePushResponse struct {
 	Receiver  TableMark     `cbor:"Receiver"`
 	IsFull    bool          `cbor:"IsFull,omitempty"`
 	LogResult NameLogResult `cbor:"LogResult,omitempty"`
+	// IsReserveFull is set once deletion markers are refused too.
+	IsReserveFull bool `cbor:"IsReserveFull,omitempty"`
 }
 
 // NameLogResult is one site's outcome of LogNameRows. That of both sites is the higher one.

@@ -17,4 +17,6 @@ type SiteVersions struct {
 	Supported cluster.Version `json:"supported"`
 	// Blocker says why Committed is older than the newest version of the leader's build.
 	Blocker string `json:"obstacle,omitempty"`
+	// Version6Unix is when this directory committed cluster version 6, or zero.
+	Version6Unix int64 `json:"version_6_committed_at,omitempty"`
 }

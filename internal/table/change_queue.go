@@ -80,7 +80,7 @@ func (l *leader) runChangePublisher() {
 			start, rescannedAt = nil, time.Now()
 		}
 		_, settledVersion := samples.addSample(l.machine.GetMeta().Version)
-		err := l.publishOwnChanges(start)
+		err := cmp.Or(l.publishUnrecordedTenants(), l.publishOwnChanges(start))
 		if err == nil {
 			start = makeChangeKey(l.options.Endpoint.Site, settledVersion)
 		} else if l.lifetime.Err() == nil && l.sender.CheckLink() == nil {
@@ -92,6 +92,29 @@ func (l *leader) runChangePublisher() {
 			wakeup.Sleep(l.lifetime, publishPause)
 		}
 	}
+}
+
+// publishUnrecordedTenants outdates all keys of the tenants that have written before this site's commit of cluster version 6.
+// The other site may have committed it earlier, and sent long cache lifetimes.
+func (l *leader) publishUnrecordedTenants() error {
+	var changes []protocol.TableChange
+	for tenant := range l.unrecordedTenants.Range {
+		name, _ := tenant.(string)
+		changes = append(changes, protocol.TableChange{Kinds: metadata.NameOutdated, Tenant: name})
+	}
+	if len(changes) == 0 || l.GetClusterVersion() < cluster.Version6 {
+		return nil
+	}
+	if err := cmp.Or(l.sender.CheckLink(), l.sender.AwaitConfirmedEnd(l.lifetime, l.machine.GetMeta().OutboxEnd)); err != nil {
+		return err
+	}
+	if _, err := l.recordChanges(changes); err != nil {
+		return err
+	}
+	for _, change := range changes {
+		l.unrecordedTenants.Delete(change.Tenant)
+	}
+	return nil
 }
 
 // publishOwnChanges returns nil once it has removed the rows from start on that were committed before the call.
@@ -160,6 +183,10 @@ func (l *leader) publishChanges(rows []protocol.TableRow) (isInBothSites bool, _
 	for index, row := range rows {
 		changes[index] = decodeChange(row)
 	}
+	return l.recordChanges(changes)
+}
+
+func (l *leader) recordChanges(changes []protocol.TableChange) (isInBothSites bool, _ error) {
 	ctx, cancel := context.WithTimeout(l.lifetime, publishTimeout)
 	defer cancel()
 	return rpc.CallDirectory(ctx, l.options.Members, protocol.RecordNameChanges, changes)

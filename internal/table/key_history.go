@@ -28,7 +28,10 @@ const (
 
 // planKeyHistory returns the version and the change of request. replacedIDs are those that it queues.
 func (l *leader) planKeyHistory(view state.View, request protocol.TableWrite, replacedIDs []string) (rows []protocol.TableRow, _ error) {
-	if request.Change == (protocol.KeyChange{}) || l.GetClusterVersion() < cluster.Version6 {
+	if request.Change == (protocol.KeyChange{}) {
+		return nil, nil
+	} else if l.GetClusterVersion() < cluster.Version6 {
+		l.unrecordedTenants.Store(request.Change.Tenant, nil)
 		return nil, nil
 	}
 	version := protocol.KeyVersion{Change: request.Change, PartIDs: replacedIDs}

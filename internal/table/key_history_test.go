@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +15,10 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/table/tabletest"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 // runWithKeyHistory waits for cluster version 6, which a new cluster commits only after its start.
@@ -60,6 +63,19 @@ func TestFeedsHaveEachWriteOnce(t *testing.T) {
 			require.Equal(t, map[string]int{"s3://bucket/overwritten": 1, "s3://bucket/deleted": 1, "s3://bucket/updated": 1, "s3://bucket/": 1}, f.readFeedNames(site, false))
 			require.Equal(t, map[string]int{"s3://bucket/new": 1, "s3://bucket/overwritten": 2, "s3://bucket/deleted": 1, "s3://bucket/updated": 1}, f.readFeedNames(site, true))
 		}
+	})
+}
+
+func TestFeedOutdatesTheKeysOfATenantThatBecomesPrivate(t *testing.T) {
+	runWithKeyHistory(t, func(t *testing.T, f *fixture) {
+		request := protocol.TenantRequest{Name: "chat", Settings: protocol.TenantSettings{URLSecret: "0123456789abcdef"}}
+		_, err := rpc.CallDirectory(t.Context(), f.directories[cluster.SiteA], protocol.CreateTenant, request)
+		require.NoError(t, err)
+		require.Empty(t, f.readFeedNames(cluster.SiteB, false))
+		request.Settings = protocol.TenantSettings{IsPrivate: new(true)}
+		_, err = rpc.CallDirectory(t.Context(), f.directories[cluster.SiteA], protocol.UpdateTenant, request)
+		require.NoError(t, err)
+		require.Equal(t, map[string]int{"s3://": 1}, f.readFeedNames(cluster.SiteB, false))
 	})
 }
 
@@ -116,5 +132,30 @@ func TestOldVersionStaysUntilItsBytesArePurged(t *testing.T) {
 		versions, _, err := f.clients[cluster.SiteB].ListVersions(t.Context(), names.VersionQuery{IsPrefix: true})
 		require.NoError(t, err)
 		require.Equal(t, []objectid.ID{newPartID(1), newPartID(2)}, names.ListVersionIDs(versions), "the first is not purged, and the second is recent")
+	})
+}
+
+// Site A may have sent long cache lifetimes once it has committed the version, while site B still plans writes without changes.
+func TestFeedOutdatesTheTenantsOfWritesBeforeVersion6(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewMemoryCluster(t)
+		pair := tabletest.StartPairAtVersion(t, network, 1, cluster.Version5)
+		f := &fixture{Pair: pair, t: t, clients: tabletest.NewClients(pair), directories: pair.NewDirectoryClients(cluster.SiteA)}
+		bucket, err := f.clients[0].CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
+		require.NoError(t, err)
+		pair.MaxVersion = cluster.Version6
+		pair.StopSite(cluster.SiteA)
+		pair.StartSite(cluster.SiteA)
+		pair.AwaitService()
+		for index := range 8 {
+			require.NoError(t, f.clients[0].PutObject(t.Context(), bucket, names.Object{Name: fmt.Sprint(index)}, names.Condition{}))
+		}
+		require.Equal(t, cluster.Version5, f.getStatus(cluster.SiteA).Versions.Committed)
+		pair.StopSite(cluster.SiteB)
+		pair.StartSite(cluster.SiteB)
+		time.Sleep(time.Minute)
+		for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
+			require.Equal(t, map[string]int{"s3://": 1}, f.readFeedNames(site, false))
+		}
 	})
 }

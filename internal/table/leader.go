@@ -34,8 +34,10 @@ type leader struct {
 	writeMarks *writeMarks
 	// isCaughtUp is set once this epoch has all entries of the peer's outbox that an earlier one may have confirmed.
 	isCaughtUp atomic.Bool
-	// isPeerFull is from the other site's last response.
-	isPeerFull atomic.Bool
+	// isPeerFull and isPeerReserveFull are from the other site's last response.
+	isPeerFull, isPeerReserveFull atomic.Bool
+	// unrecordedTenants has the names of the tenants whose writes this leader has planned without a change.
+	unrecordedTenants sync.Map
 	// peerMajorityAnsweredAt is when a majority of the peer's members last answered a round of pings, or nil.
 	peerMajorityAnsweredAt atomic.Pointer[time.Time]
 	// peerAnsweredAt is when the peer's leader last answered, or the start of the epoch.

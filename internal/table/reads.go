@@ -75,6 +75,9 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	if err == nil && check != nil {
 		response.DeletedID, err = check.FindDeletedID(ctx, unprobed)
 	}
+	if err == nil {
+		response.Takedowns, err = t.takedowns.SelectTakenDown(ctx, request.Takedowns)
+	}
 	if status := m.group.GetStatus(); !status.IsLeader && t.hasLeases() {
 		response.LeaderAddress = getLeaderAddress(status)
 	}

@@ -63,7 +63,7 @@ func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none 
 		l.isCaughtUp.Store(true)
 		err = l.commitVerification()
 	}
-	response := protocol.TablePushResponse{Receiver: meta.Mark, IsFull: l.isFull()}
+	response := protocol.TablePushResponse{Receiver: meta.Mark, IsFull: l.isFull(), IsReserveFull: l.isReserveFull()}
 	if err == nil && push.NeedsLog { // outlasts the call, in case the sender is lost for good
 		response.LogResult = l.logRows(context.WithoutCancel(ctx), push.Rows, redundantLogTimeout)
 	}

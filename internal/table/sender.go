@@ -150,6 +150,7 @@ func (l *leader) sendPush(ctx context.Context, push protocol.TablePush) (pair.Po
 		return pair.Position{}, state.ErrEpochEnded
 	}
 	l.isPeerFull.Store(response.IsFull)
+	l.isPeerReserveFull.Store(response.IsReserveFull)
 	return pair.Position{History: push.ReceiverEpoch, Version: response.Receiver.Index}, nil
 }
 

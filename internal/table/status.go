@@ -49,6 +49,13 @@ func (m *member) runCapacityChecks(ctx context.Context) {
 
 func (m *member) isFull() bool { return m.storedBytes.Load() >= m.maxBytes.Load() }
 
+// isReserveFull bounds the deletion markers, which a full table still takes.
+func (m *member) isReserveFull() bool {
+	const minReserveBytes = 64 << 20
+	maxBytes := m.maxBytes.Load()
+	return m.storedBytes.Load() >= maxBytes+max(maxBytes/8, minReserveBytes)
+}
+
 // getStatus returns nil until the member has opened or failed.
 func (r *replica) getStatus() *protocol.TableStatus {
 	m := r.member.Load()

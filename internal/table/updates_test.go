@@ -80,3 +80,26 @@ func TestGarbageOfAnAbandonedWriteOmitsTheIDThatAnUpdateKeeps(t *testing.T) {
 		require.Equal(t, []objectid.ID{newPartID(3)}, f.collectGarbage(nil))
 	})
 }
+
+func TestFullGroupTakesDeletesOfUncopiedKeys(t *testing.T) {
+	runWithKeyHistory(t, func(t *testing.T, f *fixture) {
+		client, ctx := f.clients[0], t.Context()
+		require.NoError(t, client.UpdateBucketSource(ctx, f.bucket, func(*names.Source) (*names.Source, error) { return &names.Source{ID: 1}, nil }))
+		bucket, err := client.GetBucket(ctx, f.bucket.Name)
+		require.NoError(t, err)
+		f.Config.MaxSize = 1
+		f.restartWithGarbageDelay(0)
+		time.Sleep(time.Second)
+		for index := range 8 {
+			deleted, erased := fmt.Sprint("deleted-", index), fmt.Sprint("erased-", index)
+			require.ErrorIs(t, client.PutObject(ctx, bucket, names.Object{Name: deleted}, names.Condition{}), names.ErrTableFull)
+			require.NoError(t, client.DeleteObject(ctx, bucket, deleted, names.Condition{}))
+			require.NoError(t, client.WriteMarkers(ctx, bucket, []string{erased, erased + "/2"}))
+			for _, name := range []string{deleted, erased} {
+				state, err := client.GetKeyState(ctx, bucket, name)
+				require.NoError(t, err)
+				require.Equal(t, names.MarkedDeleted, state)
+			}
+		}
+	})
+}

@@ -191,7 +191,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 	}
 	// An overwrite adds to the garbage queue. An exclusive write is part of the deletion of a bucket.
 	isGrowing := write.AddedRowCount > 0 || write.AddedRowCount == 0 && (len(isBound) > 0 || hasLargerRow)
-	if isGrowing && !request.IsExclusive && (l.isFull() || l.isPeerFull.Load()) {
+	if isGrowing && !request.IsExclusive && !l.hasSpaceFor(write.Rows) {
 		return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{IsTableFull: true}}, nil
 	}
 	if replacedIDs = slices.DeleteFunc(replacedIDs, func(id string) bool { return isBound[id] }); len(replacedIDs) > 0 || request.GarbageTag != "" {
@@ -202,6 +202,14 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 		replaceRow(protocol.TableRow{}, row)
 	}
 	return write, err
+}
+
+// hasSpaceFor lets the deletes of a source's uncopied keys use the reserve.
+func (l *leader) hasSpaceFor(rows []protocol.TableRow) bool {
+	if slices.ContainsFunc(rows, func(row protocol.TableRow) bool { return !row.IsDeleted && row.Key[0] != protocol.MarkerRowPrefix }) {
+		return !l.isFull() && !l.isPeerFull.Load()
+	}
+	return !l.isReserveFull() && !l.isPeerReserveFull.Load()
 }
 
 // selectOwnerKey returns protocol.TableRow.OwnerKey. The rows of an exclusive write are fences, which every range needs.

@@ -36,7 +36,7 @@ func TestMigration(t *testing.T) {
 		check func(*testing.T, *migrationFixture)
 	}{
 		{"objects", checkMigratedObjects}, {"writes", checkWritesOfUncopiedKeys}, {"faults", checkSourceFaults}, {"failed-keys", checkFailedBackfill},
-		{"takedown", checkTakedownOfUncopiedKeys}, {"quota", checkBackfillBeyondQuota}, {"races", checkBackfillThroughFaults},
+		{"takedown", checkTakedownOfUncopiedKeys}, {"cut-takedown", checkUncopiedTakedownDuringCut}, {"quota", checkBackfillBeyondQuota}, {"races", checkBackfillThroughFaults},
 		{"restore", checkMigrationAfterRestore},
 	} {
 		t.Run(subtest.name, func(t *testing.T) { subtest.check(t, newMigrationFixture(t, target, source, subtest.name)) })
@@ -204,7 +204,8 @@ func checkSourceFaults(t *testing.T, f *migrationFixture) {
 		require.Error(t, err, "corrupt content was complete")
 	}
 	f.setFault(func(w http.ResponseWriter, r *http.Request) { // stalls after the first byte
-		if r.Header.Get("Range") != "" {
+		// After a complete response, such as the listing of a background copy, the gateway would reuse the blocked connection.
+		if r.Header.Get("Range") != "" || !strings.HasSuffix(r.URL.Path, "/stalled") {
 			f.forward.ServeHTTP(w, r)
 			return
 		}
@@ -276,6 +277,46 @@ func checkTakedownOfUncopiedKeys(t *testing.T, f *migrationFixture) {
 	require.Empty(t, f.listEntries("", "", 1000))
 	require.Contains(t, f.runCommand("admin", "source", "copy", *f.bucket, "--wait"), "0 objects")
 	f.sendSigned("DELETE", "", "").requireResult(204, "")
+}
+
+// The takedown is never repeated, and the backfill has begun to copy the key before it.
+func checkUncopiedTakedownDuringCut(t *testing.T, f *migrationFixture) {
+	f.source.putKeys("illegal", "kept")
+	f.setSource()
+	held, reportHeld := context.WithCancel(t.Context())
+	defer reportHeld()
+	released, release := context.WithCancel(t.Context())
+	defer release()
+	f.setFault(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/illegal") && held.Err() == nil {
+			reportHeld()
+			<-released.Done()
+		}
+		f.forward.ServeHTTP(w, r)
+	})
+	f.runCommand("admin", "source", "copy", *f.bucket)
+	harness.WaitUntil(t, "the backfill reads the key", func() error {
+		if held.Err() == nil {
+			return errors.New("no read is held")
+		}
+		return nil
+	})
+	f.cluster.SetLinkCut([2]bool{true, true})
+	defer f.cluster.SetLinkCut([2]bool{})
+	f.takeDownUntil("s3://"+*f.bucket+"/illegal", ",pending,deleted in each site")
+	requireHidden := func() {
+		for _, url := range f.urls {
+			f.sendSigned("GET", url+"/"+*f.bucket+"/illegal", "").requireResult(404, "NoSuchKey")
+			listing := f.sendSigned("GET", url+"/"+*f.bucket+"?list-type=2", "").body
+			require.Contains(t, listing, "<Key>kept</Key>")
+			require.NotContains(t, listing, "illegal")
+		}
+	}
+	requireHidden()
+	f.cluster.SetLinkCut([2]bool{})
+	release()
+	f.finishMigration()
+	requireHidden()
 }
 
 // checkBackfillThroughFaults holds the backfill's reads back, so that each write, the cut and the kill meet copies in progress.

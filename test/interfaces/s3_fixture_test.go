@@ -52,6 +52,7 @@ func TestS3API(t *testing.T) {
 		{"outside-clients", checkS3OutsideClients}, {"haproxy", checkS3Balancer}, {"nginx", checkS3Balancer}, {"native", checkS3ObjectsAreUnlisted},
 		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"deleted-content", checkS3DeletedContent},
 		{"taken-down-bucket", checkS3TakenDownBucket}, {"takedown-batch", checkS3TakedownBatch}, {"takedown-uploads", checkS3TakedownOfOpenUploads},
+		{"takedown-updates", checkS3TakedownBesideUpdates},
 		{"large-copy", checkS3LargeCopy}, {"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -194,4 +195,35 @@ func checkUploadFeed(t *testing.T, f *s3Fixture) {
 
 func (f *s3Fixture) getShell() harness.Shell {
 	return harness.Shell{T: f.t, Environment: f.cluster.GetShell().Environment}
+}
+
+// A write before cluster version 6 leaves no version, so nothing leads from its key to the bytes that it has replaced.
+func TestErasureByNameAwaitsObjectsReplacedBeforeVersion6(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"directory.max_cluster_version=5"}})
+	c.WaitForNameTables()
+	old := newBucketFixture(t, c, "old")
+	old.putText("user/1/a", "first")
+	old.putText("user/1/a", "second")
+	members := slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)
+	c.KillProcesses(members...)
+	for _, member := range members {
+		path := c.GetConfigPath(member.Name)
+		settings := bytes.Replace(harness.ReadFileContent(t, path), []byte("max_cluster_version = 5"), []byte("max_cluster_version = 6"), 1)
+		require.NoError(t, os.WriteFile(path, settings, 0o600))
+	}
+	c.StartProcesses(members...)
+	c.WaitForNewestVersion(c.ListNodes()...)
+	c.WaitForNameTables()
+	recent := newBucketFixture(t, c, "recent")
+	recent.putText("user/1/a", "third")
+	shell := old.getShell()
+	harness.WaitUntil(t, "only the earlier writes keep the erasure pending", func() error {
+		output, err := shell.TryCommand("admin", "erase", "s3://old/user/1/", "--recursive")
+		if require.NotContains(t, output, ",erased,"); !strings.Contains(output, "before cluster version 6") {
+			return fmt.Errorf("output is %q: %w", output, err)
+		}
+		return nil
+	})
+	shell.RequireRefusal("before cluster version 6", "admin", "erasure-status", "s3://old/user/1/a")
+	shell.RunCommand("admin", "erase", "s3://recent/user/1/", "--recursive", "--wait")
 }

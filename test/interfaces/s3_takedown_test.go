@@ -1,6 +1,7 @@
 package interfaces
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -62,6 +64,28 @@ func checkS3Takedown(t *testing.T, f *s3Fixture) {
 	}
 	require.Equal(t, 404, f.sendSigned("HEAD", "/videos/1.mp4", "").status)
 	require.Contains(t, f.sendSigned("GET", "?list-type=2", "").body, "<KeyCount>0</KeyCount>")
+}
+
+// Each update gives an empty object's row a new version.
+func checkS3TakedownBesideUpdates(t *testing.T, f *s3Fixture) {
+	for range 3 {
+		f.putText("empty", "")
+		ctx, stopUpdates := context.WithCancel(t.Context())
+		var updates sync.WaitGroup
+		for _, site := range f.sites {
+			updates.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = site.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: f.bucket, Key: new("empty")}) // it fails after the takedown
+				}
+			})
+		}
+		output, _ := f.cluster.GetShell().TryCommand("admin", "takedown", "s3://"+*f.bucket+"/empty") // a busy cluster may leave it pending
+		stopUpdates()
+		updates.Wait()
+		require.NotContains(t, output, names.ErrPreconditionFailed.Error())
+		f.takeDownUntil("s3://"+*f.bucket+"/empty", ",deleted,")
+		f.sendSigned("GET", "/empty", "").requireResult(404, "NoSuchKey")
+	}
 }
 
 func checkS3TakenDownBucket(t *testing.T, f *s3Fixture) {

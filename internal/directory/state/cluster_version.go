@@ -93,6 +93,7 @@ func (c RaiseClusterVersion) applyTo(t *transaction) error {
 			t.meta.Version4Time = t.meta.Time
 		}
 		if t.meta.ClusterVersion == cluster.Version6 {
+			t.meta.Version6Unix = t.nowUnix
 			t.beginTakedownBackfill()
 		}
 	}

@@ -64,6 +64,8 @@ type Meta struct {
 	Time sitetime.Record `cbor:"Time,omitzero" since:"4"`
 	// Version4Time is Time at the commit of cluster version 5. See CorrectBackdating.
 	Version4Time sitetime.Record `cbor:"Version4Time,omitzero" since:"5"`
+	// Version6Unix is the time of the commit of cluster version 6, or zero.
+	Version6Unix int64 `cbor:"Version6Unix,omitempty" since:"6"`
 	// TableGroup is the name table's group in the members' processes.
 	TableGroup protocol.TableGroup `cbor:"TableGroup,omitzero" since:"4"`
 	// HasTableRanges is set once the records of ranges have replaced TableGroup.

@@ -111,7 +111,11 @@ func (e Editor) UpdateTenant(ctx context.Context, request protocol.TenantRequest
 	if err != nil {
 		return change, err
 	}
-	return e.commitSettings(ctx, tenant, request)
+	change, err = e.commitSettings(ctx, tenant, request)
+	if err == nil && request.Settings.IsPrivate != nil && *request.Settings.IsPrivate && e.State.GetMeta().ClusterVersion >= cluster.Version6 {
+		_, err = e.RecordNameChanges(ctx, []protocol.TableChange{{Kinds: metadata.NameOutdated, Tenant: tenant.Name}}) // caches must drop its S3 keys
+	}
+	return change, err
 }
 
 func (e Editor) commitSettings(ctx context.Context, tenant metadata.Tenant, request protocol.TenantRequest) (change protocol.TenancyChange, _ error) {

@@ -101,7 +101,8 @@ func (c *Coordinator) GetVersions() protocol.SiteVersions {
 	if c.awaitsRegistrations(len(nodes)) {
 		result = support{blocker: "the directory is new, and waits for its nodes to register"}
 	}
-	versions := protocol.SiteVersions{Committed: c.options.State.GetMeta().ClusterVersion}
+	meta := c.options.State.GetMeta()
+	versions := protocol.SiteVersions{Committed: meta.ClusterVersion, Version6Unix: meta.Version6Unix}
 	versions.Supported = max(versions.Committed, result.version)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -50,7 +50,7 @@ func (t Table) FindObject(ctx context.Context, bucketName, name string, readSour
 		case errors.Is(err, names.ErrKeyStateChanged), state == names.Stored:
 		case err != nil:
 			return names.Bucket{}, object, err
-		case state == names.MarkedDeleted:
+		case state != names.Unwritten:
 			return bucket, object, names.ErrObjectNotFound
 		default:
 			object, err = readSource(bucket)

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // An erasure first deletes the keys and aborts the uploads, which turns all their objects into versions. It then erases
@@ -144,7 +146,33 @@ func (t Trash) checkVersionPage(ctx context.Context, selection protocol.KeySelec
 	if page.Count = len(erased); err == nil && isErasing {
 		err = t.Names.RunWrite(ctx, func(ctx context.Context) error { return t.Names.RemoveVersions(ctx, erased) })
 	}
+	if err == nil && !hasMore && page.Outcome.State == protocol.ObjectErased {
+		err = t.checkUnrecordedVersions(ctx, query.BucketName, &page.Outcome)
+	}
 	return page, err
+}
+
+// checkUnrecordedVersions makes outcome pending until the erase deadline of the objects that writes have removed from the
+// bucket before cluster version 6. Nothing leads from a key to those.
+func (t Trash) checkUnrecordedVersions(ctx context.Context, bucketName string, outcome *protocol.ObjectOutcome) error {
+	if bucket, err := t.Names.GetBucket(ctx, bucketName); errors.Is(err, names.ErrBucketNotFound) {
+		return nil
+	} else if err != nil || bucket.HasAllVersions {
+		return err
+	}
+	commitUnix := time.Now().Unix()
+	for _, directory := range []*rpc.DirectoryClient{t.Directory, t.PeerDirectory} { // a rebuilt one has committed it again
+		versions, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteVersions, protocol.Empty{})
+		if err != nil {
+			return err
+		}
+		commitUnix = min(commitUnix, cmp.Or(versions.Version6Unix, commitUnix))
+	}
+	if end := time.Unix(commitUnix, 0).Add(protocol.VersionRetention); time.Now().Before(end) {
+		outcome.State, outcome.Detail = protocol.ObjectPending, fmt.Sprintf("all known versions are erased; objects that were deleted or overwritten before cluster version %d "+
+			"leave by their erase deadline, so repeat this after %s", cluster.Version6, end.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // listEarlierTakedowns covers a single key whose takedown preceded cluster version 6, or has yet to delete it.

@@ -16,9 +16,13 @@ type SourceKeys interface {
 }
 
 // hideSourceKey returns the detail of a pending takedown, or "" once both sites have the marker.
-func (t Trash) hideSourceKey(ctx context.Context, bucket names.Bucket, name string) string {
-	if err := t.Names.RunWrite(ctx, func(ctx context.Context) error { return t.Sources.WriteMarkers(ctx, bucket, []string{name}) }); err != nil {
-		return fmt.Sprintf("the key is not copied, and stays readable from the bucket's source until both sites record its delete, so try again: %v", err)
+func (t Trash) hideSourceKey(ctx context.Context, row *takenDownRow) (pendingDetail string, _ error) {
+	bucket, name := row.bucket, row.query.Name
+	if detail, err := t.TakeDownEmptyObject(ctx, bucket.Tenant, row.outcome.ID, names.NewSourceKeyID(bucket, name)); err != nil || detail != "" {
+		return detail, err
 	}
-	return ""
+	if err := t.Names.RunWrite(ctx, func(ctx context.Context) error { return t.Sources.WriteMarkers(ctx, bucket, []string{name}) }); err != nil {
+		return fmt.Sprintf("the source's key is hidden, but a copy of it may remain, so try again: %v", err), nil
+	}
+	return "", nil
 }

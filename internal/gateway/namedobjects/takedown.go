@@ -111,8 +111,8 @@ func (t Trash) takeDownContent(ctx context.Context, row *takenDownRow) (isDelete
 	bucketName, name := row.query.BucketName, row.query.Name
 	row.bucket, row.object, err = t.Names.GetObject(ctx, bucketName, name)
 	if errors.Is(err, names.ErrObjectNotFound) && row.bucket.Source.IsConsulted() {
-		if row.outcome.Detail = t.hideSourceKey(ctx, row.bucket, name); row.outcome.Detail != "" {
-			return false, nil
+		if row.outcome.Detail, err = t.hideSourceKey(ctx, row); err != nil || row.outcome.Detail != "" {
+			return false, err
 		}
 		row.bucket, row.object, err = t.Names.GetObject(ctx, bucketName, name) // a copy may have preceded the marker
 	}
@@ -267,6 +267,7 @@ func (t Trash) deleteRow(ctx context.Context, row *takenDownRow) (hasNextStep bo
 	}
 	condition := names.NewUnchangedCondition(row.object)
 	condition.IfAbsent = row.absence != nil // an upload may be completed before its abort
+	condition.IfVersion = 0                 // an update of an empty object would change it
 	err := row.absence
 	if !errors.Is(err, names.ErrBucketNotFound) {
 		err = t.Names.RunWrite(ctx, func(ctx context.Context) error {

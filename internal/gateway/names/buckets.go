@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -18,7 +19,7 @@ import (
 func encodeBucket(bucket Bucket) protocol.TableRow {
 	return protocol.TableRow{Key: makeBucketKey(bucket.Name), Tag: cryptorand.Text(), Value: encodeValue(rowValue{
 		UnixMilli: bucket.CreatedAt.UnixMilli(), Attributes: bucket.Settings, BucketID: bucket.ID, Generation: bucket.Generation, Tenant: bucket.Tenant,
-		Source: bucket.Source,
+		Source: bucket.Source, HasAllVersions: bucket.HasAllVersions,
 	})}
 }
 
@@ -29,7 +30,7 @@ func decodeBucket(name string, row protocol.TableRow) (Bucket, error) {
 	value, err := decodeValue(row)
 	return Bucket{
 		Name: name, Tenant: value.Tenant, Settings: value.Attributes, ID: value.BucketID, Generation: value.Generation, CreatedAt: time.UnixMilli(value.UnixMilli),
-		Source: value.Source,
+		Source: value.Source, HasAllVersions: value.HasAllVersions,
 	}, err
 }
 
@@ -61,6 +62,7 @@ func (c *Client) CreateBucket(ctx context.Context, bucket Bucket) (Bucket, error
 		return Bucket{}, err
 	}
 	bucket.ID, bucket.Generation, bucket.CreatedAt = rand.Uint64(), 0, time.UnixMilli(time.Now().UnixMilli())
+	bucket.HasAllVersions = c.getClusterVersion() >= cluster.Version6
 	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
 	defer cancel()
 	for {

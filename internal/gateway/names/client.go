@@ -93,9 +93,14 @@ func NewClient(options Options) *Client {
 
 // readRange reads from the range that has ownerKey. It asks the other site too if this one has not answered within RemoteReadDelay.
 func (c *Client) readRange(ctx context.Context, ownerKey []byte, request protocol.TableRead) (protocol.TableReadResponse, error) {
+	return c.readGroups(ctx, c.groups[c.site], c.groups[c.site.GetPeer()], ownerKey, request)
+}
+
+// readGroups is readRange for the groups of one site. fallback may be nil.
+func (c *Client) readGroups(ctx context.Context, groups, fallback *groupMap, ownerKey []byte, request protocol.TableRead) (protocol.TableReadResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	permits, plan := c.lookups, callPlan{key: ownerKey, groups: c.groups[c.site], fallback: c.groups[c.site.GetPeer()], policy: &c.lookupPolicy, isLookup: true}
+	permits, plan := c.lookups, callPlan{key: ownerKey, groups: groups, fallback: fallback, policy: &c.lookupPolicy, isLookup: true}
 	if request.Scan != nil {
 		permits, plan.policy, plan.isLookup = c.scans, &c.scanPolicy, false
 	}

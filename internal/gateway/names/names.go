@@ -52,6 +52,8 @@ type Bucket struct {
 	// The table sets the remaining fields. ID is never reused, and Generation rises when a write interrupts DeleteBucket.
 	ID, Generation uint64
 	CreatedAt      time.Time
+	// HasAllVersions is set if the bucket was created under cluster version 6. Earlier writes have left no Version.
+	HasAllVersions bool
 }
 
 // ACL is an object's own permission for reads. The values are stored.

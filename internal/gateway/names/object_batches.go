@@ -3,6 +3,7 @@ package names
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
@@ -18,14 +19,25 @@ var errNotSent = NewUnsentWriteError(errcode.Errorf(errcode.Unavailable, "an ear
 
 // PutCopies returns the result of PutObject for each of puts, which are objects of the bucket's source with distinct names.
 // Those of one leader share a write, so CancelWrite reports an effect also for one whose own condition was false.
+// A name whose NewSourceKeyID is taken down gets ErrPreconditionFailed.
 func (c *Client) PutCopies(ctx context.Context, bucket Bucket, puts []Put) []error {
 	transactions, results := make([]*transaction, len(puts)), make([]error, len(puts))
 	var valid []*transaction
+	var names []string
+	for _, put := range puts {
+		names = append(names, put.Object.Name)
+	}
+	takenDown, err := c.selectTakenDownInEitherSite(ctx, bucket, names)
+	if err != nil {
+		return slices.Repeat([]error{NewUnsentWriteError(err)}, len(puts))
+	}
 	for index, put := range puts {
 		put.Object.IsCopy = true
 		t := newObjectWrite(bucket, put.Object.Name, encodeObject(bucket, put.Object), put.Condition)
 		t.Change.IsCopy = true
-		if transactions[index], t.refusal = t, checkObject(put.Object); t.refusal == nil {
+		if transactions[index], t.refusal = t, checkObject(put.Object); slices.Contains(takenDown, put.Object.Name) {
+			t.refusal = ErrPreconditionFailed
+		} else if t.refusal == nil {
 			t.failure, valid = errNotSent, append(valid, t)
 		}
 	}

@@ -23,8 +23,8 @@ const (
 	prefixPart   = 'p'                      // upload ID, part number; the tag is the object ID
 	prefixUpload = 'u'                      // bucket ID, name, 0, upload ID
 	// These exist only while a bucket has a Source. A backup scans the markers after the objects that they replace.
-	prefixBackfill = 'j' // Source.BackfillID; the tag is a random revision
-	prefixMarker   = 'x' // bucket name, 0, Source.ID, name; it has the hash of its object's key
+	prefixBackfill = 'j'                      // Source.BackfillID; the tag is a random revision
+	prefixMarker   = protocol.MarkerRowPrefix // bucket name, 0, Source.ID, name; it has the hash of its object's key
 )
 
 // uploadIDLength is that of 16 bytes in hexadecimal.
@@ -51,6 +51,8 @@ type rowValue struct {
 	// Source is set only in a bucket, and IsCopy only in an object.
 	Source *Source `cbor:"20,keyasint,omitempty" since:"6"`
 	IsCopy bool    `cbor:"21,keyasint,omitempty" since:"6"`
+	// HasAllVersions is set only in a bucket.
+	HasAllVersions bool `cbor:"22,keyasint,omitempty" since:"6"`
 }
 
 // newRowValue returns the fields that an object and an upload share.

@@ -54,6 +54,8 @@ const (
 	Stored
 	// MarkedDeleted means that the name has a deletion marker and no row.
 	MarkedDeleted
+	// TakenDown means that the name has neither, and that the site's directory has a takedown of its NewSourceKeyID.
+	TakenDown
 )
 
 // ErrKeyStateChanged refuses an operation whose Condition.IfState is false, or whose bucket's Source has changed.
@@ -109,7 +111,7 @@ func (c *Client) ConfirmUnwritten(ctx context.Context, bucket Bucket, name strin
 func (c *Client) GetKeyState(ctx context.Context, bucket Bucket, name string) (KeyState, error) {
 	hash := hashName(bucket.Name, name)
 	keys := [][]byte{makeObjectKey(bucket.Name, name), makeMarkerKey(bucket, name), makeFenceKey(bucket, hash.GetHomeSite())}
-	response, err := c.readRange(ctx, keys[0], protocol.TableRead{Keys: keys})
+	response, err := c.readRange(ctx, keys[0], protocol.TableRead{Keys: keys, Takedowns: listSourceKeyNeedles(bucket, name)})
 	if err == nil && response.Rows[2].Tag >= formatFenceTag(bucket) {
 		err = c.checkSource(ctx, bucket)
 	}
@@ -120,6 +122,8 @@ func (c *Client) GetKeyState(ctx context.Context, bucket Bucket, name string) (K
 		return Stored, nil
 	case response.Rows[1].Version != 0:
 		return MarkedDeleted, nil
+	case len(response.Takedowns) > 0:
+		return TakenDown, nil
 	}
 	return Unwritten, nil
 }
@@ -157,6 +161,13 @@ func (c *Client) FindWrittenKeys(ctx context.Context, bucket Bucket, query ListQ
 	})
 	if err != nil {
 		return nil, err
+	}
+	takenDown, err := c.selectTakenDown(ctx, c.groups[c.site], c.groups[c.site.GetPeer()], bucket, entries)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range takenDown {
+		written[name] = Object{}
 	}
 	return written, c.checkSource(ctx, bucket)
 }

@@ -4,6 +4,7 @@ package takedowns
 import (
 	"context"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,6 +92,17 @@ func (s *Subscription) MatchesNeedle(key cluster.NeedleKey) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.hashes.Contains(hashNeedle(key))
+}
+
+// SelectTakenDown takes needles that only a takedown deletes.
+func (s *Subscription) SelectTakenDown(ctx context.Context, needles []cluster.NeedleKey) ([]cluster.NeedleKey, error) {
+	if len(needles) > 0 && s.HasLease() {
+		needles = slices.DeleteFunc(slices.Clone(needles), func(key cluster.NeedleKey) bool { return !s.MatchesNeedle(key) })
+	}
+	if len(needles) == 0 {
+		return nil, nil
+	}
+	return s.FindDeletedNeedles(ctx, needles)
 }
 
 // FindDeletedNeedles calls protocol.FindDeletedNeedles. Its errors are retryable.

@@ -49,5 +49,6 @@ One run with a link of 20 ms: a delete was in the feed 0.2 to 0.5 s after its re
 
 - `recover --since` without a prefix reads all versions. The feed's names are ordered by time, but lag the writes.
 - A delete frees the table's space only after 31 days.
-- A change of a tenant's settings, such as making it private, is not in the feed.
+- Making a tenant private outdates its keys in the feed, but not its IDs.
 - The sites commit cluster version 6 up to half a second apart. A write that the later one orders in between has no change, although the other site may have sent `s-maxage`.
+  So a leader remembers the tenants of its writes before the commit, and then outdates all their keys. It forgets them if it is replaced in between.

@@ -63,4 +63,4 @@ The simulator's kind `migration` found `copy-ignores-deletion` and `listing-show
 With SeaweedFS 4.18 as the source, 2,209 keys kept their ETags, sizes and times, and the way back moved only the one new key. It lists `a/b` before `a-b`, so one listing with pages of two omitted `a/` until the verification.
 It answers a GET of a directory with 200 and no ETag, which gets 503. No run used Amazon's S3.
 
-A takedown of an uncopied key needs the name table, and so the link. A record in the directory, as for an empty object, would hold during a cut, but a copy could then bind the key in the other site before that record arrives. It is not built.
+A takedown of an uncopied key first needed the name table, and so the link. It now begins with a record in the directory, as for an empty object. A copy could bind the key in the other site before that record arrives, so each batch of copies first asks both sites. That costs it a link round trip; the backfill's speed was not measured again.
