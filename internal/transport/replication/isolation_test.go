@@ -75,6 +75,26 @@ func TestStalledVolumeLeavesMemoryAtItsRelayAndStores(t *testing.T) {
 	require.NoError(t, f.log.GetStatus().Failure, "the stalled volume still holds its memory")
 }
 
+// The writer cannot tell a relay without memory from a slow link, so it would not hedge the waiting records.
+func TestRelayFailsTheLaggingReplicaThatHoldsItsMemory(t *testing.T) {
+	f := newFixture(t, 32<<20)
+	f.remoteThird = f.nodes[5]
+	f.openLog(f.nodes[4])
+	for range 12 {
+		appendContent(f.log, 2<<20)
+	}
+	f.remoteThird.waitForRecords(1)
+	waittest.WaitUntil(t, "the log has failed", func() bool {
+		for _, store := range f.nodes[:4] {
+			if count := store.receivedCount.Load(); count > 0 {
+				store.syncRecords(cluster.Sequence(count))
+			}
+		}
+		return f.log.GetStatus().Failure != nil
+	})
+	require.Equal(t, ReplicaSet{{}, {false, false, true}}, f.log.GetStatus().Failed)
+}
+
 func TestHungDisksBlockNoAppendToAnother(t *testing.T) {
 	const diskCount, clipBytes = 12, memory.MaxRecordBytes
 	synctest.Test(t, func(t *testing.T) {

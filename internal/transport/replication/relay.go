@@ -2,7 +2,9 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -11,6 +13,9 @@ import (
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/sitelink"
 )
+
+// blockingLagTimeout is how long a third replica without progress may keep a relay from taking records.
+const blockingLagTimeout = time.Second
 
 // relay forwards the records of one volume from the link to this site's write replicas.
 type relay struct {
@@ -23,11 +28,36 @@ type relay struct {
 
 	mutex    sync.Mutex
 	progress []progress
-	isClosed bool
+	// laggingSince is set while one replica lacks records that two have confirmed. Its progress restarts it.
+	laggingSince time.Time
+	isClosed     bool
 }
 
 func (s *server) acceptRelay(sendStatus func([]byte)) sitelink.Handler {
 	return &relay{reservation: reservation{pools: s.relayMemory}, server: s, sendStatus: sendStatus}
+}
+
+// ReserveMemory implements sitelink.Handler. It fails a lagging replica whose records block the stream, so that the writer
+// repeats its uploads in another volume. It hedges no record that has yet to cross the link.
+func (r *relay) ReserveMemory(length int, isRequired bool) bool {
+	if r.reservation.ReserveMemory(length, isRequired) {
+		return true
+	}
+	if position := r.findOverdueReplica(); position >= 0 {
+		r.reportProgress(position, 0, fmt.Errorf("it has lagged for %s, and the relay has no memory for further records", blockingLagTimeout))
+	}
+	return false
+}
+
+// findOverdueReplica returns -1 unless a replica has lagged for blockingLagTimeout.
+func (r *relay) findOverdueReplica() (position int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.laggingSince.IsZero() || time.Since(r.laggingSince) < blockingLagTimeout {
+		return -1
+	}
+	leastCount := getLeastCount(r.progress)
+	return slices.IndexFunc(r.progress, func(replica progress) bool { return replica.durableCount == leastCount })
 }
 
 // HandleMessage implements sitelink.Handler.
@@ -83,14 +113,20 @@ func (r *relay) forwardRecord(record buffer.Ref) error {
 func (r *relay) reportProgress(position int, durableCount cluster.Sequence, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previous := r.progress[position]
+	previous, previousLeastCount := r.progress[position], getLeastCount(r.progress)
 	if r.progress[position] = previous.merge(newProgress(durableCount, err)); r.progress[position] == previous || r.isClosed {
 		return
 	}
 	if target := r.request.Targets[position].Request; err != nil {
 		r.server.Logger.Info("replica stopped taking appends", "volume", target.Volume, "node", target.WriteReplica.Node, "error", err)
 	}
-	r.releaseBefore(getLeastCount(r.progress))
+	leastCount := getLeastCount(r.progress)
+	if leastCount == getQuorumCount(r.progress) {
+		r.laggingSince = time.Time{}
+	} else if r.laggingSince.IsZero() || leastCount > previousLeastCount {
+		r.laggingSince = time.Now()
+	}
+	r.releaseBefore(leastCount)
 	status := make([]byte, 0, len(r.progress)*progressSize)
 	for _, replica := range r.progress {
 		status = replica.appendFrame(status)

@@ -82,7 +82,9 @@ type fixture struct {
 	nodes            [7]*fakeStore
 	log              *Log
 	defersOwnReplica bool
-	openReplicas     func(*Log) Replicas
+	// remoteThird, unless nil, holds a third replica in site b.
+	remoteThird  *fakeStore
+	openReplicas func(*Log) Replicas
 }
 
 func newFixture(t *testing.T, memoryBytes int) *fixture {
@@ -117,6 +119,10 @@ func (f *fixture) openLog(relays ...*fakeStore) {
 	volume, route := cluster.Volume{ID: 1, Salt: testSalt, WriterProcess: f.nodes[0].node.Process, DefersOwnReplica: f.defersOwnReplica}, Route{}
 	for index, store := range f.nodes[:4] {
 		volume.WriteReplicas[index/2][index%2].Process, route.Endpoints[index/2] = store.node.Process, append(route.Endpoints[index/2], store.node.Endpoint)
+	}
+	if third := f.remoteThird; third != nil {
+		volume.ThirdReplicas[cluster.SiteB] = cluster.WriteReplica{Shard: 3, Process: third.node.Process}
+		route.Endpoints[cluster.SiteB] = append(route.Endpoints[cluster.SiteB], third.node.Endpoint)
 	}
 	connector := Connector{Options{Node: f.nodes[0].node, Store: f.nodes[0], Client: f.client}, sender, nil}
 	f.openReplicas = func(log *Log) Replicas { return connector.OpenReplicas(log, route) }
