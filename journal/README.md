@@ -146,6 +146,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [name-table](decisions/directory/name-table.md) | How do mutable names keep the four promises in two sites? |
 | [pair](decisions/directory/pair.md) | What can the directory and the name table share? |
 | [range-size](decisions/directory/range-size.md) | How large should a range of names be? |
+| [ranges](decisions/directory/ranges.md) | How does the name table split, and leave the directory members? |
 | [name-lookups](decisions/directory/name-lookups.md) | How does a lookup avoid the range of its bucket, and the directory? |
 | [leader-leases](decisions/directory/leader-leases.md) | How does the name table read without a round trip, and what does an S3 GET still cost? |
 | [directory-failover](decisions/directory/directory-failover.md) | How soon do writes resume after a leader's fault? |

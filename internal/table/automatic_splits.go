@@ -84,7 +84,9 @@ func (l *leader) runAutomaticSplits() {
 			checkedAt = time.Now().Add(10 * time.Since(startedAt)) // a scan that finds no key takes at most a tenth of the time
 		}
 		if protocol.CheckSplitKey(key) == nil && l.bounds.CanSplitAt(key) && l.canSplitAutomatically() {
-			err = l.requestSplit(l.lifetime, key)
+			if err = l.awaitMinEpochAge(l.lifetime); err == nil {
+				err = l.requestSplit(l.lifetime, key)
+			}
 		}
 		if err != nil && l.lifetime.Err() == nil {
 			l.options.Logger.Warn("cannot split the range", "error", err)

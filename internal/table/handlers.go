@@ -99,9 +99,22 @@ func (t *Table) findLeader(ctx context.Context, selected route) (*leader, error)
 	}
 	l := r.getLeader()
 	if l == nil {
-		return nil, errcode.ErrNotLeader
+		return nil, r.newNotLeaderError()
 	} else if !l.bounds.ContainsKey(selected.key) {
 		return nil, protocol.ErrRangeNotHeld
 	}
 	return l, nil
+}
+
+// newNotLeaderError saves the other site a search for the leader, at one round trip for each member.
+func (r *replica) newNotLeaderError() error {
+	if m := r.member.Load(); m != nil {
+		status := m.group.GetStatus()
+		for _, member := range status.Members {
+			if member.Name == status.Leader && member.Name != status.Name {
+				return errcode.NewLeaderHint(member.Address)
+			}
+		}
+	}
+	return errcode.ErrNotLeader
 }

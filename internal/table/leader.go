@@ -42,6 +42,8 @@ type leader struct {
 	peerMajorityAnsweredAt atomic.Pointer[time.Time]
 	// peerAnsweredAt is when the peer's leader last answered, or the start of the epoch.
 	peerAnsweredAt atomic.Pointer[time.Time]
+	// epochChangedAt is when this epoch began, or when it last accepted one of the peer.
+	epochChangedAt atomic.Pointer[time.Time]
 	// otherPeerSeenAt is when a group that replaces the peer first called, or nil.
 	otherPeerSeenAt atomic.Pointer[time.Time]
 	// firstOrderAt is when the directory first passed on marks, or nil. nodeContact is a time.Duration for runVerification.
@@ -65,6 +67,7 @@ func (m *member) leadEpoch(term context.Context, previousCause error) error {
 	l := &leader{member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm, locks: newLockTable(), writeMarks: newWriteMarks()}
 	l.garbage.limiter = rate.NewLimiter(maxGarbageIDsPerSecond, maxGarbageIDsPerSecond)
 	l.peerAnsweredAt.Store(new(time.Now()))
+	l.epochChangedAt.Store(new(time.Now()))
 	l.lifetime, l.endEpoch = context.WithCancelCause(term)
 	defer l.endEpoch(nil)
 	begin := state.BeginEpoch{

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,10 @@ const (
 	membershipTimeout   = 2 * time.Second
 	// handoverInterval separates the transfers of leadership, each of which may stop writes for an election timeout.
 	handoverInterval = 5 * time.Second
+	// minSuccessorAge exceeds the time for which a member that has just started ignores a transfer.
+	minSuccessorAge = 2 * time.Second
+	// The sites of a range hand over at multiples of handoverPeriod on the wall clock, half a period apart.
+	handoverPeriod = 2400 * time.Millisecond
 	// maxSuccessorLag is how many entries the successor may lack, by a report that is up to a second old.
 	maxSuccessorLag = 50_000
 	// A leader hands over after cutOffTimeout without an answer. All members may be cut off, so each does so at most once
@@ -26,6 +31,7 @@ const (
 
 // runMaintenance keeps the members and the leader where the directory expects them.
 func (l *leader) runMaintenance() {
+	liveSince := map[string]time.Time{}
 	for handoverAt := (time.Time{}); l.lifetime.Err() == nil; wakeup.Sleep(l.lifetime, maintenanceInterval) {
 		l.stopIfUnreadable()
 		reconcile := l.followDirectoryMembers
@@ -36,11 +42,35 @@ func (l *leader) runMaintenance() {
 		if err != nil {
 			l.options.Logger.Debug("cannot follow the directory's membership", "error", err)
 		}
-		if status := l.group.GetStatus(); isSuccessor(status, successor) && time.Since(handoverAt) >= handoverInterval {
+		status := l.group.GetStatus()
+		if liveSince = updateLiveTimes(liveSince, status); isSuccessor(status, successor) && time.Since(handoverAt) >= handoverInterval {
+			if l.hasRanges.Load() && l.awaitHandoverTime(liveSince[successor]) != nil {
+				return
+			}
 			handoverAt = time.Now()
 			l.group.TransferLeadership(l.lifetime, successor)
 		}
 	}
+}
+
+// awaitHandoverTime keeps a write from waiting for two transfers, or for one that the successor ignores.
+func (l *leader) awaitHandoverTime(successorLiveSince time.Time) error {
+	wakeup.Sleep(l.lifetime, minSuccessorAge-time.Since(successorLiveSince))
+	_ = l.awaitMinEpochAge(l.lifetime) // its error is returned below
+	phase := time.Duration(l.getWallVersion())*time.Microsecond + time.Duration(l.options.Endpoint.Site)*handoverPeriod/2
+	wakeup.Sleep(l.lifetime, handoverPeriod-phase%handoverPeriod)
+	return context.Cause(l.lifetime)
+}
+
+// updateLiveTimes returns since when each member has been a live voter.
+func updateLiveTimes(previous map[string]time.Time, status consensus.Status) map[string]time.Time {
+	current := map[string]time.Time{}
+	for _, member := range status.Members {
+		if member.Voter && member.Live {
+			current[member.Name] = cmp.Or(previous[member.Name], time.Now())
+		}
+	}
+	return current
 }
 
 // isSuccessor reports whether another member of that name can take over at once.

@@ -30,7 +30,11 @@ func (l *leader) acceptSession(ctx context.Context, request protocol.TableSessio
 			}
 			meta, err = l.commitCommand(state.Command{AcceptPeer: &accept})
 			l.otherPeerSeenAt.Store(nil)
-			l.peerRanges.FindGroup(l.firstKey).Members.PreferLeader(request.Address)
+			l.peerRanges.RecordLeader(l.firstKey, request.Address)
+			if err == nil {
+				l.epochChangedAt.Store(new(time.Now()))
+				l.sender.RecordPeerHistory(request.Sender.Epoch)
+			}
 		}
 	}
 	return protocol.TableSessionResponse{Receiver: meta.Mark, SenderMark: meta.PeerMark, MergePosition: meta.MergePosition}, err

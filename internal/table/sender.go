@@ -35,6 +35,7 @@ func (l *leader) OpenSession(ctx context.Context) (session pair.Session, _ error
 	case peer.Receiver.Incarnation != 0 && l.machine.GetMeta().IsMerged(): // this group's merge may revert the entries
 		// An earlier epoch may have confirmed entries that this one has lost, so the session repeats all untrimmed ones.
 		start, end := l.GetOutboxBounds()
+		session.PeerHistory = peer.Receiver.Epoch
 		session.FirstSequence, session.PreparePush = start, func(next uint64) (pair.Push, error) {
 			status := l.sender.GetStatus()
 			isCaughtUp := start == end || status.ConfirmedBy.History == peer.Receiver.Epoch && status.ConfirmedEnd >= end

@@ -26,6 +26,8 @@ import (
 const (
 	// maxPause bounds how long requests wait for the epoch that follows a split.
 	maxPause = 2 * time.Second
+	// minEpochAge separates splits and transfers of leadership, so that one write does not wait for two.
+	minEpochAge = 1200 * time.Millisecond
 	// maxInheritanceAge is for how long after a split its proposer may vouch for the upper half.
 	maxInheritanceAge = 10 * time.Second
 )
@@ -87,7 +89,20 @@ func (l *leader) splitRange(ctx context.Context, request protocol.RangeKey) (non
 	if err := cmp.Or(l.checkHistory(l.machine.GetMeta()), l.sender.CheckLink()); err != nil {
 		return none, err
 	}
+	if err := l.awaitMinEpochAge(ctx); err != nil {
+		return none, err
+	}
 	return none, l.requestSplit(ctx, request.Key)
+}
+
+// awaitMinEpochAge returns once neither group has begun an epoch for minEpochAge, or after twice as long.
+func (l *leader) awaitMinEpochAge(ctx context.Context) error {
+	for range 2 {
+		if delay := minEpochAge - time.Since(*l.epochChangedAt.Load()); delay > 0 {
+			wakeup.Sleep(ctx, delay)
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // followPeerBounds takes a request with other bounds. It always returns an error.
@@ -97,7 +112,7 @@ func (l *leader) followPeerBounds(ctx context.Context, request protocol.TableSes
 			if err := cmp.Or(protocol.CheckSplitKey(key), l.checkPeerDirectory(ctx, request.Directory)); err != nil {
 				return err
 			}
-			l.peerRanges.FindGroup(key).Members.PreferLeader(request.Address)
+			l.peerRanges.RecordLeader(key, request.Address)
 			return l.requestSplit(ctx, key)
 		}
 	}

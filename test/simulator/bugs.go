@@ -85,9 +85,12 @@ var seededBugs = map[string][]overlay.Mutation{
 	"subscriber-skips-history":      {replaceText("internal/directory/state/takedown_log.go", "	page.Cursor.Incarnation = meta.Incarnation", "page.Cursor.Incarnation = meta.Incarnation; if BUG { page.Cursor.Version = meta.TakedownVersion }")},
 	"split-drops-receipts":          {replaceText("internal/table/state/split.go", "			fork.setRecord([]byte{prefixMeta}, upper)", "if BUG { fork.deleteInterval(prefixReceipt, 0, math.MaxUint64) }; fork.setRecord([]byte{prefixMeta}, upper)")},
 	"split-drops-outbox":            {replaceText("internal/table/state/split.go", "	upper := t.meta\n", "upper := t.meta; if BUG { upper.OutboxStart = upper.OutboxEnd }\n")},
-	"range-answers-foreign-keys":    {replaceText("internal/protocol/table_ranges.go", "	return bytes.Compare(b.FirstKey, key) <= 0 &&", "if BUG && len(b.FirstKey) == 0 { return true }; return bytes.Compare(b.FirstKey, key) <= 0 &&")},
-	"session-ignores-bounds":        {replaceText("internal/table/receiver.go", "case !request.Bounds.Equals(l.bounds):", "case !BUG && !request.Bounds.Equals(l.bounds) || l.bounds.CanSplitAt(request.Bounds.FirstKey):")},
-	"directory-forgets-marks":       {replaceText("internal/directory/tableranges/reports.go", "	own := r.marks.Witness\n", "own := r.marks.Witness; if BUG { own = protocol.TableWitness{Mark: protocol.TableMark{Incarnation: own.Mark.Incarnation}} }\n")},
+	"range-answers-foreign-keys": {
+		replaceText("internal/table/handlers.go", "m != nil && !m.machine.GetMeta().Bounds.ContainsKey(key)", "!BUG && m != nil && !m.machine.GetMeta().Bounds.ContainsKey(key)"),
+		replaceText("internal/table/reads.go", "if !meta.Bounds.ContainsKey(request.Key) || slices.ContainsFunc(request.Keys, isForeignObject) {", "if !BUG && (!meta.Bounds.ContainsKey(request.Key) || slices.ContainsFunc(request.Keys, isForeignObject)) {"),
+	},
+	"session-ignores-bounds":  {replaceText("internal/table/receiver.go", "case !request.Bounds.Equals(l.bounds):", "case !BUG && !request.Bounds.Equals(l.bounds) || l.bounds.CanSplitAt(request.Bounds.FirstKey):")},
+	"directory-forgets-marks": {replaceText("internal/directory/tableranges/reports.go", "	own := r.marks.Witness\n", "own := r.marks.Witness; if BUG { own = protocol.TableWitness{Mark: protocol.TableMark{Incarnation: own.Mark.Incarnation}} }\n")},
 	"replica-needs-no-record": {
 		replaceText("internal/table/orders.go", "	return !m.hasRanges.Load() || history.GroupID != 0 &&", "return BUG || !m.hasRanges.Load() || history.GroupID != 0 &&"),
 		replaceText("internal/table/orders.go", "	if m.hasRanges.Load() && (!m.isRecorded()", "if !BUG && m.hasRanges.Load() && (!m.isRecorded()"),

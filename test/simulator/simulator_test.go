@@ -50,6 +50,9 @@ func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o.kinds = nameFaultKinds
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
+	o.kinds = rangeKinds
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	o.kinds, o.duration = substitutionKind, 10*time.Second
 	fmt.Fprintln(report, "with -kinds", o.kinds, "-duration", o.duration)
 	err = errors.Join(err, runSeeds(executable, o, report))
@@ -99,6 +102,7 @@ func TestSimulatorFindsSeededBugs(t *testing.T) {
 const (
 	lostData       = "lacks redundancy|P1|P2|incomplete|unreadable"
 	wrongName      = "not linearizable|the same names|garbage queue"
+	rangeKinds     = tableServersKind + "," + splitsKind
 	nameFaultKinds = namesKind + ",power-loss,pause,cut-link,cut-leaders,partition,reset-connections,rollback-members,lost-directory"
 )
 

@@ -4,6 +4,7 @@ package errcode
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Code classifies the failure of a call. The values are part of the wire format.
@@ -85,4 +86,19 @@ func GetCode(err error) Code {
 		return coded.Code
 	}
 	return Unavailable
+}
+
+const leaderHintPrefix = "member is not the leader, which is at "
+
+// NewLeaderHint returns a NotLeader error that names the leader's address.
+func NewLeaderHint(address string) error {
+	return &Error{Code: NotLeader, Message: leaderHintPrefix + address}
+}
+
+// GetLeaderHint returns the address of NewLeaderHint, or "" for any other error.
+func GetLeaderHint(err error) string {
+	if coded, ok := errors.AsType[*Error](err); ok && coded.Code == NotLeader && strings.HasPrefix(coded.Message, leaderHintPrefix) {
+		return coded.Message[len(leaderHintPrefix):]
+	}
+	return ""
 }

@@ -1,10 +1,13 @@
 package pair
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +38,8 @@ type Session struct {
 	// PreparePush returns the request for some entries from start on, or a probe if there are none. It is nil while the
 	// outbox has to wait, and the Sender then opens another session.
 	PreparePush func(start uint64) (Push, error)
+	// PeerHistory is the Position.History that the pushes expect. Only RecordPeerHistory needs it.
+	PeerHistory uint64
 	// FirstSequence is the start of the first push.
 	FirstSequence uint64
 	// RunComparison, unless nil, runs beside the pushes until its context ends.
@@ -48,12 +53,31 @@ type Sender struct {
 	Signal wakeup.Signal
 	source Source
 	logger *slog.Logger
+	// peerChanged ends the delay between two sessions.
+	peerChanged wakeup.Signal
+	// active is nil before the first session with pushes.
+	active atomic.Pointer[activeSession]
 }
+
+type activeSession struct {
+	peerHistory uint64
+	cancel      context.CancelCauseFunc
+}
+
+var errPeerChanged = errors.New("the other site's group has begun another epoch")
 
 // NewSender returns a sender, which assumes that the link is up for the first LinkTimeout.
 func NewSender(source Source, logger *slog.Logger) *Sender {
 	start, _ := source.GetOutboxBounds()
-	return &Sender{Link: newLink(start), Signal: wakeup.NewSignal(), source: source, logger: logger}
+	return &Sender{Link: newLink(start), Signal: wakeup.NewSignal(), source: source, logger: logger, peerChanged: wakeup.NewSignal()}
+}
+
+// RecordPeerHistory replaces a session with another history at once. Its pushes would first have to find the new leader, and fail.
+func (s *Sender) RecordPeerHistory(history uint64) {
+	if active := s.active.Load(); active != nil && active.peerHistory != history {
+		active.cancel(errPeerChanged)
+	}
+	s.peerChanged.Notify()
 }
 
 // Run opens sessions and trims the outbox until ctx ends.
@@ -68,7 +92,7 @@ func (s *Sender) Run(ctx context.Context) {
 				s.logger.Warn("sync with the other site is interrupted", "error", err)
 			}
 		}
-		wakeup.Sleep(ctx, delay)
+		s.peerChanged.Wait(ctx, delay)
 	}
 }
 
@@ -90,7 +114,10 @@ func (s *Sender) runSession(ctx context.Context) error {
 	if session.PreparePush == nil {
 		return nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	sessionCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.active.Store(&activeSession{peerHistory: session.PeerHistory, cancel: cancel})
+	group, ctx := errgroup.WithContext(sessionCtx)
 	pushes := make(chan *pendingPush, maxPushesInFlight-1)
 	group.Go(func() error { return s.startPushes(ctx, group, session, pushes) })
 	group.Go(func() error { return s.confirmPushes(ctx, pushes) })
@@ -100,5 +127,6 @@ func (s *Sender) runSession(ctx context.Context) error {
 			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return cmp.Or(context.Cause(sessionCtx), err)
 }

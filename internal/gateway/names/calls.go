@@ -90,6 +90,7 @@ type memberRotation struct {
 	group            *group
 	members          *rpc.DirectoryClient
 	firstIndex, turn int
+	hint             rpc.LeaderHint
 	// recordAnswer takes the index of the member that has answered.
 	recordAnswer func(index int)
 }
@@ -119,8 +120,11 @@ func (g *group) newRotation(flags protocol.Flags) *memberRotation {
 
 func (r *memberRotation) takeMember() (_ cluster.Endpoint, index int) {
 	endpoints := r.members.ListMembers()
-	index = (r.firstIndex + r.turn) % len(endpoints)
-	r.turn++
+	index, isHinted := r.hint.TakeIndex(endpoints)
+	if !isHinted {
+		index = (r.firstIndex + r.turn) % len(endpoints)
+		r.turn++
+	}
 	return endpoints[index], index
 }
 
@@ -250,6 +254,13 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 				lastErr = result.err
 			}
 			needsToken, hasUnknownOutcome = false, hasUnknownOutcome || !isMisdirected
+			if rotation.hint.RecordError(result.err, rotation.members.ListMembers(), pending) {
+				timer.Reset(0)
+				continue
+			}
+			if address := errcode.GetLeaderHint(result.err); address != "" && !slices.Contains(rotation.members.ListAddresses(), address) {
+				result.groups.StartRefresh(ctx, plan.key)
+			}
 			timer.Reset(rotation.getRetryDelay(len(pending) > 0))
 		case <-refusalTimeout:
 			return none, false, describeFailure(nil)

@@ -116,6 +116,21 @@ func (m *Map[State]) newGroup(previous *Group[State], location protocol.RangeLoc
 	return &Group[State]{Bounds: location.Bounds, Members: members, State: m.newState(members, &previous.State)}
 }
 
+// RecordLeader makes Call begin with address, which may have joined the group of key since the last refresh.
+func (m *Map[State]) RecordLeader(key []byte, address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	groups := *m.groups.Load()
+	index := findIndex(groups, key)
+	group := groups[index]
+	if addresses := group.Members.ListAddresses(); address != "" && group.Members != m.directory && !slices.Contains(addresses, address) {
+		groups, group = slices.Clone(groups), m.newGroup(group, protocol.RangeLocation{Bounds: group.Bounds, Addresses: append(addresses, address)})
+		groups[index] = group
+		m.groups.Store(&groups)
+	}
+	group.Members.PreferLeader(address)
+}
+
 // StartRefresh does not block. It has no effect during or just after another one for the entry of key.
 func (m *Map[State]) StartRefresh(ctx context.Context, key []byte) {
 	if group := m.FindGroup(key); !group.isRefreshing.Swap(true) {

@@ -75,7 +75,7 @@ func (d *DirectoryClient) GetLastLeader() cluster.Endpoint {
 // PreferLeader makes LeaderOnly calls begin with address, if that is a member's.
 func (d *DirectoryClient) PreferLeader(address string) {
 	members := d.members.Load()
-	if index := slices.Index(members.endpoints, cluster.Endpoint{Site: d.Site, Address: address}); index >= 0 {
+	if index := findAddress(members.endpoints, address); index >= 0 {
 		members.leader.Store(int32(index))
 	}
 }
@@ -116,15 +116,21 @@ func CallDirectory[Request, Response any](ctx context.Context, directory *Direct
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var lastErr error
+	var hint LeaderHint
+	calledAt := time.Now()
 	for turn := 0; ; {
 		members = directory.members.Load()
 		memberCount := len(members.endpoints)
 		select {
 		case <-timer.C:
-			endpoint := members.endpoints[(first+turn)%memberCount]
-			if turn++; turn > memberCount {
-				directory.failed.Notify()
+			index, isHinted := hint.TakeIndex(members.endpoints)
+			if !isHinted {
+				index = (first + turn) % memberCount
+				if turn++; turn > memberCount {
+					directory.failed.Notify()
+				}
 			}
+			endpoint := members.endpoints[index]
 			if slices.Contains(pending, endpoint) {
 				timer.Reset(getRetryDelay(turn, memberCount, len(pending) > 0))
 				continue
@@ -150,15 +156,50 @@ func CallDirectory[Request, Response any](ctx context.Context, directory *Direct
 			if lastErr == nil || code != errcode.NotLeader {
 				lastErr = result.err
 			}
-			timer.Reset(getRetryDelay(turn, memberCount, len(pending) > 0))
+			if hint.RecordError(result.err, members.endpoints, pending) {
+				timer.Reset(0)
+			} else {
+				timer.Reset(getRetryDelay(turn, memberCount, len(pending) > 0))
+			}
 		case <-ctx.Done():
 			// The next call must not begin with a member that may be stalled.
-			members.getPreferred(method.Flags).CompareAndSwap(int32(first), int32((first+1)%memberCount))
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) || time.Since(calledAt) >= memberHedgeDelay {
+				members.getPreferred(method.Flags).CompareAndSwap(int32(first), int32((first+1)%memberCount))
+			}
 			directory.failed.Notify()
 			var none Response
 			return none, fmt.Errorf("%s: no directory member answered: %w", method.Name, errors.Join(context.Cause(ctx), lastErr))
 		}
 	}
+}
+
+// LeaderHint lets a call follow an errcode.NewLeaderHint, once for each address, since hints may be stale.
+type LeaderHint struct {
+	next     string
+	followed []string
+}
+
+// RecordError reports whether err names one of members that the call should try at once.
+func (h *LeaderHint) RecordError(err error, members, pending []cluster.Endpoint) bool {
+	address := errcode.GetLeaderHint(err)
+	if address == "" || findAddress(members, address) < 0 || findAddress(pending, address) >= 0 || slices.Contains(h.followed, address) {
+		return false
+	}
+	h.next, h.followed = address, append(h.followed, address)
+	return true
+}
+
+// TakeIndex returns the index in members of the address that RecordError has accepted, once.
+func (h *LeaderHint) TakeIndex(members []cluster.Endpoint) (index int, isHinted bool) {
+	if h.next == "" {
+		return 0, false
+	}
+	index, h.next = findAddress(members, h.next), ""
+	return index, index >= 0
+}
+
+func findAddress(endpoints []cluster.Endpoint, address string) int {
+	return slices.IndexFunc(endpoints, func(endpoint cluster.Endpoint) bool { return endpoint.Address == address })
 }
 
 func (l *memberList) getPreferred(flags protocol.Flags) *atomic.Int32 {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -121,6 +122,42 @@ func TestCallerNeedsThePermittedRoleSiteAndCluster(t *testing.T) {
 	require.ErrorContains(t, call(rpctest.NewCluster(t).NewClient(cluster.SiteA, cluster.DirectoryRole)), "certificate")
 	require.Zero(t, callCount.Load())
 	require.NoError(t, call(testCluster.NewClient(cluster.SiteA, cluster.DirectoryRole)))
+}
+
+func TestDirectoryCallFollowsEachLeaderHintOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		// hints are indexed by member. The last member leads.
+		hints, expectedCalls []int
+	}{
+		"current": {hints: []int{3, 3, 3}, expectedCalls: []int{0, 3}},
+		"cyclic":  {hints: []int{1, 0, 0}, expectedCalls: []int{0, 1, 0, 1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				testCluster, addresses, calls := rpctest.NewMemoryCluster(t), make([]string, 4), make(chan int, 100)
+				for index := range addresses {
+					endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+						rpc.Handle(server, askLeader, func(context.Context, protocol.Empty) (int, error) {
+							if calls <- index; index < len(test.hints) {
+								return 0, errcode.NewLeaderHint(addresses[test.hints[index]])
+							}
+							return index, nil
+						})
+					})
+					addresses[index] = endpoint.Address
+				}
+				directory := rpc.NewDirectoryClient(testCluster.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, addresses)
+				directory.PreferLeader(addresses[0])
+				_, err := rpc.CallDirectory(t.Context(), directory, askLeader, protocol.Empty{})
+				require.NoError(t, err)
+				var actualCalls []int
+				for len(calls) > 0 {
+					actualCalls = append(actualCalls, <-calls)
+				}
+				require.Equal(t, test.expectedCalls, actualCalls)
+			})
+		})
+	}
 }
 
 func TestNodeCannotPoseAsDirectory(t *testing.T) {

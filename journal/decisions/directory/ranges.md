@@ -1,0 +1,66 @@
+# Ranges and table servers
+
+## Problem
+
+One pair of groups in the directory members holds about 100 million names. 40 billion need [about 3,300 ranges](range-size.md) in processes of their own.
+A split must not lose a name, give a 404 from a stale map, or stop writes for over 1 s. [The design](../../../docs/design/ranges.md) has the result.
+
+## Decisions
+
+| question | choice | rejected, and why |
+|---|---|---|
+| How do two sites agree on a split? | They do not. One group splits in one command, and the wider of two groups splits at the other's bounds. | Fence, drain the outbox, then commit in both sites. It blocks during a cut. A group on old disks would still need the present rule. |
+| Who owns the map? | Each site's groups. Their directory records what they report. | One map for both sites: a rollback or a rebuild makes the sites' bounds differ anyway. |
+| What makes a stale map safe? | The process selects the replica by the request's key, and the leader checks its bounds. | A version of the map in each request: every split would invalidate all gateways. |
+| How does the upper half get its data? | Hard links to the same files. Foreign uploads and garbage are pruned afterwards. | A copy takes minutes for 32 GiB. |
+| How is a former group silenced? | Leases of 10 s from the directory. Old disks of former members can form a quorum, and Raft alone cannot exclude it. | A check with the peer for each read costs a round trip between the sites. |
+| Where do the replicas of a rebuilt directory go? | Into a new subdirectory. The old ones stay closed. | Adopting them needs a rule for recovering many ranges, which does not exist yet. |
+
+The leases have a cost: a site's names outlast its directory by only 10 s. A cluster without table servers or splits has none.
+
+**A wrong expectation:** reports of marks were to replace most of `table/verification.go`. Members of version 5 and clusters without table servers still need all of it.
+
+## The pause of a split
+
+```sh
+go test ./test/operations -run '^$' -bench SplitUnderLoad -benchtime 1x -split-names 50000 -split-rate 200
+```
+
+Real processes with 12 table servers and a link of 60 ms, on tmpfs and three cores of a busy machine. Each write is followed by a read in the other site.
+Seven splits follow each other at a second's distance, while replicas and leaders move. No request failed in any run.
+
+| build | longest write of each run, in ms |
+|---|---|
+| first | 1,624 |
+| a follower names its leader | 1,895 |
+| a new epoch of the peer replaces the session at once | 1,001; 922 |
+| 1.2 s between splits and transfers of leadership | 810; 1,465 |
+| a successor has been a live voter for 2 s | 1,336; 1,192; 789; 832 |
+| the sites transfer 1.2 s apart | 958; 2,212; 893; 861; 738 |
+
+By the logs, both halves are in sync 200 to 420 ms after a split. The longest writes met a transfer of leadership, which takes about 700 ms if the new leader has no connection to the other site yet.
+Those over 1 s met two such events, or a transfer to a member that had just started. That withholds its vote for 800 ms, so Raft refused proposals for an election timeout.
+The run with 2,212 ms has no logs, and its cause is unknown. Splits of gigabytes were not measured, and [opening such a checkpoint](range-size.md) took over 2 s.
+
+## A directory with 3,300 ranges
+
+```sh
+go test ./internal/table -run '^$' -bench DirectoryWithManyRanges -benchtime 1x
+```
+
+Models of 4,100 servers report to a real directory of one member. All replicas start on 1,000 servers, and a move takes one round.
+After 12,380 moves in about 150 s, no server had more than 5 replicas, against a mean of 4.0. One second of reports took 1.0 s of CPU, including the callers'. A quarter of the profile is decoding.
+
+## Bugs that the simulator and the tests found
+
+| bug | fix |
+|---|---|
+| After a rollback, a stale order removed the upper half that the repeated split had just created. | A process ignores that part of an order for its first 7 s. |
+| Table servers of the earlier directory drew the founders of a restored one into their group. | A replica checks the sender before it accepts a Raft message. |
+| An empty replica, placed for the upper half, blocked the fork. | The fork replaces it. |
+| The row version that a node presented was lost if the replica had yet to start. | The process keeps it. |
+
+## Open
+
+- Tombstones are not trimmed. That needs the marks of the oldest restorable backup for each range, and several ranges have no backup yet.
+- Nodes witness only the first range.
