@@ -227,16 +227,21 @@ func (t Table) BindCopies(ctx context.Context, bucket names.Bucket, copies ...Co
 	return results
 }
 
-// HidePrefix writes a deletion marker for each key of the source with prefix. No copy of them is bound afterwards.
-func (t Table) HidePrefix(ctx context.Context, bucket names.Bucket, prefix string) error {
+// HidePrefix writes a deletion marker for a page of the source's keys with prefix, behind after. No copy of them is bound
+// afterwards. nextAfter is empty after the last page.
+func (t Table) HidePrefix(ctx context.Context, bucket names.Bucket, prefix, after string) (nextAfter string, _ error) {
 	if !bucket.Source.IsConsulted() {
-		return nil
+		return "", nil
 	}
 	source, err := t.OpenSource(bucket.Source)
-	for page := (names.Page[names.Object]{IsTruncated: true}); page.IsTruncated && err == nil; {
-		if page, err = source.ListObjects(ctx, names.ListQuery{Prefix: prefix, After: page.NextAfter, Limit: names.MaxPageSize}); err == nil {
-			err = t.WriteMarkers(ctx, bucket, listEntries(page))
-		}
+	if err != nil {
+		return "", err
 	}
-	return err
+	page, err := source.ListObjects(ctx, names.ListQuery{Prefix: prefix, After: after, Limit: names.MaxPageSize})
+	if err != nil {
+		return "", err
+	} else if page.IsTruncated {
+		nextAfter = page.NextAfter
+	}
+	return nextAfter, t.WriteMarkers(ctx, bucket, listEntries(page))
 }

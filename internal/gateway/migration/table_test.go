@@ -126,7 +126,8 @@ func TestRequestsFromBeforeAChangeOfTheSourceStayRight(t *testing.T) {
 		withoutSource.Source, withoutSource.Generation = nil, 0
 		require.ErrorIs(t, table.PutObject(ctx, withoutSource, names.Object{Name: "kept"}, names.Condition{IfAbsent: true}), names.ErrPreconditionFailed)
 		require.NoError(t, table.DeleteObject(ctx, withoutSource, "deleted", names.Condition{}))
-		require.NoError(t, table.HidePrefix(ctx, bucket, "user/1/"))
+		_, err := table.HidePrefix(ctx, bucket, "user/1/", "")
+		require.NoError(t, err)
 		listNames := func() []string {
 			return listEntries(t, func(query names.ListQuery) (names.Page[names.Object], error) {
 				return table.ListObjects(ctx, bucket, query)
@@ -136,11 +137,25 @@ func TestRequestsFromBeforeAChangeOfTheSourceStayRight(t *testing.T) {
 		require.ErrorIs(t, table.DeleteBucket(ctx, bucket), names.ErrBucketNotEmpty)
 
 		require.NoError(t, table.UpdateBucketSource(ctx, bucket, func(*names.Source) (*names.Source, error) { return nil, nil }))
-		_, err := table.RemoveMarkers(ctx, bucket.Name, bucket.Source.ID)
+		_, err = table.RemoveMarkers(ctx, bucket.Name, bucket.Source.ID)
 		require.NoError(t, err)
 		require.ErrorIs(t, table.BindCopies(ctx, bucket, newCopy("deleted"))[0], names.ErrPreconditionFailed)
 		_, err = table.GetKeyState(ctx, bucket, "deleted")
 		require.ErrorIs(t, err, names.ErrKeyStateChanged)
 		require.Empty(t, listNames())
+	})
+}
+
+func TestPrefixIsHiddenOnePageAtATime(t *testing.T) {
+	runWithSource(t, namehistory.NewSource("other"), func(t *testing.T, tables [2]migration.Table, bucket names.Bucket) {
+		after, err := tables[0].HidePrefix(t.Context(), bucket, "name-", "")
+		require.NotEmpty(t, after)
+		for err == nil && after != "" {
+			after, err = tables[0].HidePrefix(t.Context(), bucket, "name-", after)
+		}
+		require.NoError(t, err)
+		require.Equal(t, []string{"other"}, listEntries(t, func(query names.ListQuery) (names.Page[names.Object], error) {
+			return tables[1].ListObjects(t.Context(), bucket, query)
+		}, names.ListQuery{Limit: names.MaxPageSize}))
 	})
 }

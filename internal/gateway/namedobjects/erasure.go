@@ -49,7 +49,7 @@ func (t Trash) parseErasure(selection protocol.KeySelection) (names.VersionQuery
 	return parseKeySelection(selection)
 }
 
-// DeletePrefix aborts a page of the uploads under a prefix, or after those deletes a page of its keys.
+// DeletePrefix aborts a page of the uploads under a prefix, or after those hides a page of the source's keys or deletes a page of its own.
 func (t Trash) DeletePrefix(ctx context.Context, selection protocol.KeySelection) (page protocol.KeyErasurePage, _ error) {
 	query, err := t.parseErasure(selection)
 	if err != nil {
@@ -73,17 +73,18 @@ func (t Trash) DeletePrefix(ctx context.Context, selection protocol.KeySelection
 // deletePrefixPage begins with the uploads, which could otherwise be completed behind the listing.
 func (t Trash) deletePrefixPage(ctx context.Context, bucket names.Bucket, query names.VersionQuery) (page protocol.KeyErasurePage, _ error) {
 	listing := names.ListQuery{Prefix: query.Name, Limit: names.MaxPageSize, IncludesTakenDown: true}
-	if len(query.After) == 0 || string(query.After) == uploadCursor {
+	if sourceAfter, precedesKeys := strings.CutPrefix(string(query.After), uploadCursor); precedesKeys || len(query.After) == 0 {
 		uploads, err := t.Names.ListUploads(ctx, bucket, listing)
 		if err == nil {
 			err = t.Names.AbortUploads(ctx, bucket, uploads.Items)
 		}
 		if page.Count = len(uploads.Items); err != nil || uploads.IsTruncated {
-			page.Next = []byte(uploadCursor)
+			page.Next = []byte(uploadCursor + sourceAfter)
 			return page, err
 		}
 		// A key that is not copied yet has no row. A copy that precedes its marker is in the listing.
-		if err := t.Sources.HidePrefix(ctx, bucket, query.Name); err != nil {
+		if sourceAfter, err = t.Sources.HidePrefix(ctx, bucket, query.Name, sourceAfter); err != nil || sourceAfter != "" {
+			page.Next = []byte(uploadCursor + sourceAfter)
 			return page, err
 		}
 	} else {
@@ -102,7 +103,7 @@ func (t Trash) deletePrefixPage(ctx context.Context, bucket names.Bucket, query 
 	return page, cmp.Or(err, cmp.Or(refusals...))
 }
 
-// uploadCursor continues with the remaining uploads. No name has a zero byte.
+// uploadCursor continues with the remaining uploads, and with the source's keys after the name that follows it. No name has a zero byte.
 const uploadCursor = "\x00"
 
 // EraseKeys takes down and erases a page of the versions of deleted keys.

@@ -10,7 +10,7 @@ import (
 // SourceKeys hides keys of a bucket's source, so that no read or copy gets them afterwards.
 type SourceKeys interface {
 	WriteMarkers(ctx context.Context, bucket names.Bucket, names []string) error
-	HidePrefix(ctx context.Context, bucket names.Bucket, prefix string) error
+	HidePrefix(ctx context.Context, bucket names.Bucket, prefix, after string) (nextAfter string, _ error)
 	// ListObjects includes the keys that are not copied yet. A page may be short.
 	ListObjects(ctx context.Context, bucket names.Bucket, query names.ListQuery) (names.Page[names.Object], error)
 }
