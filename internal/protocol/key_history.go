@@ -50,7 +50,7 @@ type KeyVersion struct {
 	Tag       string   `cbor:"2,keyasint,omitempty"`
 	ObjectIDs []string `cbor:"3,keyasint,omitempty"`
 	Value     []byte   `cbor:"4,keyasint,omitempty"`
-	// PartIDs are the unused parts of a multipart upload.
+	// PartIDs are the unused parts of a multipart upload, or the objects of a refused copy.
 	PartIDs  []string `cbor:"5,keyasint,omitempty"`
 	IsDelete bool     `cbor:"6,keyasint,omitempty"`
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"slices"
@@ -54,10 +55,26 @@ func (l *leader) planKeyHistory(view state.View, request protocol.TableWrite, re
 		rows = append(rows, l.newChangeRow(request, request.GuardKey, metadata.NameOutdated))
 	}
 	if len(request.GuardKey) > 0 && len(version.Value)+len(version.PartIDs) > 0 {
-		value, _ := cbor.Marshal(version) // it has no field that can fail
-		rows = append(rows, protocol.TableRow{Key: protocol.MakeVersionKey(request.GuardKey, l.machine.GetMeta().Version), Value: value})
+		rows = append(rows, l.newVersionRow(request, version))
 	}
 	return rows, nil
+}
+
+// planRefusedCopy keeps the objects of a copy that has lost to a write of its key as a version, for the key's erasure.
+// After a refusal by the bucket's fence, the gateway may still bind them.
+func (l *leader) planRefusedCopy(request protocol.TableWrite, failed protocol.TableCondition) []protocol.TableRow {
+	isAboutKey := bytes.Equal(failed.Key, request.GuardKey) || bytes.HasPrefix(failed.Key, []byte{protocol.MarkerRowPrefix})
+	if !request.Change.IsCopy || !isAboutKey || len(request.Rows) != 1 || len(request.Rows[0].ObjectIDs) == 0 {
+		return nil
+	}
+	row := l.newVersionRow(request, protocol.KeyVersion{Change: request.Change, PartIDs: request.Rows[0].ObjectIDs})
+	row.HashRange = request.Hash.GetRange()
+	return []protocol.TableRow{row}
+}
+
+func (l *leader) newVersionRow(request protocol.TableWrite, version protocol.KeyVersion) protocol.TableRow {
+	value, _ := cbor.Marshal(version) // it has no field that can fail
+	return protocol.TableRow{Key: protocol.MakeVersionKey(request.GuardKey, l.machine.GetMeta().Version), Value: value}
 }
 
 func classifyChange(change protocol.KeyChange, previous, next protocol.TableRow) (kinds metadata.ChangeKinds) {

@@ -130,8 +130,11 @@ func (l *leader) viewWithPermit(ctx context.Context, read func(state.View) error
 // planWrite turns a transaction into a command that reads nothing.
 func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write state.Write, err error) {
 	write.ID = request.ID
-	if write.Outcome.FailedCondition, err = findFailedCondition(view, request.Conditions); err != nil || write.Outcome.FailedCondition != 0 {
+	if write.Outcome.FailedCondition, err = findFailedCondition(view, request.Conditions); err != nil {
 		return write, err
+	} else if index := write.Outcome.FailedCondition; index != 0 {
+		write.Rows = l.planRefusedCopy(request, request.Conditions[index-1])
+		return write, nil
 	}
 	var replacedIDs, partIDs []string
 	isBound, hasLargerRow := map[string]bool{}, false

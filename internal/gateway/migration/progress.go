@@ -1,11 +1,13 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -202,4 +204,17 @@ func (s *Service) updateProgress(ctx context.Context, backfillID uint64, edit fu
 			return err
 		}
 	}
+}
+
+// IsCopying reports whether an open partition of the backfill overlaps the names with prefix. It may then have stored
+// bytes that no row or version names yet.
+func (t Table) IsCopying(ctx context.Context, bucket names.Bucket, prefix string) (bool, error) {
+	if !bucket.Source.IsConsulted() {
+		return false, nil
+	}
+	row, readErr := t.GetBackfill(ctx, bucket.Source.BackfillID)
+	current, err := decodeProgress(row)
+	return slices.ContainsFunc(current.Partitions, func(open partition) bool {
+		return open.Last >= prefix && (open.After < prefix || strings.HasPrefix(open.After, prefix))
+	}), cmp.Or(readErr, err)
 }

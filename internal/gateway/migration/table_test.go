@@ -2,6 +2,7 @@ package migration_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,10 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/migration"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/lab/namehistory"
@@ -157,5 +160,48 @@ func TestPrefixIsHiddenOnePageAtATime(t *testing.T) {
 		require.Equal(t, []string{"other"}, listEntries(t, func(query names.ListQuery) (names.Page[names.Object], error) {
 			return tables[1].ListObjects(t.Context(), bucket, query)
 		}, names.ListQuery{Limit: names.MaxPageSize}))
+	})
+}
+
+// The erasure of a key finds only the objects that its versions name.
+func TestRefusedCopyBecomesAVersion(t *testing.T) {
+	runWithSource(t, namehistory.NewSource(), func(t *testing.T, tables [2]migration.Table, bucket names.Bucket) {
+		table, ctx := tables[0], t.Context()
+		time.Sleep(10 * time.Second) // a new cluster commits version 6 after its start
+		var copies []migration.Copy
+		var refusedIDs []objectid.ID
+		for index := range 9 {
+			copied := newCopy(fmt.Sprint(index))
+			copied.Object.IDs = []objectid.ID{{Needle: cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(index)}, Size: 1}}
+			switch copies = append(copies, copied); index % 3 {
+			case 0:
+				require.NoError(t, table.DeleteObject(ctx, bucket, copied.Object.Name, names.Condition{}))
+			case 1:
+				require.NoError(t, table.PutObject(ctx, bucket, names.Object{Name: copied.Object.Name}, names.Condition{}))
+			default:
+				continue
+			}
+			refusedIDs = append(refusedIDs, copied.Object.IDs...)
+		}
+		require.NoError(t, table.UpdateBucketSource(ctx, bucket, func(source *names.Source) (*names.Source, error) { return source, nil })) // fences bucket
+		results := slices.Concat(table.BindCopies(ctx, bucket, copies[0]), table.BindCopies(ctx, bucket, copies[1:8]...), table.BindCopies(ctx, bucket, copies[8]))
+		require.Equal(t, slices.Repeat([]error{names.ErrPreconditionFailed, names.ErrPreconditionFailed, nil}, 3), results)
+		versions, _, err := tables[1].ListVersions(ctx, names.VersionQuery{IsPrefix: true})
+		require.NoError(t, err)
+		require.Equal(t, refusedIDs, names.ListVersionIDs(versions))
+	})
+}
+
+func TestOnlyThePrefixesOfOpenPartitionsAreBeingCopied(t *testing.T) {
+	runWithSource(t, namehistory.NewSource(), func(t *testing.T, tables [2]migration.Table, bucket names.Bucket) {
+		value, err := cbor.Marshal(map[int]any{5: []map[int]string{{1: "b/5", 2: "d/5"}, {1: "d/5"}}}) // a partition and the tail
+		require.NoError(t, err)
+		_, err = tables[0].ReplaceBackfill(t.Context(), names.BackfillRow{ID: bucket.Source.BackfillID, Value: value})
+		require.NoError(t, err)
+		for prefix, expected := range map[string]bool{"a/": false, "b/": true, "c/": true, "d/": true, "d/5": true, "d/6": false, "e/": false} {
+			isCopying, err := tables[1].IsCopying(t.Context(), bucket, prefix)
+			require.NoError(t, err)
+			require.Equal(t, expected, isCopying, prefix)
+		}
 	})
 }

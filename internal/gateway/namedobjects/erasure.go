@@ -185,7 +185,7 @@ func (t Trash) listEarlierTakedowns(ctx context.Context, selection protocol.KeyS
 	return idsByName[selection.Name], err
 }
 
-// checkKeysAbsent makes outcome live if query has an open upload or a key.
+// checkKeysAbsent makes outcome live if query has an open upload or a key, and otherwise pending while one may be copied.
 func (t Trash) checkKeysAbsent(ctx context.Context, query names.VersionQuery, outcome *protocol.ObjectOutcome) error {
 	bucket, err := t.Names.GetBucket(ctx, query.BucketName)
 	if err != nil {
@@ -200,6 +200,13 @@ func (t Trash) checkKeysAbsent(ctx context.Context, query names.VersionQuery, ou
 		if keys, err = t.Sources.ListObjects(ctx, bucket, listing); len(keys.Items) > 0 && (query.IsPrefix || keys.Items[0].Name == query.Name) {
 			outcome.State, outcome.Detail = protocol.ObjectLive, fmt.Sprintf("the key %q exists", keys.Items[0].Name)
 		}
+	}
+	if err != nil || outcome.State != protocol.ObjectErased {
+		return err
+	}
+	isCopying, err := t.Sources.IsCopying(ctx, bucket, query.Name)
+	if isCopying {
+		outcome.State, outcome.Detail, outcome.NeedsRepeat = protocol.ObjectPending, "the backfill may still be storing a copy", true
 	}
 	return err
 }

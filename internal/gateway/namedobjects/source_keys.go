@@ -11,6 +11,7 @@ import (
 type SourceKeys interface {
 	WriteMarkers(ctx context.Context, bucket names.Bucket, names []string) error
 	HidePrefix(ctx context.Context, bucket names.Bucket, prefix, after string) (nextAfter string, _ error)
+	IsCopying(ctx context.Context, bucket names.Bucket, prefix string) (bool, error)
 	// ListObjects includes the keys that are not copied yet. A page may be short.
 	ListObjects(ctx context.Context, bucket names.Bucket, query names.ListQuery) (names.Page[names.Object], error)
 }

@@ -19,7 +19,7 @@ var errNotSent = NewUnsentWriteError(errcode.Errorf(errcode.Unavailable, "an ear
 
 // PutCopies returns the result of PutObject for each of puts, which are objects of the bucket's source with distinct names.
 // Those of one leader share a write, so CancelWrite reports an effect also for one whose own condition was false.
-// A name whose NewSourceKeyID is taken down gets ErrPreconditionFailed.
+// A name whose NewSourceKeyID is taken down first gets its deletion marker.
 func (c *Client) PutCopies(ctx context.Context, bucket Bucket, puts []Put) []error {
 	transactions, results := make([]*transaction, len(puts)), make([]error, len(puts))
 	var valid []*transaction
@@ -28,6 +28,10 @@ func (c *Client) PutCopies(ctx context.Context, bucket Bucket, puts []Put) []err
 		names = append(names, put.Object.Name)
 	}
 	takenDown, err := c.selectTakenDownInEitherSite(ctx, bucket, names)
+	if err == nil {
+		slices.Sort(takenDown)
+		err = c.WriteMarkers(ctx, bucket, slices.Compact(takenDown))
+	}
 	if err != nil {
 		return slices.Repeat([]error{NewUnsentWriteError(err)}, len(puts))
 	}
@@ -35,9 +39,7 @@ func (c *Client) PutCopies(ctx context.Context, bucket Bucket, puts []Put) []err
 		put.Object.IsCopy = true
 		t := newObjectWrite(bucket, put.Object.Name, encodeObject(bucket, put.Object), put.Condition)
 		t.Change.IsCopy = true
-		if transactions[index], t.refusal = t, checkObject(put.Object); slices.Contains(takenDown, put.Object.Name) {
-			t.refusal = ErrPreconditionFailed
-		} else if t.refusal == nil {
+		if transactions[index], t.refusal = t, checkObject(put.Object); t.refusal == nil {
 			t.failure, valid = errNotSent, append(valid, t)
 		}
 	}

@@ -23,7 +23,7 @@ type Version struct {
 	// Object has only its Name unless HasObject is set.
 	Object              Object
 	HasObject, IsDelete bool
-	// PartIDs are the unused parts of a multipart upload.
+	// PartIDs are the unused parts of a multipart upload, or the objects of a refused copy.
 	PartIDs []objectid.ID
 }
 
