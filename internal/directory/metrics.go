@@ -107,7 +107,7 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 }
 
 func (s gaugeSink) sendSiteGauges(status protocol.SiteStatus) {
-	if table := status.Directory.Table; table != nil && table.RangeCount > 0 {
+	if table := status.Directory.Table; table != nil {
 		s.sendGauge("table_ranges", "Ranges of the name table.", float64(table.RangeCount))
 		s.sendGauge("degraded_table_ranges", "Ranges of the name table that lack a leader or a replica.", float64(table.DegradedCount))
 	}
