@@ -199,6 +199,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 
 | entry | question |
 |---|---|
+| [full-size](measurements/full-size.md) | What do 2 x 500 nodes on 200 machines serve, and what do faults cost there? |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | How far is the mix from the limit of one machine, and what stands in the way? |
 | [machine-tail](measurements/machine-tail.md) | Where does an upload spend its time between separate machines? |
 | [degraded-goodput](measurements/degraded-goodput.md) | What do a paused node and background work cost at the peak? |

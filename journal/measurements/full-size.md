@@ -1,5 +1,8 @@
 # The main job on 2 x 500 nodes
 
+**Version 6 saturates at 716,000 to 770,000 requests/s, and the release at 315,000 to 351,000 on the same machines.** Offered 750,000, it fails 7 to 17% of them, so that target is missed.
+**A dark site at 70% of the capacity is the worst case:** goodput falls to a seventh when the site returns. No answer was wrong in any run.
+
 ## Questions
 
 One machine cannot answer these, because its nodes share cores, pause together and never wait for a network.
@@ -9,4 +12,86 @@ One machine cannot answer these, because its nodes share cores, pause together a
 3. Do three write replicas shorten the uploads' tail on machines that are really noisy, and what do they cost?
 4. What do a killed leader, a paused machine, a cut rack and a dark site cost at 70% of the capacity?
 
-The scripts are first rehearsed on 12 machines, which are also the small cluster of question 2.
+The scripts were first rehearsed on 12 and 14 machines.
+
+## Method
+
+The builds are `bcd8330c` and `6e95e61a`, each with its own Go client, under `haystore-lab fleet`. Runs alternated three times on one set of machines, each on a new cluster: two write replicas, three, and the release.
+The first of each had the steps below, of 10 or 12 s. The others had four steps of 5 or 8 s that rose faster. Cells list the runs in order.
+
+200 virtual machines with four cores ran five nodes each. Ten directory members and 46 generators had eight cores each. The link's round trip was 20 ms, and sizes were divided by 32.
+The machines' network is made of user-space tunnels, which use their cores. **Their hosts withheld 17 to 26% of the servers' cores** (*steal*), and over 12% of those of most generators, whose latencies are left out. Processors can differ by a factor of two.
+
+## Goodput and latency
+
+| | release | two write replicas | three write replicas | target |
+|---|---|---|---|---|
+| **highest goodput, 1,000/s** | 315; 351; 323 | 745; 721; 730 | 770; 732; 716 | twice the release's |
+| goodput of 750,000 offered; % failed | 297; 58 (one run) | 676, 614, 598; 9, 16, 17 | 693, 610, 611; 7, 16, 17 | 750; 0.1 |
+| nodes' CPU µs per request at the highest goodput | 916; 843; 918 | 295; 301; 310 | 294; 316; 315 | |
+| the same as a multiple of the limit | 14.1; 13.5; 15.0 | 3.7; 3.7; 3.9 | 3.8; 4.1; 4.0 | 3 |
+| **50,000/s** (one run), p99 in ms: floor; image read; image upload | 31; 33; 305 | 26; 29; 138 | 20; 25; 79 | |
+| **125,000/s:** image upload p50 | 119; 123; 116 | 45; 51; 47 | 33; 36; 34 | |
+| p99 | 489; 672; 803 | 171; 218; 193 | 100; 144; 127 | |
+| **375,000/s:** image upload p50 | 1,794; 1,212; 1,458 | 71; 72; 66 | 40; 48; 46 | |
+| p99 | fails | 360; 532; 393 | 196; 432; 336 | 61 |
+| image read p99 | 3,686; 2,146; 2,671 | 70; 68; 55 | 47; 75; 60 | 20 |
+| the floor's p99 in that step | 197; 158; 190 | 69; 73; 58 | 55; 72; 68 | |
+| % failed | 15; 8; 10 | 0.3; 3.0; 2.7 | 0.2; 2.0; 3.8 | |
+| handshakes, 1,000/s | 33; 31; 34 | 1.5; 2.9; 3.7 | 0.9; 3.1; 1.6 | |
+| **1,500,000/s** (one run): share of the highest goodput | 98% | 100% | 97% | 95% |
+| median image read, with failures as infinite | fails | 167 | 146 | 25 of those admitted |
+
+The latency targets come from the floor at the lowest load. Reads stay at the floor of their own step, which the load raises.
+With three replicas, every failure at 375,000/s was of a generator with over 35% steal. At 750,000/s in the first run, 70% were.
+
+**Three write replicas halve the uploads' wait beyond the round trip, at the same capacity.** At equal loads below saturation they cost 2 to 13% more CPU time.
+
+**For each machine, that is 41 to 54% of a small cluster's goodput,** against a target of 85%. On 8 machines with 2 to 9% steal, one run each gave 73,400/s with two replicas, 57,400 with three, and 30,800 with the release.
+A request costs the large cluster's nodes 295 µs, and the small one's 160 to 198. The bare limit differs as much, 78 µs against 44, so slower machines may explain most of that. A small cluster on the same machines would tell.
+
+## Where the time goes
+
+This is the first run with three write replicas.
+
+| offered, 1,000/s | goodput | limit | s until 50%; 90%; all generators had finished | % of the servers' cores: nodes in Go; nodes in the kernel; tunnels and other; I/O wait; idle; steal | why the last was last |
+|---|---|---|---|---|---|
+| start of the nodes | | | 2.2; 2.6; 2.6 | | 41% steal |
+| 200,000 uploads, closed loop | 29.8 | 0.28 s | 6.2; 6.5; 6.7 | 12; 10; 22; 9; 27; 20 | 56% steal |
+| 125 for 10 s | 125 | 0.15 s | 10.1; 10.1; 10.2 | 5; 6; 15; 6; 47; 21 | 60% steal |
+| 375 for 12 s | 374 | 0.53 s | 12.3; 12.7; 14.1 | 10; 10; 26; 9; 26; 19 | 58% steal |
+| 750 for 12 s | 693 | 0.98 s | 13.6; 16.4; 16.9 | 16; 12; 33; 7; 15; 17 | a read waited for its timeout |
+| 1,000 for 10 s | 770 | 0.90 s | 13.2; 14.8; 15.0 | 16; 12; 34; 7; 14; 17 | the same |
+
+The limit is the CPU time of bare sends, checksums and synced appends on all 800 cores. It omits the tunnels and the steal, **which take half of the cores; the nodes get 28%.**
+
+- **The servers are not full at saturation.** A fifth of their cores is idle or waits for a disk: 11% at the 10th percentile of machines and seconds, and 31% at the 90th. The busiest machine used 1.28 times the median's CPU time.
+  Nearly all failures are refusals of the client's own queue. The guess is that its one limit for all gateways falls while some of them are slow.
+- **The nodes' profile is flat.** At 750,000/s, system calls take 32%, the stores' appends 16%, the scheduler 9% and handshakes 2.5%.
+- **One directory member used 2.0 cores,** and the others of its site 0.7 to 0.8. Its Raft loop was 14% of that, and views of its state 22%. A delete's median rose from 69 ms at the lowest load to 119 at 375,000/s.
+
+## Faults at 520,000 requests/s
+
+This is one run with three write replicas. Between the faults 0.2 to 9% of the requests failed, so a smaller effect is invisible. A partition took 3 to 5 s to reach all machines.
+
+| fault | effect |
+|---|---|
+| site a's leader is killed | Deletes took up to 2.8 s, for 3 s. Nothing else changed. |
+| a machine is paused for 8 s | The p99 of reads was 1.4 to 1.6 s for 2 s, against about 100 ms. That of uploads did not change. |
+| a rack of 5% of a site is cut off for 12 s | no visible change |
+| **site b is cut off for 10 s** | Goodput was 162,000 to 368,000, of about 475,000 reads. |
+| **it returns** | **Goodput fell to 73,000,** and was 407,000 after 13 s, when the next fault began. |
+| **site b is killed, and restarts after 6 s** | Goodput was 232,000 to 308,000 meanwhile, fell to 103,000, and took 25 s to recover. |
+
+While site b was away, site a's servers still had 15 to 25% of their cores idle. Its generators used 3.7 cores instead of 2.3 and opened 3,000 more sockets, although fewer requests succeeded. The guess is that each refused upload is retried at further gateways.
+After each return, a machine of either site made 2,100 to 3,200 handshakes in 5 s, for 20 s or more.
+
+## Real sizes
+
+One run with three write replicas served 24,700 requests/s with p99s of 62 ms for image reads and 205 for uploads, over a floor of 67. Of 50,000/s it served 43,200, and the floor's p99 was 1 s. That measures the tunnels.
+
+## What to do next
+
+1. Make a dark site and its return cheap: no retries of writes while the link is down, and fewer handshakes afterwards.
+2. Find out whether the client's limit leaves the servers idle, with generators that are not starved.
+3. Run the small cluster on the same machines.
