@@ -95,6 +95,11 @@ func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []
 				return picked
 			}
 		}
+		// All writers refuse while the link is down. Writes that went on to the other gateways would connect to each, and
+		// make each open volumes and relays when the link returns.
+		if listIndex == 1 && isForWrites && picked.state == stateRefusing {
+			break
+		}
 	}
 	return picked
 }

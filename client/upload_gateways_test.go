@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,5 +30,10 @@ func TestClientsOfALargeSiteWriteThroughTheSameFewGateways(t *testing.T) {
 		picked := c.gateways.pickInSite(nearestSite, true, nil, slices.Collect(maps.Keys(isWriter)))
 		require.Equal(t, stateHealthy, picked.state)
 		require.NotContains(t, isWriter, picked.url)
+
+		for url := range isWriter {
+			c.gateways.health.recordFailure(healthKey{url, true}, stateRefusing, time.Hour)
+		}
+		require.Contains(t, isWriter, c.gateways.pickInSite(nearestSite, true, nil, nil).url, "a refusal by all writers is that of the site")
 	}
 }
