@@ -84,7 +84,7 @@ This is one run with three write replicas. Between the faults 0.2 to 9% of the r
 | **site b is killed, and restarts after 6 s** | Goodput was 232,000 to 308,000 meanwhile, fell to 103,000, and took 25 s to recover. |
 
 While site b was away, site a's servers still had 15 to 25% of their cores idle. Its generators used 3.7 cores instead of 2.3 and opened 3,000 more sockets, although fewer requests succeeded. The guess is that each refused upload is retried at further gateways.
-After each return, a machine of either site made 2,100 to 3,200 handshakes in 5 s, for 20 s or more.
+In the 15 s after the first return, a machine of site b made 1,300 handshakes and one of site a 500, against 100 before.
 
 ## Real sizes
 
@@ -92,6 +92,6 @@ One run with three write replicas served 24,700 requests/s with p99s of 62 ms fo
 
 ## What to do next
 
-1. Make a dark site and its return cheap: no retries of writes while the link is down, and fewer handshakes afterwards.
+1. Make a dark site and its return cheap. Since `ab090f2a`, refused writes stay at the upload gateways; its effect is not measured.
 2. Find out whether the client's limit leaves the servers idle, with generators that are not starved.
 3. Run the small cluster on the same machines.
