@@ -158,6 +158,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [deleted-objects](decisions/directory/deleted-objects.md) | How are deleted objects recovered, taken down and proved erased? |
 | [delete-feed](decisions/directory/delete-feed.md) | How does a consumer follow deletes without missing one? |
 | [delete-history](decisions/directory/delete-history.md) | Where does `recover --since` find the deletes? |
+| [cancelled-bindings](decisions/directory/cancelled-bindings.md) | When may a dead gateway's S3 object be deleted? |
 | [key-history](decisions/directory/key-history.md) | How do S3 keys get a feed, recovery and erasure? |
 | [key-changes](decisions/directory/key-changes.md) | Why did a new access key cost as much as all keys? |
 | [upload-feed](decisions/directory/upload-feed.md) | How does a feed have every upload, without work for each? |

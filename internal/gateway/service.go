@@ -94,6 +94,7 @@ type Service struct {
 	logReplayer   *restorelog.Replayer
 	collector     *names.Collector
 	nameResolver  *namedobjects.Resolver
+	cancellations *names.Client
 	logPeers      logPeers
 
 	readiness     *readiness.Monitor
@@ -153,6 +154,7 @@ func New(options Options) (*Service, error) {
 	}
 	s.collector = names.NewCollector(s.newNameClient(), s.deleteGarbage, options.Logger)
 	s.collector.IsDiscarded, s.collector.SelectPurged = s.isNeedleDiscarded, s.Trash.SelectPurged
+	s.collector.DiscardManifest, s.cancellations = s.discardManifest, s.newNameClient()
 	s.nameResolver = namedobjects.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.nameResolver.LoadQueue(options.FS, options.DataDirectory, options.Client.GetIdentity().Cluster)
 	s.Migration = s.newMigration()
@@ -179,7 +181,7 @@ func (s *Service) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ClaimFirstAttempt, s.Objects.ClaimFirstAttempt)
 	rpc.Handle(server, protocol.StoreHistoryArchive, s.Objects.StoreHistoryArchive)
 	rpc.Handle(server, protocol.ReadHistoryArchive, s.Objects.ReadHistoryArchive)
-	rpc.Handle(server, protocol.FindWinners, s.Objects.FindWinners)
+	rpc.Handle(server, protocol.FindWinners, s.resolveNeedles)
 	rpc.Handle(server, protocol.ReplicateLoser, s.Objects.UploadReconciler.AdoptLoser)
 	rpc.Handle(server, protocol.CheckWithdrawal, s.Objects.UploadReconciler.CheckWithdrawal)
 	rpc.Handle(server, protocol.LocateRegister, s.Registers.LocateHolders)

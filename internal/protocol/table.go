@@ -222,6 +222,8 @@ type TableWrite struct {
 	UploadGroup UploadGroup `cbor:"UploadGroup,omitzero"`
 	// Change of a TableBatch.Write applies to its transactions.
 	Change KeyChange `cbor:"Change,omitzero"`
+	// Cancellation, unless nil, replaces the conditions and rows. It needs cluster version 6.
+	Cancellation *Cancellation `cbor:"Cancellation,omitempty"`
 }
 
 // TableBatch commits up to MaxTableBatch Transactions of one group and home site under the ID of Write, if its conditions
@@ -246,7 +248,7 @@ type UploadGroup struct {
 
 // WriteOutcome is the receipt of a write.
 type WriteOutcome struct {
-	// FailedCondition is the one-based index of the first false condition.
+	// FailedCondition is the one-based index of the first false condition, or a negative value such as BindingIsCancelled.
 	FailedCondition int  `cbor:"1,keyasint,omitempty"`
 	IsTableFull     bool `cbor:"2,keyasint,omitempty"`
 	// RepeatLinks link the write's objects to those of equal content that it has replaced, and the content groups to the
@@ -263,6 +265,8 @@ func (o WriteOutcome) HasEffect() bool { return o.FailedCondition == 0 && !o.IsT
 type TableWriteResponse struct {
 	// Base is for the caller's next write.
 	Base WriteBase `cbor:"Base"`
+	// Continuity is for a later Cancellation.
+	Continuity Continuity `cbor:"Continuity,omitzero"`
 	// IsBaseStale means that this attempt was not executed, and that the outcome of any other is unknown.
 	IsBaseStale bool         `cbor:"IsBaseStale,omitempty"`
 	Outcome     WriteOutcome `cbor:"Outcome"`

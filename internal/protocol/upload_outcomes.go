@@ -17,7 +17,7 @@ var (
 	ListGroupLinks = NewDirectoryMethod[[]cluster.NeedleKey, []metadata.CopyLink]("ListGroupLinks", AllowNodes|LeaderOnly)
 	// ListUnreportedNeedles asks a gateway for the needles of its uploads in progress, and of the failed ones that it has yet to report.
 	ListUnreportedNeedles = NewNodeMethod[Empty, OutcomeReport]("ListUnreportedNeedles", AllowNodes)
-	// FindWinners has a gateway read the needles' idempotency records. The response omits those that are undecided.
+	// FindWinners has a gateway read the needles' idempotency records, or cancel their bindings. The response omits those that are undecided.
 	FindWinners = NewNodeMethod[[]metadata.UnacknowledgedNeedle, []metadata.Duplicate]("FindWinners", AllowLocalDirectory)
 	// ReplicateLoser has a gateway of the other site commit what the caller's directory did not confirm.
 	ReplicateLoser = NewNodeMethod[LosingObject, Empty]("ReplicateLoser", AllowNodes)

@@ -25,8 +25,8 @@ func (l *leader) checkBatch(request protocol.TableBatch) error {
 	}
 	isWritten := map[string]bool{}
 	for index, transaction := range request.Transactions {
-		if transaction.IsExclusive {
-			return errcode.Errorf(errcode.Invalid, "transaction %d of the batch is exclusive", index)
+		if transaction.IsExclusive || transaction.Cancellation != nil {
+			return errcode.Errorf(errcode.Invalid, "transaction %d of the batch is exclusive or a cancellation", index)
 		}
 		if err := l.checkWrite(transaction); err != nil {
 			return err
@@ -63,7 +63,7 @@ func (l *leader) planBatch(view state.View, request protocol.TableBatch) (state.
 		transaction.ID, transaction.Change = request.Write.ID, request.Write.Change
 		binary.BigEndian.PutUint16(transaction.ID.Nonce[:], uint16(index)) // each row of the garbage queue needs its own key
 		write, err := l.planWrite(view, transaction)
-		if err != nil || write.Outcome.IsTableFull {
+		if err != nil || write.Outcome.IsTableFull || write.Outcome.FailedCondition == protocol.BindingIsCancelled {
 			return state.Write{ID: request.Write.ID, Outcome: write.Outcome}, err
 		}
 		joined.Rows, joined.AddedRowCount = append(joined.Rows, write.Rows...), joined.AddedRowCount+write.AddedRowCount

@@ -65,7 +65,7 @@ func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none 
 	}
 	if err == nil && push.IsCaughtUp {
 		l.isCaughtUp.Store(true)
-		err = l.commitVerification()
+		err = l.commitVerification(drawNonzeroID())
 	}
 	response := protocol.TablePushResponse{Receiver: meta.Mark, IsFull: l.isFull(), IsReserveFull: l.isReserveFull()}
 	if err == nil && push.NeedsLog { // outlasts the call, in case the sender is lost for good

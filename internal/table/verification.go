@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/pair"
@@ -184,7 +185,7 @@ func (l *leader) runVerification() {
 		}
 		isUnverified := errors.Is(l.checkHistory(meta), errUnverified)
 		if isUnverified && hasWitness && waited >= pair.MarkTimeout {
-			_ = l.commitVerification() // repeated in the next step
+			_ = l.commitVerification(drawNonzeroID()) // repeated in the next step
 		}
 		needsOperator := isUnverified && !hasWitness && waited >= pair.MarkTimeout+pair.ConfirmationDelay
 		if l.awaitsConfirmation.Swap(needsOperator) != needsOperator && needsOperator {
@@ -229,9 +230,13 @@ func (l *leader) checkMark(ctx context.Context, mark protocol.TableMark, holder 
 	})
 }
 
-func (l *leader) commitVerification() (err error) {
-	if meta := l.machine.GetMeta(); meta.IsMerged() && !meta.IsVerified(l.branchTerm) {
-		_, err = l.commitCommand(state.Command{Verify: &state.Verify{BranchTerm: l.branchTerm}})
+// commitVerification also gives a verified group its first state.Meta.ContinuityID, once cluster version 6 is committed.
+func (l *leader) commitVerification(continuityID uint64) (err error) {
+	if l.GetClusterVersion() < cluster.Version6 {
+		continuityID = 0
+	}
+	if meta := l.machine.GetMeta(); meta.IsMerged() && (!meta.IsVerified(l.branchTerm) || meta.ContinuityID == 0 && continuityID != 0) {
+		_, err = l.commitCommand(state.Command{Verify: &state.Verify{BranchTerm: l.branchTerm, ContinuityID: continuityID}})
 	}
 	return err
 }

@@ -49,6 +49,7 @@ func (l *leader) writeBatch(ctx context.Context, request protocol.TableBatch) (r
 	l.load.recordRequest(request.Write.Key, writeCost)
 	write, meta, err := l.commitWrite(ctx, request)
 	response = protocol.TableWriteResponse{Outcome: write.Outcome, Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}, Bounds: meta.Bounds}
+	response.Continuity = l.getContinuity(meta)
 	if response.IsBaseStale, response.ExceedsRange = errors.Is(err, errStaleBase), errors.Is(err, errExceedsRange); response.IsBaseStale || response.ExceedsRange {
 		return response, nil
 	} else if err != nil {
@@ -129,7 +130,9 @@ func (l *leader) viewWithPermit(ctx context.Context, read func(state.View) error
 
 // planWrite turns a transaction into a command that reads nothing.
 func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write state.Write, err error) {
-	write.ID = request.ID
+	if write.ID = request.ID; request.Cancellation != nil {
+		return l.planCancellation(view, request)
+	}
 	if write.Outcome.FailedCondition, err = findFailedCondition(view, request.Conditions); err != nil {
 		return write, err
 	} else if index := write.Outcome.FailedCondition; index != 0 {
@@ -175,6 +178,11 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			previous.ObjectIDs, hasLargerRow = nil, hasLargerRow || len(row.Value) > len(previous.Value)
 			replaceRow(previous, row)
 			continue
+		}
+		if len(parts) == 0 { // the IDs of a completion are bound already
+			if isCancelled, err := hasCancelledID(view, row.ObjectIDs); err != nil || isCancelled {
+				return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{FailedCondition: protocol.BindingIsCancelled}}, err
+			}
 		}
 		replaceRow(previous, row)
 		repeatLinks := listRepeatLinks(row.ObjectIDs, previous.ObjectIDs)

@@ -62,7 +62,7 @@ func TestNamedObjectIsDiscardedOnlyAfterARefusalOfTheTable(t *testing.T) {
 func (f *fixture) storeNamedObject(bindErr error) (stored objectid.ID) {
 	upload, err := f.Objects.AdmitUpload(f.t.Context(), 4, 0)
 	require.NoError(f.t, err)
-	err = f.NewNamedService().StoreAndBind(f.t.Context(), upload, strings.NewReader("text"), func() bool { return false }, func(id objectid.ID) error {
+	err = f.NewNamedService().StoreAndBind(f.t.Context(), upload, names.Target{}, strings.NewReader("text"), func() bool { return false }, func(id objectid.ID) error {
 		stored = id
 		return bindErr
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -43,7 +44,8 @@ func (f *fixture) isUnacknowledged(index cluster.Sequence) bool {
 	unreported, err := f.Objects.Ledger.ListUnreportedNeedles(f.t.Context(), protocol.Empty{})
 	require.NoError(f.t, err)
 	f.directories[0].withLock(func() { unreported.Needles = append(unreported.Needles, f.directories[0].unacknowledged...) })
-	return slices.Contains(unreported.Needles, f.readAppend(index))
+	expected := f.readAppend(index)
+	return slices.ContainsFunc(unreported.Needles, func(needle metadata.UnacknowledgedNeedle) bool { return reflect.DeepEqual(needle, expected) })
 }
 
 func (f *fixture) findWinnerOfFirstAppend() []metadata.Duplicate {

@@ -77,7 +77,7 @@ func (r *request) preparePart(content *payload) error {
 	case algorithm != nil && content.checksum.algorithm != algorithm:
 		return newInvalidRequest("the part has a %s checksum, but its upload uses %s", content.checksum.algorithm.name, algorithm.name)
 	}
-	r.upload = preparedUpload{content: content, size: content.size, bind: func(id objectid.ID) error {
+	r.upload = preparedUpload{content: content, size: content.size, uploadID: upload.ID, partNumber: number, bind: func(id objectid.ID) error {
 		part := names.Part{Number: number, ID: id, ETag: content.getETag(), Attributes: attributes{}.appendChecksum(content.checksum), ModifiedAt: r.upload.storedAt}
 		return r.named.PutPart(r.ctx, r.bucket, r.key, upload.ID, part)
 	}}

@@ -22,6 +22,9 @@ type preparedUpload struct {
 	// bind writes the row, once content has been read. It gets a zero ID for empty content.
 	bind     func(objectid.ID) error
 	storedAt time.Time
+	// uploadID and partNumber are set if bind writes a part.
+	uploadID   string
+	partNumber int
 	// object is what bind has tried to write, unless that was a part.
 	object *names.Object
 }
@@ -129,7 +132,8 @@ func (r *request) commitUpload() error {
 		return r.checkQuota(size)
 	}
 	r.conn.BeginUpload(upload.GetFailure)
-	err = r.named.StoreAndBind(r.ctx, upload, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {
+	target := names.Target{BucketName: r.bucket.Name, Name: r.key, UploadID: r.upload.uploadID, PartNumber: r.upload.partNumber}
+	err = r.named.StoreAndBind(r.ctx, upload, target, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {
 		r.loggedIDs, r.upload.storedAt = []objectid.ID{id}, r.server.Objects.ExpiryClock.GetUploadTime()
 		return r.upload.bind(id)
 	})

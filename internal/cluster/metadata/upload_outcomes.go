@@ -53,6 +53,8 @@ type UnacknowledgedNeedle struct {
 	// ID is unsigned.
 	ID     string       `cbor:"ID"`
 	Origin UploadOrigin `cbor:"Origin,omitzero"`
+	// Binding is the needle's needle.AttributeBinding, if its writer is gone. A running writer resolves its own writes of names.
+	Binding []byte `cbor:"Binding,omitempty" since:"6"`
 }
 
 // UploadOrigin names the idempotency record for which a needle was stored. It is zero for an upload without one.

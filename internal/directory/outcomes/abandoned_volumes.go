@@ -112,7 +112,11 @@ func (r *Recorder) recordNeedles(ctx context.Context, request protocol.ReadHeade
 				origin.PartGroup = metadata.HashPartGroup(metadata.UnknownObjectSize)
 			}
 			unsignedID := objectid.FromHeader(header).FormatUnsigned()
-			report.Needles = append(report.Needles, metadata.UnacknowledgedNeedle{ID: unsignedID, Origin: origin})
+			recorded := metadata.UnacknowledgedNeedle{ID: unsignedID, Origin: origin}
+			if count.IsFromHeaders {
+				recorded.Binding = response.Attributes[index].FindValue(needle.AttributeBinding)
+			}
+			report.Needles = append(report.Needles, recorded)
 			if retry := metadata.DecodeRetry(response.Attributes[index].FindValue(needle.AttributeRetry)); retry != (metadata.Retry{}) {
 				report.Retries = append(report.Retries, retry.NewLink(unsignedID, header.ObjectChecksum))
 			}

@@ -122,7 +122,7 @@ func (r *Recorder) CommitReport(ctx context.Context, report protocol.OutcomeRepo
 	return protocol.Empty{}, r.settleNeedles(ctx, report)
 }
 
-// settleNeedles commits report without the origins of the discarded objects, which need no winner.
+// settleNeedles commits report without the origins and bindings of the discarded objects, which need no winner.
 func (r *Recorder) settleNeedles(ctx context.Context, report protocol.OutcomeReport) error {
 	uncertainty := metadata.UsageCounters{}
 	err := r.State.View(func(view state.View) error {
@@ -142,7 +142,7 @@ func (r *Recorder) settleNeedles(ctx context.Context, report protocol.OutcomeRep
 				uncertainty.AddObject(id.Tenant, 0, id.Size, 1)
 			}
 			if isDiscarded && needle.Origin.ChunkOwner == 0 {
-				report.Needles[index].Origin = metadata.UploadOrigin{PartGroup: needle.Origin.PartGroup}
+				report.Needles[index].Origin, report.Needles[index].Binding = metadata.UploadOrigin{PartGroup: needle.Origin.PartGroup}, nil
 			}
 		}
 		return nil

@@ -34,7 +34,7 @@
 //	G                     metadata.ClusterUsage
 //	U volume              UnsettledVolume
 //	E volume              UnexaminedVolume
-//	N needle              metadata.UnacknowledgedNeedle whose idempotency record may still choose a winner
+//	N needle              metadata.UnacknowledgedNeedle whose idempotency record may still choose a winner, or whose binding is to be cancelled
 //	W needle              metadata.Duplicate whose winner is live
 //	R first key           protocol.RangeRecord of the name table
 //	M first key           protocol.RangeMarks

@@ -66,7 +66,7 @@ func (c SettleNeedles) applyTo(t *transaction) error {
 		return ErrNotImported
 	}
 	for _, needle := range c.Needles {
-		if id, err := objectid.Parse(needle.ID); err == nil && needle.Origin != (metadata.UploadOrigin{}) && needle.Origin.PartGroup == 0 {
+		if id, err := objectid.Parse(needle.ID); err == nil && (needle.Origin != (metadata.UploadOrigin{}) || len(needle.Binding) > 0) && needle.Origin.PartGroup == 0 {
 			t.setRecord(makeNeedleKey(prefixUndecidedNeedle, id.Needle), needle)
 		}
 	}

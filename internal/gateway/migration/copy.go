@@ -87,7 +87,7 @@ func (s *Service) copyListedObject(ctx context.Context, rows *binder, requested 
 		case listed.ModifiedAt.Unix() == object.ModifiedAt.Unix():
 			object.ModifiedAt = listed.ModifiedAt
 		}
-		return s.storeParts(ctx, tenant.ID, &chargedReader{content, ticket}, object.Size, nil, func(ids []objectid.ID) error {
+		return s.storeParts(ctx, tenant.ID, names.Target{BucketName: bucket.Name, Name: object.Name}, &chargedReader{content, ticket}, object.Size, nil, func(ids []objectid.ID) error {
 			object.IDs = ids
 			return rows.bindCopy(ctx, Copy{object, requested.Outdated})
 		})
@@ -96,7 +96,7 @@ func (s *Service) copyListedObject(ctx context.Context, rows *binder, requested 
 
 // storeParts stores the remaining size bytes of content, and calls bind with ids and theirs. Each part's upload
 // encloses the later ones, so that all share the outcome of bind.
-func (s *Service) storeParts(ctx context.Context, tenant cluster.TenantID, content io.Reader, size int64, ids []objectid.ID, bind func([]objectid.ID) error) error {
+func (s *Service) storeParts(ctx context.Context, tenant cluster.TenantID, target names.Target, content io.Reader, size int64, ids []objectid.ID, bind func([]objectid.ID) error) error {
 	if size == 0 {
 		return bind(ids)
 	}
@@ -104,9 +104,9 @@ func (s *Service) storeParts(ctx context.Context, tenant cluster.TenantID, conte
 	upload, err := s.Named.Objects.AdmitUpload(ctx, partSize, 0)
 	if err == nil {
 		upload.Tenant = tenant
-		err = s.Named.StoreAndBind(ctx, upload, io.LimitReader(content, partSize), func() bool { return ctx.Err() != nil }, func(id objectid.ID) error {
+		err = s.Named.StoreAndBind(ctx, upload, target, io.LimitReader(content, partSize), func() bool { return ctx.Err() != nil }, func(id objectid.ID) error {
 			isStored = true
-			return s.storeParts(ctx, tenant, content, size-partSize, append(ids, id), bind)
+			return s.storeParts(ctx, tenant, target, content, size-partSize, append(ids, id), bind)
 		})
 	}
 	if !isStored {

@@ -48,8 +48,9 @@ func (s *Service) RunWrite(ctx context.Context, write func(context.Context) erro
 
 // StoreAndBind stores body as a named object, closes upload, and calls bind to write the ID to the table. It discards
 // the object only if the table has refused it, and leaves a write with an unknown outcome to the Resolver.
+// If the process dies first, the directory has the binding cancelled, so bind must write the ID to no other row than target.
 // body must verify itself before it returns io.EOF. An empty one needs no needle, and gets the zero ID.
-func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, body io.Reader, isAbandoned func() bool, bind func(objectid.ID) error) error {
+func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, target names.Target, body io.Reader, isAbandoned func() bool, bind func(objectid.ID) error) error {
 	defer upload.Close()
 	input := bufio.NewReaderSize(body, 0) // the minimum, so that reads bypass the buffer
 	if _, err := input.Peek(1); errors.Is(err, io.EOF) {
@@ -58,7 +59,9 @@ func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, body
 	} else if err != nil {
 		return err
 	}
-	id, err := upload.StoreObject(objects.Content{Body: input, IsNamed: true, IsAbandoned: isAbandoned, VerifyBody: func(uint32) error { return nil }})
+	id, err := upload.StoreObject(objects.Content{
+		Body: input, IsNamed: true, Binding: s.PrepareBinding(ctx, target), IsAbandoned: isAbandoned, VerifyBody: func(uint32) error { return nil },
+	})
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (t Trash) copyAndBind(ctx context.Context, bucket names.Bucket, object name
 		}
 	}()
 	for _, original := range originals {
-		copyID, entry, copyErr := t.CopyObject(ctx, original, true)
+		copyID, entry, copyErr := t.CopyObject(ctx, original, true, t.Names.PrepareBinding(ctx, names.Target{BucketName: bucket.Name, Name: object.Name}))
 		if entries = append(entries, entry); copyErr != nil {
 			t.discardObjects(ctx, object.IDs)
 			return copyErr

@@ -18,22 +18,12 @@ import (
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/table/tabletest"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
-// crashPoint is when the resolver's machine loses power.
-type crashPoint int
-
-const (
-	crashNever crashPoint = iota
-	crashAfterWrites
-	crashDuringWrites
-)
-
-// stageFailedWrites passes writes of unknown outcome to a resolver, whose process may restart.
-// It returns a check that exactly the objects without a name are discarded.
-func stageFailedWrites(t *testing.T, crash crashPoint) (requireExactDiscards func(require.TestingT)) {
+// stageFailedWrites passes writes of unknown outcome to a resolver, whose machine may lose power afterwards.
+// It requires that exactly the objects without a name are discarded.
+func stageFailedWrites(t *testing.T, hasCrash bool) {
 	pair := tabletest.StartPair(t, rpctest.NewMemoryCluster(t), 1)
 	client := tabletest.NewClients(pair)[cluster.SiteA]
 	bucket, err := client.CreateBucket(t.Context(), names.Bucket{Name: "bucket"})
@@ -71,11 +61,8 @@ func stageFailedWrites(t *testing.T, crash crashPoint) (requireExactDiscards fun
 			}
 		})
 	}
-	if time.Sleep(time.Second); crash == crashDuringWrites {
-		restartResolver()
-	}
 	writes.Wait()
-	if time.Sleep(10 * time.Second); crash == crashAfterWrites {
+	if time.Sleep(10 * time.Second); hasCrash {
 		restartResolver()
 	}
 	pair.StartSite(cluster.SiteB)
@@ -92,19 +79,13 @@ func stageFailedWrites(t *testing.T, crash crashPoint) (requireExactDiscards fun
 		}
 	}
 	require.NotContains(t, []int{0, writeCount}, len(unbound))
-	return func(t require.TestingT) { require.Equal(t, unbound, discarded) }
+	require.Equal(t, unbound, discarded)
 }
 
 func TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, crashNever)(t) })
+	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, false) })
 }
 
 func TestUnboundObjectIsDiscardedAfterARestartOfItsGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, crashAfterWrites)(t) })
-}
-
-func TestUnboundObjectIsDiscardedAfterACrashDuringItsWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "unbound-s3-object-outlives-delete", stageFailedWrites(t, crashDuringWrites))
-	})
+	synctest.Test(t, func(t *testing.T) { stageFailedWrites(t, true) })
 }

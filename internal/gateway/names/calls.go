@@ -39,6 +39,13 @@ type group struct {
 	// base is the latest protocol.WriteBase.
 	base  atomic.Pointer[protocol.WriteBase]
 	route *lookupRoute
+	// continuity is that of the latest protocol.TableWriteResponse.
+	continuity atomic.Pointer[protocol.Continuity]
+}
+
+func (g *group) recordPosition(response protocol.TableWriteResponse) {
+	g.continuity.Store(new(response.Continuity))
+	g.base.Store(new(response.Base))
 }
 
 type groupMap = rangemap.Map[*group]
@@ -47,7 +54,7 @@ type groupMap = rangemap.Map[*group]
 func newGroup(members *rpc.DirectoryClient, predecessor **group) *group {
 	g := &group{members: members, route: newLookupRoute(members)}
 	g.readerIndex.Store(int64(rand.Int32()))
-	g.base.Store(&protocol.WriteBase{})
+	g.recordPosition(protocol.TableWriteResponse{})
 	if predecessor != nil {
 		previous := *predecessor
 		convertIndex := func(index *atomic.Int64) int64 {
@@ -55,6 +62,7 @@ func newGroup(members *rpc.DirectoryClient, predecessor **group) *group {
 			return int64(max(slices.Index(members.ListMembers(), endpoints[int(index.Load())%len(endpoints)]), 0))
 		}
 		g.base.Store(previous.base.Load())
+		g.continuity.Store(previous.continuity.Load())
 		g.leaderIndex.Store(convertIndex(&previous.leaderIndex))
 		g.route.memberIndex.Store(convertIndex(&previous.route.memberIndex))
 	}

@@ -147,13 +147,15 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, bat
 		if err != nil {
 			return none, c.newPendingWriteError(err, request)
 		}
-		plan.groups.FindGroup(plan.key).State.base.Store(&response.Base)
+		plan.groups.FindGroup(plan.key).State.recordPosition(response)
 		if err := c.witness.recordWrite(ctx, response); err != nil && !response.IsBaseStale && response.Outcome.HasEffect() {
 			return none, c.newPendingWriteError(err, request)
 		}
 		switch {
 		case response.Outcome.IsTableFull:
 			return none, ErrTableFull
+		case response.Outcome.FailedCondition == protocol.BindingIsCancelled:
+			return none, NewUnsentWriteError(ErrBindingCancelled)
 		case response.ExceedsRange:
 			return none, NewUnsentWriteError(rangeExceededError{response.Bounds})
 		case !response.IsBaseStale:

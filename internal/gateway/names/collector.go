@@ -28,6 +28,8 @@ const (
 type Collector struct {
 	// IsDiscarded reports whether a needle has a cluster.DiscardMark. It is set before Run.
 	IsDiscarded func(context.Context, cluster.NeedleKey) (bool, error)
+	// DiscardManifest returns once both sites have the tombstone of a cancelled manifest, and leaves its parts. It is set before Run.
+	DiscardManifest func(context.Context, cluster.NeedleKey) error
 	// SelectPurged returns those of ids whose needles have left every disk. It is set before Run.
 	SelectPurged func(ctx context.Context, ids []objectid.ID) map[objectid.ID]bool
 
@@ -99,6 +101,10 @@ func (c *Collector) collectBatch(ctx context.Context, firstKey []byte) (rowCount
 	failures := make([]error, len(rows))
 	for index, row := range rows {
 		rowIDs, err := c.listCollectableIDs(ctx, row)
+		if err == nil && row.Tag == protocol.UnboundManifestTag && len(rowIDs) > 0 {
+			failures[index] = c.DiscardManifest(ctx, rowIDs[0].Needle)
+			continue
+		}
 		failures[index], ids, rowIndexes = err, append(ids, rowIDs...), append(rowIndexes, slices.Repeat([]int{index}, len(rowIDs))...)
 	}
 	for batch := range slices.Chunk(ids, maxIDsPerDelete) {
@@ -113,7 +119,7 @@ func (c *Collector) collectBatch(ctx context.Context, firstKey []byte) (rowCount
 	for index, row := range rows {
 		if start, isSweep := strings.CutPrefix(row.Tag, protocol.ExpiredVersionsTag); isSweep {
 			failures[index] = c.removeExpiredVersions(abortCtx, start)
-		} else if failures[index] == nil && row.Tag != "" {
+		} else if failures[index] == nil && row.Tag != "" && row.Tag != protocol.UnboundManifestTag {
 			failures[index] = c.table.abortOrphanedUploads(abortCtx, row.Tag)
 		}
 		if failures[index] == nil {

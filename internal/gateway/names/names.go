@@ -211,6 +211,8 @@ type Table interface {
 
 	// GetObject normally reads only the range of name. With ErrObjectNotFound it returns the bucket too.
 	GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error)
+	// PrepareBinding precedes the append of an object for target. It returns nil if that object cannot be cancelled.
+	PrepareBinding(ctx context.Context, target Target) Binding
 	PutObject(ctx context.Context, bucket Bucket, object Object, condition Condition) error
 	// UpdateObject writes a result of GetObject back with other Attributes, Properties or ModifiedAt. It keeps the content,
 	// and gives ErrPreconditionFailed or ErrObjectNotFound if the row has changed since. It needs cluster version 6, from

@@ -33,6 +33,8 @@ type Content struct {
 	Headers   storedheaders.Fields
 	// IsNamed marks the object with objectid.NamedMediaCode.
 	IsNamed bool
+	// Binding, unless empty, is stored as the needle.AttributeBinding of the object's own needle.
+	Binding []byte
 	// VerifyBody may refuse the complete body, given its CRC32C.
 	VerifyBody func(checksum uint32) error
 	// IsAbandoned reports whether the client is certain not to receive a response.
@@ -199,7 +201,11 @@ func (u *Upload) commitObject(builder *needle.RecordBuilder) (objectid.ID, error
 	if err := cmp.Or(u.content.VerifyBody(header.ObjectChecksum), u.checkClient()); err != nil {
 		return objectid.ID{}, err
 	}
-	header.MediaCode = u.mediaCode
+	if header.MediaCode = u.mediaCode; len(u.content.Binding) > 0 {
+		if err := builder.SetAttribute(needle.AttributeBinding, u.content.Binding); err != nil {
+			return objectid.ID{}, err
+		}
+	}
 	receipt, err := u.appendNeedle(builder)
 	if err != nil {
 		return objectid.ID{}, err

@@ -54,7 +54,7 @@ func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protoco
 }
 
 func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
-	recovered, entry, err := s.CopyObject(ctx, id.ID, false)
+	recovered, entry, err := s.CopyObject(ctx, id.ID, false, nil)
 	if entry.RecordOutcome(err == nil); err == nil {
 		id.outcome.State, id.outcome.Detail = protocol.ObjectRecovered, recovered.String()
 	} else if errors.Is(err, errLive) {
@@ -63,9 +63,9 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	return err
 }
 
-// CopyObject stores a deleted object again. If isForKey, the copy is named, and the original may await its delete in the
+// CopyObject stores a deleted object again. If isForKey, the copy is named and has binding, and the original may await its delete in the
 // garbage queue. The caller must record the outcome of entry, which may be nil, also after an error.
-func (s *Service) CopyObject(ctx context.Context, id objectid.ID, isForKey bool) (recovered objectid.ID, entry *ledger.Entry, _ error) {
+func (s *Service) CopyObject(ctx context.Context, id objectid.ID, isForKey bool, binding []byte) (recovered objectid.ID, entry *ledger.Entry, _ error) {
 	copies, err := s.checkRecoverable(ctx, id, isForKey)
 	if err != nil {
 		return recovered, nil, err
@@ -85,7 +85,7 @@ func (s *Service) CopyObject(ctx context.Context, id objectid.ID, isForKey bool)
 	}
 	defer upload.Close()
 	if upload.Tenant = id.Tenant; isForKey {
-		content.IsNamed, content.MediaType = true, ""
+		content.IsNamed, content.MediaType, content.Binding = true, "", binding
 	}
 	recovered, err = upload.StoreObject(content)
 	if err != nil {

@@ -73,6 +73,8 @@ type FinishMerge struct {
 // Verify sets Meta.VerifiedBranch.
 type Verify struct {
 	BranchTerm uint64 `cbor:"BranchTerm"`
+	// ContinuityID is random, and new unless the group has lost no entry since the previous one was drawn.
+	ContinuityID uint64 `cbor:"ContinuityID,omitempty" since:"6"`
 }
 
 // Trim removes the outbox entries below OutboxEnd, which the peer had at ConfirmedBy, and old receipts.
@@ -120,7 +122,7 @@ func (t *transaction) applyCommand(c Command) bool {
 		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.IsMergeIncomplete, t.meta.HasKnownLoss = c.FinishMerge.Incarnation, nil, false, false
 		t.meta.IsNew = false
 	case c.Verify != nil:
-		t.meta.VerifiedBranch = &c.Verify.BranchTerm
+		t.meta.VerifiedBranch, t.meta.ContinuityID = &c.Verify.BranchTerm, c.Verify.ContinuityID
 	case c.Trim != nil:
 		return t.applyTrim(*c.Trim)
 	case c.Prune != nil:

@@ -59,6 +59,8 @@ type Meta struct {
 	// VerifiedBranch is the consensus.Status.BranchTerm under which the group last had every acknowledged write.
 	// Old disks have it too, but a quorum of them always starts another branch.
 	VerifiedBranch *uint64 `cbor:"VerifiedBranch,omitempty"`
+	// ContinuityID is that of the last Verify.
+	ContinuityID uint64 `cbor:"ContinuityID,omitempty" since:"6"`
 	// IsFenced is set for good once a substitute has replaced the site.
 	IsFenced bool `cbor:"IsFenced,omitempty"`
 	// Version is at least that of every row, from either site.

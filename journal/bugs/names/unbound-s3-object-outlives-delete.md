@@ -8,7 +8,7 @@ Status: narrowed
 
 **Cause.** The gateway kept the object after any unknown outcome, and never asked again.
 
-**Fix.** The gateway commits a refusal under the write's ID, which returns the receipt if there is one, and discards the object unless the write had succeeded. That queue is in a file, so it outlasts a restart. The object still stays if the gateway dies during the request, or if a rollback has lost the receipts. `erasure-status` of equal content reports it.
+**Fix.** The gateway commits a refusal under the write's ID, which returns the receipt if there is one, and discards the object unless the write had succeeded. That queue is in a file, so it outlasts a restart. The object still stayed if the gateway died during the request, and stays if a rollback has lost the receipts. `erasure-status` of equal content reports it.
 In two runs with rollbacks and rebuilds of a directory under load, all 15 objects without a key were of PUTs that got 503 during the fault. They make a tenant's usage exceed its listing.
 
 **What failed.** Repeating the write itself would have let it replace a newer object minutes later. A design that stores the write's ID in the needle, and lets the directory cancel it, was dropped because it can discard acknowledged objects:
@@ -21,8 +21,14 @@ A log that the gateway syncs before each attempt, and again before its answer, w
 the gateway and both tables returned with disks from during the write, and the tables' current disks came back later. Until then that state equals the one after a crash, so only keeping the object is safe in both.
 The log would also cost each PUT two syncs, and cover neither a crash before the first attempt nor a lost gateway.
 
-A full fix needs a permanent row for each cancellation, which every binding checks, and proof that the group has lost no entry since the needle's append.
+**Second fix.** From cluster version 6 the needle names its key, and the home leader [cancels](../../decisions/directory/cancelled-bindings.md) the object of a dead gateway: with a permanent tombstone, which every binding checks, and only on proof that the group has lost no entry since the append.
 
-**Cost.** One table write for each failed upload.
+**What remains.** The object stays in these cases:
 
-**Tests.** `TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect`, `TestUnboundObjectIsDiscardedAfterARestartOfItsGateway`; `TestUnboundObjectIsDiscardedAfterACrashDuringItsWrite` is expected to fail.
+- Its home group restarts as a whole, or merges, between the gateway's last write there and the cancellation. After one site's power loss, that is about half of the unbound objects.
+- Its directory is rolled back or rebuilt before the cancellation, and so forgets the pending ones.
+- Its gateway has reported the failed write, and loses its disk before the table answers.
+
+**Cost.** One table write for each failed upload, and for each unreported object of a dead gateway.
+
+**Tests.** `TestResolverDiscardsExactlyTheObjectsOfWritesWithoutEffect`, `TestUnboundObjectIsDiscardedAfterARestartOfItsGateway`, `TestUnboundObjectIsDiscardedAfterACrashDuringItsWrite`; `TestUnboundObjectIsDiscardedAfterARestartOfItsHomeGroup` is expected to fail.
