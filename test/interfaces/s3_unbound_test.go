@@ -24,23 +24,22 @@ func TestUnboundObjectIsDiscardedAfterACrashDuringItsWrite(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 4, Settings: []string{"table.garbage_delay=0s"}})
 	newS3Fixture(c).runSubtests(t, []s3Subtest{
 		{"paused", func(t *testing.T, f *s3Fixture) { checkUnboundObjects(t, f, cluster.SiteA, syscall.SIGSTOP) }},
-		{"killed", func(t *testing.T, f *s3Fixture) { checkUnboundObjects(t, f, cluster.SiteB, syscall.SIGKILL) }},
+		{"crashed", func(t *testing.T, f *s3Fixture) { checkUnboundObjects(t, f, cluster.SiteB, syscall.SIGKILL) }},
 	})
 }
 
-const (
-	interruptedCount = 32
-	// These sizes tell the interrupted uploads from the acknowledged ones.
-	interruptedSize      = 3001
-	interruptedLargeSize = manifest.PartSize + interruptedSize
-)
+const interruptedCount = 32
+
+// getInterruptedSize tells a subtest's interrupted uploads from all other objects. One is larger by manifest.PartSize.
+func (f *s3Fixture) getInterruptedSize() int { return 3000 + len(*f.bucket) }
 
 func (f *s3Fixture) countInterruptedObjects() (count int, _ error) {
 	output, err := f.getShell().TryCommand("admin", "list", "--s3-objects")
 	if err != nil {
 		return 0, fmt.Errorf("%w: %s", err, output)
 	}
-	return strings.Count(output, fmt.Sprintf(",%d,", interruptedSize)) + strings.Count(output, fmt.Sprintf(",%d,", interruptedLargeSize)), nil
+	size := f.getInterruptedSize()
+	return strings.Count(output, fmt.Sprintf(",%d,", size)) + strings.Count(output, fmt.Sprintf(",%d,", size+manifest.PartSize)), nil
 }
 
 // gatedReader reports its first read, which follows the gateway's "100 Continue", and blocks it until gate is closed.
@@ -62,9 +61,9 @@ func (f *s3Fixture) startGatedUploads(uploadID string, gate <-chan struct{}) (aw
 	statuses, transport := make([]int, interruptedCount), &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: harness.ConvergenceTimeout}
 	var prepared, finished sync.WaitGroup
 	for index := range statuses {
-		path, size := fmt.Sprint("/interrupted-", index), interruptedSize
+		path, size := fmt.Sprint("/interrupted-", index), f.getInterruptedSize()
 		if index == 0 {
-			size = interruptedLargeSize
+			size += manifest.PartSize
 		} else if index%2 == 1 {
 			path = fmt.Sprintf("/open?uploadId=%s&partNumber=%d", uploadID, index+1)
 		}
