@@ -185,8 +185,11 @@ func (m *member) createFork(batch *pebble.Batch, split state.Split, editState fu
 
 // inheritVerification lets the upper half serve at once. The process has run since it saw the verified state that was split.
 func (l *leader) inheritVerification() {
-	if l.branchTerm == 0 && time.Since(l.fork.verifiedAt) < maxInheritanceAge {
-		_ = l.commitVerification(l.machine.GetMeta().ContinuityID) // otherwise the peer or a witness verifies the group
+	if meta := l.machine.GetMeta(); l.branchTerm == 0 && time.Since(l.fork.verifiedAt) < maxInheritanceAge {
+		if !meta.IsVerified(state.ForkBranch) { // it has merged since the split
+			meta.ContinuityID = drawNonzeroID()
+		}
+		_ = l.commitVerification(meta.ContinuityID) // otherwise the peer or a witness verifies the group
 	}
 }
 
