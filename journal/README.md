@@ -245,4 +245,5 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [version-6-rollbacks](reviews/version-6-rollbacks.md) | Do the refusals after rollbacks, rebuilds and restores close their bugs, and block no ordinary operation? |
 | [version-6-deletes](reviews/version-6-deletes.md) | What did the tests of the delete backlog and the history's archives cover? |
 | [version-6-names](reviews/version-6-names.md) | Do leases, the bucket cache and the properties of S3 objects keep the promises? |
+| [version-6-applications](reviews/version-6-applications.md) | Do the feeds, the erasure by name and a migration keep their promises? |
 | [version-6-last-fixes](reviews/version-6-last-fixes.md) | Do takedowns hold under faults and an upgrade, and are the last fixes of version 6 right? |

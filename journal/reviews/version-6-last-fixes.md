@@ -46,7 +46,7 @@ The first three rows, the client's new tests and seven new tests of the other fi
 
 - A directory that has not committed version 6 waits for no subscriber, although the other site may have committed it and granted leases. A listing there could have the key until its poll returns.
 - `Recorder.unsettledWinners` drops an entry only with its `RecordDuplicates`. That of a needle which stops being undecided otherwise stays until the term ends.
-- `bindSelfCopy` answers 409 if its second read of the source fails, also for a transient error. A client retries a 503 more readily.
+- `bindSelfCopy` answers 409 if its second read of the source fails, also for a transient error. A client retries a 503 more readily. It [now gets 503](version-6-applications.md).
 - `awaitPeerSubscribers` ignores the link's state, so a cut just after the confirmation delays a takedown by 6.1 s.
 
 ## Not tried

@@ -36,6 +36,8 @@ for two reasons that the manual allows: gateways learn of a takedown in progress
 
 ## Leads
 
+The first and the last two were [fixed later](version-6-applications.md).
+
 - A takedown of an empty object loses to concurrent updates of its row, which give it a new identity: 21 of 25 were `pending` with the key still readable, beside one client that tagged in a loop. A repeat is needed.
 - 64 clients that tagged one key got 33 updates a second. 5 of 384 got 503 after 10 s. With 8 clients none failed.
 - The forms' benchmark at 700 uploads a second fails on one or two cores with connection resets, for PUTs as for forms. So its one unexplained failure was probably overload. The source of the resets is not diagnosed.
