@@ -22,7 +22,7 @@ Every rule that took one write replica for complete now needs a *read quorum* of
 | missing needles | beyond every replica that answered means never acknowledged | ended the alarm for a lost needle |
 | racks | two replicas are in two racks | one rack confirmed an append |
 
-Reads, repairs, purges, removal, demotion and resync needed no change: they already treated a short replica as a miss, and a third one as surplus. The confirmation of parts only had to stop waiting for the third answer.
+Reads, repairs, purges, removal, demotion and resync needed no change: they already treated a short replica as a miss, and a third one as surplus. [A later test](../../reviews/version-6-write-replicas.md) found three exceptions. The confirmation of parts only had to stop waiting for the third answer.
 
 ## Choices
 
