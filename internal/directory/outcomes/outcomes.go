@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -203,9 +204,18 @@ func (r *Recorder) readVolume(id cluster.VolumeID) (volume *state.Volume, err er
 	return volume, err
 }
 
+// listUnsettledVolumes omits the summaries of expired volumes, which a late sync record can have indexed before cluster version 6.
 func (r *Recorder) listUnsettledVolumes() (volumes []state.UnsettledVolume, err error) {
 	err = r.State.View(func(view state.View) (err error) {
 		volumes, err = view.ListUnsettledVolumes()
+		volumes = slices.DeleteFunc(volumes, func(unsettled state.UnsettledVolume) bool {
+			if unsettled.WriterNode != "" { // a summary names no node
+				return false
+			}
+			volume, readErr := view.GetVolume(unsettled.ID)
+			err = errors.Join(err, readErr)
+			return volume != nil && volume.IsSummary
+		})
 		return err
 	})
 	return volumes, err

@@ -39,6 +39,10 @@ func (t *transaction) mergeVolumeSyncRecord(syncRecord metadata.VolumeSyncRecord
 			t.updateVolume(volume, func(volume *Volume) { t.mergeVersion1Length(volume, syncRecord) })
 			return
 		}
+		// The summary of an expired volume has neither the expiry nor the votes, so MinLength would revive its needles.
+		if t.meta.ClusterVersion >= cluster.Version6 && volume.IsSummary && volume.FinalLength == 0 && syncRecord.Volume.ExpiresUnix != 0 {
+			syncRecord.MinLength = 0
+		}
 		completed := volume.VolumeSyncRecord
 		if t.meta.ClusterVersion >= cluster.Version3 {
 			completed, syncRecord = completed.CompleteFrom(syncRecord), syncRecord.CompleteFrom(completed)
