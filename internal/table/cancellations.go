@@ -78,7 +78,9 @@ func listKnownIDs(view state.View, request protocol.TableWrite) (ids []string, i
 	for _, row := range rows {
 		var version protocol.KeyVersion
 		err = cmp.Or(err, codec.DecodeRecord(row.Value, &version))
-		ids = append(append(ids, version.ObjectIDs...), version.PartIDs...)
+		if ids = append(ids, version.ObjectIDs...); !version.Change.IsCopy { // those of a refused copy were never queued
+			ids = append(ids, version.PartIDs...)
+		}
 	}
 	return ids, isPartial, cmp.Or(objectErr, partErr, err)
 }

@@ -116,6 +116,18 @@ func TestCancellationKeepsEveryObjectThatWasBound(t *testing.T) {
 	})
 }
 
+func TestCancellationQueuesARefusedCopyThatItsGatewayHasNotDiscarded(t *testing.T) {
+	runWithShortGarbageDelay(t, func(t *testing.T, f *fixture) {
+		current := f.storeObject(1, names.Target{})
+		refused := f.storeObject(2, current.target)
+		require.NoError(t, f.bindObject(current))
+		put := names.Put{Object: names.Object{Name: refused.target.Name, IDs: []objectid.ID{refused.id}}, Condition: names.Condition{IfAbsent: true}}
+		require.ErrorIs(t, f.clients[0].PutCopies(t.Context(), f.bucket, []names.Put{put})[0], names.ErrPreconditionFailed)
+		require.True(t, f.cancelBinding(refused))
+		require.Equal(t, []objectid.ID{refused.id}, f.collectDueGarbage())
+	})
+}
+
 func TestConcurrentBindingAndCancellationHaveOneWinner(t *testing.T) {
 	runWithShortGarbageDelay(t, func(t *testing.T, f *fixture) {
 		objects, isCancelled := make([]storedObject, 64), make([]bool, 64)
