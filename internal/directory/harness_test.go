@@ -86,6 +86,7 @@ func newTestConfig() directory.Config {
 	config.SealDelay, config.RemovalDelay = units.Duration(500*time.Millisecond), 0
 	config.Detector.DownAfter, config.Detector.RepairGrace = units.Duration(time.Second), units.Duration(time.Second)
 	config.TrashRetention = 0
+	config.WriteReplicasPerSite = cluster.ReplicasPerSite // openVolume and listHolders take four by position
 	config.Detector.MassFailurePercent = 100
 	return config
 }

@@ -46,6 +46,7 @@ The latency targets come from the floor at the lowest load. Reads stay at the fl
 With three replicas, every failure at 375,000/s was of a generator with over 35% steal. At 750,000/s in the first run, 70% were.
 
 **Three write replicas halve the uploads' wait beyond the round trip, at the same capacity.** At equal loads below saturation they cost 2 to 13% more CPU time.
+So they are the default in a site of at least 7 nodes, the size at which it also has stripes. Smaller sites keep two: most of their nodes would write every upload, and four machines a site lost a fifth of their capacity in one run.
 
 **For each machine, that is 41 to 54% of a small cluster's goodput,** against a target of 85%. On 8 machines with 2 to 9% steal, one run each gave 73,400/s with two replicas, 57,400 with three, and 30,800 with the release.
 A request costs the large cluster's nodes 295 µs, and the small one's 160 to 198. The bare limit differs as much, 78 µs against 44, so slower machines may explain most of that. A small cluster on the same machines would tell.

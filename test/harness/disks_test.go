@@ -17,7 +17,8 @@ import (
 func TestMain(m *testing.M) { RunTests(m) }
 
 func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
-	c := StartCluster(t, Options{NodesPerSite: 7})
+	// Only a running directory tells the third replica of an open volume from a surplus one.
+	c := StartCluster(t, Options{NodesPerSite: 7, Settings: []string{"directory.write_replicas_per_site=2"}})
 	url, shell := c.Sites[0].Nodes[0].URL, c.GetShell()
 	converted, erased := c.UploadObject(url, 300_000), c.UploadObject(url, 1000)
 	c.DeleteObject(url, erased)

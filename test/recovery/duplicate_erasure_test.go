@@ -24,6 +24,9 @@ func getVolumeText(upload history.Event) string {
 	return volume
 }
 
+// twoWriteReplicas is the setting with which one paused store causes a hedge.
+const twoWriteReplicas = "directory.write_replicas_per_site=2"
+
 // uploadWithHedge pauses a store of the gateway's primary volume, and the processes paused, during an upload. Those stay paused.
 func uploadWithHedge(c *harness.Cluster, gateway clusterfile.Process, paused ...clusterfile.Process) (upload history.Event) {
 	signalProcesses := func(signal syscall.Signal, processes ...clusterfile.Process) {
@@ -134,7 +137,7 @@ func TestDuplicateIsDiscardedWithoutItsGatewayAndTheDirectories(t *testing.T) {
 }
 
 func TestHedgedObjectAndItsDuplicateAreFoundAfterConversion(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 7, Settings: []string{"directory.trash_retention=72h"}})
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 7, Settings: []string{"directory.trash_retention=72h", twoWriteReplicas}})
 	shell, upload := c.GetShell(), uploadWithHedge(c, c.Sites[0].Nodes[6])
 	shell.ConvertAll()
 	require.Positive(t, c.WaitUntilRedundant())

@@ -168,12 +168,16 @@ func (f *Fleet) areAllStoresIsolated(topology *replicated.Topology, now time.Tim
 	return hasStore
 }
 
+// minNodesForThirdReplica is the size at which a site also has stripes. In a smaller one, most nodes would write every upload.
+const minNodesForThirdReplica = cluster.StripeFragments + 1
+
 // getWriteReplicaCount returns how many write replicas a new volume gets in this site, if it has that many usable disks.
-func (f *Fleet) getWriteReplicaCount(allowsThirdReplica bool, version cluster.Version) int {
-	if !allowsThirdReplica || version < cluster.Version6 {
+func (f *Fleet) getWriteReplicaCount(allowsThirdReplica bool, topology *replicated.Topology) int {
+	isSmallSite := len(topology.Nodes) < minNodesForThirdReplica
+	if !allowsThirdReplica || topology.Meta.ClusterVersion < cluster.Version6 || isSmallSite && f.options.WriteReplicasPerSite == 0 {
 		return cluster.ReplicasPerSite
 	}
-	return cmp.Or(f.options.WriteReplicasPerSite, cluster.ReplicasPerSite)
+	return cmp.Or(f.options.WriteReplicasPerSite, cluster.MaxWriteReplicasPerSite)
 }
 
 // isUsefulThirdReplica is false for a disk that would lag from the start, or end the volume: one that is unhealthy, has failed
@@ -189,7 +193,7 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol
 		return nil, state.ErrNotImported
 	}
 	request := placement.Request{
-		Count: f.getWriteReplicaCount(site.AllowsThirdReplica, topology.Meta.ClusterVersion), IsReplicated: true, PrefersRestarted: true,
+		Count: f.getWriteReplicaCount(site.AllowsThirdReplica, topology), IsReplicated: true, PrefersRestarted: true,
 		SizeBytes: f.getNewVolumeBytes(), Avoid: site.Avoid, FailingCount: site.FailingCount,
 	}
 	if !cluster.PrefersWriterStore(len(topology.Nodes)) {
