@@ -149,6 +149,8 @@ var bugSearches = map[string]struct {
 	"subscriber-skips-history":      {namesKind, "after its takedown", true},
 	"names-ignore-rollback":         {namesKind, wrongName, true},
 	"names-read-unverified":         {namesKind + "," + isolatedRestartKind, wrongName, true},
+	"split-drops-outbox":            {splitsKind, wrongName, true},
+	"session-ignores-bounds":        {splitsKind, wrongName + "|all ranges are complete", true},
 	"merge-keeps-deleted-names":     {namesKind, wrongName, true},
 	"merge-keeps-abandoned-writes":  {returningDisksKind, wrongName, true},
 	"merge-covers-whole-epochs":     {returningDisksKind, wrongName + "|names are unavailable", true},

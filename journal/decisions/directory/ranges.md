@@ -60,6 +60,19 @@ After 12,380 moves in about 150 s, no server had more than 5 replicas, against a
 | An empty replica, placed for the upper half, blocked the fork. | The fork replaces it. |
 | The row version that a node presented was lost if the replica had yet to start. | The process keeps it. |
 
+## Seeded bugs
+
+Seeds of two virtual minutes. Only the two bugs that were found remain in `bugs.go`.
+
+| bug | result |
+|---|---|
+| the upper half loses the outbox | found by the third seed |
+| a session ignores unequal bounds | found by the first seed |
+| the upper half loses the receipts | not found in 8 seeds |
+| the directory forgets a range's marks | not found in 16 seeds |
+| a replica serves without the directory's record | not found in 7 seeds |
+| a range answers reads of foreign keys | the second seed did not finish in 5 minutes |
+
 ## Open
 
 - Tombstones are not trimmed. That needs the marks of the oldest restorable backup for each range, and several ranges have no backup yet.
