@@ -39,7 +39,8 @@ The hedge to the spare volume stays, because volumes with two replicas need it, 
 ## Checks
 
 - `TestSealEndsAndCoversAllAcknowledgements` tries every answer of up to six replicas, with old disks and one rolled-back memory. The rules for two fail it.
-- The recovery model starts from 900 outcomes of a crash with lagging replicas (128,000 states), and refutes four other rules.
+- The recovery model starts from 900 outcomes of a crash with lagging replicas (128,000 states), and refutes four other rules. From one such start, three faults in a fixed order of the system's steps take 10.7 million states.
+  One further fault from all 900 starts was not searched to the end. It found that both audits pass after a rollback of one store's memory and old disks on two more, while only a stopped store has the last needle. Two replicas have the same result.
 - The simulator did not find `lagging-counts-are-exact` in its first seeds with hung disks and kills. With the kind `lagging-replica`, 4 of 8 seeds do. A seeded bug in the audit was not found, because a hung disk confirms nothing anyway; only the model covers that rule.
 - **Known gap:** a writer resumes from a snapshot, and one other store of its site had received nothing since that snapshot. That store and the writer's own then accept another needle under an acknowledged key. If the stale connection to the third store
   is not reset, and the writer has sent as many records as the other site holds before that site answers, the upload is acknowledged although the other site has only the first needle. That needs a rollback of memory and a cut at the same time.
@@ -59,6 +60,31 @@ The hedge to the spare volume stays, because volumes with two replicas need it, 
 
 Both limits are missed. The simulation's 56 ms was too low: the pauses of the upload's own gateway alone give a p99 of about 69 and 114 ms (calculated: 0.38 pauses a second, each of which delays the uploads that are in progress or arrive).
 So the stores and the relay now add 3 and 10 ms. A local handoff would not help with the gateway either, and was not built. Only an earlier hedge of the client can.
+
+## The link
+
+`haystore-lab link` at 60 ms for 25 s, three runs, the three builds side by side on four cores each. The earlier build also lacks unrelated changes to the overload of the link.
+
+| case | figure | before | two | three |
+|---|---|---|---|---|
+| `clean-17` | image p99 | 123 to 127 | 123 to 129 | 76 to 123 |
+| `clean-17` | link bytes per byte | 1.06 | 1.06 | 1.06; 1.14 once |
+| `loss-0.1-17` | image p99 | 74 to 79 | 74 to 91 | 74 to 76 |
+| `loss-0.1-17` | clip p50 | 223 to 234 | 241 to 269 | **235 to 396** |
+| `loss-0.1-17` | CPU ms per upload | 15.6 to 17.6 | 15.0 to 17.5 | 19.2 to 22.9 |
+| `narrow-competitor` | the competitor's share | 6.1 to 11.2% | 5.0 to 10.4% | **4.2 to 8.6%** |
+| `narrow-competitor` | failed uploads of 6,637 | 299 to 359 | 422 to 504 | 361 to 474 |
+| `narrow-competitor` | clip p50, s | 32 to 35 | 5 to 8 | 7 to 24 |
+
+## Disks
+
+Open volumes write 6.0 bytes for each byte uploaded instead of 4.07. On emulated hard disks without flash (`no-flash-writes@10`, one run of 20 s each on a busy machine), an upload took 92 ms of write time instead of 59, and the image p99 was 360 ms against 343.
+The runs with flash, and those at 21 requests/s with three replicas, did not finish within their timeouts on five cores each. So the wear of flash is only calculated: one more byte in each site for each byte uploaded.
+
+## The default
+
+It stays at two. Three should become the default in a site whose write replicas are on flash, once its wear is measured: the p99 falls by a fifth to a quarter, for 13 to 20% more CPU time at one upload in six requests.
+Without flash, the one run shows half as much write time again and no gain.
 
 ## No append that only one machine knows
 
