@@ -49,7 +49,7 @@ func (s *simulation) checkStatus() {
 }
 
 // checkRemoval requires that each live needle in a data file that is about to be removed has full redundancy in its site
-// without it. A fault that follows the directory's proof excuses that.
+// without it, or is in a later partial stripe with as many fragments. A fault that follows the directory's proof excuses that.
 func (s *simulation) checkRemoval(m *machine, mounted *disk, path string) {
 	name, suffix, _ := volume.ParseFileName(filepath.Base(path))
 	if suffix != volume.DataSuffix || time.Since(s.damagedAt) < 2*protocol.RemovalPermitLifetime {
@@ -66,7 +66,8 @@ func (s *simulation) checkRemoval(m *machine, mounted *disk, path string) {
 			isTwin := func(h shard) bool {
 				return h.Form != cluster.Replica && h.Stripe == removed.Stripe && h.Fragment == removed.Fragment && h.coversNeedle(sequence)
 			}
-			if slices.Contains(removed.intactNeedles, sequence) && !isRedundant(remaining, sequence) && !slices.ContainsFunc(remaining, isTwin) {
+			if slices.Contains(removed.intactNeedles, sequence) && !isRedundant(remaining, sequence) && !slices.ContainsFunc(remaining, isTwin) &&
+				!isReplacedByPartialStripe(removed, remaining, sequence) {
 				s.failf("%s removes %s, although its site lacks redundancy for needle %d: %v", m, path, sequence, shards)
 			}
 		}

@@ -162,6 +162,23 @@ func isRedundant(shards []shard, sequence cluster.Sequence) bool {
 	return countMachines(replicas) >= cluster.ReplicasPerSite || countFragments(shards) == cluster.StripeFragments
 }
 
+// isReplacedByPartialStripe reports whether a later stripe in remaining has the needle, all data fragments, and at least as
+// many fragments as the stripe of removed, whose damaged ones count too.
+func isReplacedByPartialStripe(removed shard, remaining []shard, sequence cluster.Sequence) bool {
+	if removed.Form == cluster.Replica {
+		return false
+	}
+	earlier := append(filterShards(remaining, func(h shard) bool { return h.Stripe == removed.Stripe }), removed)
+	later := filterShards(remaining, func(h shard) bool {
+		return h.Form != cluster.Replica && h.Stripe != removed.Stripe && h.Generation > removed.Generation && h.coversNeedle(sequence)
+	})
+	return slices.ContainsFunc(later, func(first shard) bool {
+		stripe := filterShards(later, func(h shard) bool { return h.Stripe == first.Stripe })
+		return countFragments(filterShards(stripe, func(h shard) bool { return h.Form == cluster.DataFragment })) == cluster.DataFragments &&
+			countFragments(stripe) >= countDistinct(earlier, func(h shard) uint8 { return h.Fragment })
+	})
+}
+
 // checkRedundant requires full redundancy of each live needle on the running machines of each site. With isAudit, it
 // excuses silent damage, which an audit need not know.
 func (s *simulation) checkRedundant(isAudit bool) error {
