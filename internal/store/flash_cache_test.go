@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -144,10 +145,81 @@ func TestFailedFlashFallsBackToTheHardDisk(t *testing.T) {
 	require.Equal(t, 1.0, f.getCounter("haystore_store_flash_cache_errors_total"))
 }
 
+func TestHungFlashBlocksNeitherLaterReadsNorAPurge(t *testing.T) {
+	f := startWithSyncedEntry(t)
+	flashReads := f.stallOperations(vfs.OpRead, "/flash/cache/")
+	blockedResult := make(chan error, 1)
+	go func() { blockedResult <- f.readNeedleOnce(cachedKey.Volume, cachedKey.Sequence) }()
+	f.waitUntilBlocked(flashReads, 1)
+	f.waitUntil("the flash disk is stalled", f.disks[1].Scheduler.IsStalled)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, flashReads.resume)
+	require.NoError(t, f.readNeedle(cachedKey.Volume, cachedKey.Sequence))
+	require.EqualValues(t, 1, flashReads.blockedCount.Load())
+
+	f.directories[0].deleteNeedles(cachedKey.Volume, uint32(cachedKey.Sequence))
+	f.waitUntil("the store has the tombstone", func() bool { return f.IsDeleted(cachedKey) })
+	require.NoError(t, f.purgeCachedNeedle())
+	require.False(t, f.hasDurableSecret())
+	require.NoError(t, ctx.Err())
+	flashReads.resume()
+	require.Error(t, <-blockedResult, "the read has the key from before the purge")
+}
+
+func TestRingDoesNotGrowOnAnAlmostFullFlashDisk(t *testing.T) {
+	const capacityBytes = 64 << 20
+	f := startCacheFixture(t, cluster.Version5) // only this test admits
+	f.stop()
+	f.memory.SetCapacity(capacityBytes)
+	require.NoError(t, vfs.WriteFile(f.memory, "/filler", make([]byte, capacityBytes-capacityBytes/cacheGrowthDivisor)))
+	f.startStore()
+	hardDisk, flash := f.disks[0], f.disks[1]
+	f.waitUntil("the ring has a disk", func() bool { return hardDisk.flashCache.flash.Load() != nil })
+	admitNeedle := func() {
+		flash.refreshSpace()
+		for range 2 * 4 { // the write budget is a quarter of the missed bytes
+			if candidate, isPopular := hardDisk.flashCache.RecordMiss(cachedKey, len(buildRecord(cachedKey))); isPopular {
+				hardDisk.admitToFlashCache(flash, candidate)
+			}
+		}
+	}
+	admitNeedle()
+	require.False(t, hardDisk.flashCache.Contains(cachedKey))
+	require.NoError(t, f.memory.Remove("/filler"))
+	admitNeedle()
+	require.True(t, hardDisk.flashCache.Contains(cachedKey))
+}
+
+func TestShardProvesNoErasureBeforeItsKeyTableIsSynced(t *testing.T) {
+	f := startWithSyncedEntry(t)
+	f.stop()
+	tableSyncs := f.stallOperations(vfs.OpSync, cacheKeysFileName)
+	f.startStore()
+	f.waitUntilBlocked(tableSyncs, 1)
+	listShards := func() []cluster.ShardID {
+		stored, err := f.findStoredNeedles(t.Context(), protocol.FindStoredNeedlesRequest{Volume: cachedKey.Volume})
+		require.NoError(t, err)
+		return stored.Shards
+	}
+	require.Empty(t, listShards())
+	tableSyncs.resume()
+	require.NoError(t, f.disks[0].AwaitMount(t.Context()))
+	require.Equal(t, []cluster.ShardID{f.shard.Shard}, listShards())
+}
+
 func TestErasureOfAShardsNeedleCoversTheFlashCache(t *testing.T) {
 	for name, erase := range map[string]func(*cacheFixture){
 		"purge":   func(f *cacheFixture) { require.NoError(f.t, f.purgeCachedNeedle()) },
 		"removal": func(f *cacheFixture) { f.inspectAndRemove(f.shard) },
+		"removal beside a shard on another disk": func(f *cacheFixture) {
+			build, moved := f.beginReplica(f.disks[1], cachedKey.Volume, 4, 1)
+			_, err := build.Commit()
+			require.NoError(f.t, err)
+			f.inspectAndRemove(f.shard)
+			require.False(f.t, f.hasDurableSecret())
+			f.inspectAndRemove(moved)
+		},
 		"purge beside a failed flash disk": func(f *cacheFixture) {
 			f.failPath("/flash")
 			require.NoError(f.t, f.purgeCachedNeedle())

@@ -202,4 +202,8 @@ func TestImagesThatASiteSeldomReadsLeaveFlashSooner(t *testing.T) {
 		require.Negative(t, planner.CompareDemotionCandidates(rankImages(1, test.expectedDays), rankImages(0, 40)), test)
 		require.Positive(t, planner.CompareDemotionCandidates(rankImages(1, test.expectedDays-2), rankImages(0, 40)), test)
 	}
+
+	volume.Volume.ID = 1
+	conversion := planner.Policy{}.NewDemotionCandidate(volume, volume.Shards[0], planner.MinStripeMachines)
+	require.Equal(t, conversion, conversion.WeightAge([2]int64{1e9, 0}, nowUnix), "a conversion keeps the images on flash")
 }

@@ -60,6 +60,14 @@ func TestClipsAndThenTheOldestImagesLeaveAFlashDiskUntilItsExcessIsCovered(t *te
 	input.Volume.Shards = input.Volume.Shards[1:]
 	s.demoter.fillInput(&input)
 	require.NotContains(t, s.demoter.chosen, ids[2])
+
+	// Younger images leave first if the site gets no reads for their half.
+	require.NotEqual(t, ids[4].GetReadSite(), ids[3].GetReadSite())
+	s = New(t.Context(), Options{})
+	s.demoter.passUnix = machine.Now.Add(24 * time.Hour).Unix()
+	s.demoter.imageReadCounts[ids[4].GetReadSite()] = 1e6
+	expectedOrder = []cluster.VolumeID{ids[2], ids[3]}
+	requireChosen(fleet.FlashExcess{Bytes: volumeBytes + 1}, 2)
 }
 
 func TestShortAbsenceOfAHolderDemotesOnlyTheExcess(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -216,6 +217,26 @@ func TestSecondParityHolderCausesNoDiskReadOfADataFragment(t *testing.T) {
 	require.Zero(t, readCount.Load())
 	c.purgeHolders(holders)
 	c.requireErased(holders...)
+}
+
+func TestConcurrentPurgesOfBothParityHoldersLeaveACodeword(t *testing.T) {
+	c := newPurgeCluster(t)
+	holders := c.addStripe(siteA)
+	for _, holder := range holders {
+		holder.services.Sources.SharedReadTimeout = time.Hour // so later purges get ranges from before earlier ones
+	}
+	var purges sync.WaitGroup
+	for index, holder := range holders[cluster.DataFragments:] {
+		purges.Go(func() {
+			for step := range purgedNeedles {
+				assert.NoError(t, holder.purgeShard(holders, purgedNeedles[(step+index)%len(purgedNeedles)]))
+			}
+		})
+	}
+	purges.Wait()
+	c.purgeHolders(holders)
+	c.requireErased(holders...)
+	c.requireRedundancy(holders, nil)
 }
 
 func TestIntentRestoresTheNeighboursInATornBlock(t *testing.T) {
