@@ -247,4 +247,5 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [version-6-names](reviews/version-6-names.md) | Do leases, the bucket cache and the properties of S3 objects keep the promises? |
 | [version-6-applications](reviews/version-6-applications.md) | Do the feeds, the erasure by name and a migration keep their promises? |
 | [version-6-last-fixes](reviews/version-6-last-fixes.md) | Do takedowns hold under faults and an upgrade, and are the last fixes of version 6 right? |
+| [version-6-flash](reviews/version-6-flash.md) | Do the flash cache, routing by ID and paced purges keep the promises under faults? |
 | [version-6-write-replicas](reviews/version-6-write-replicas.md) | Does a lagging third replica lose a needle, or make `erased` or an audit wrong? |
