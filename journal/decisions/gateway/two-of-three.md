@@ -83,8 +83,8 @@ The runs with flash, and those at 21 requests/s with three replicas, did not fin
 
 ## The default
 
-It stays at two. Three should become the default in a site whose write replicas are on flash, once its wear is measured: the p99 falls by a fifth to a quarter, for 13 to 20% more CPU time at one upload in six requests.
-Without flash, the one run shows half as much write time again and no gain.
+It is three in a site of at least seven nodes, after [the run at full size](../../measurements/full-size.md). In the runs above, the p99 falls by a fifth to a quarter, for 13 to 20% more CPU time at one upload in six requests.
+They do not support that default for a site without flash, where the one run shows 55% more write time and no gain.
 
 ## No append that only one machine knows
 
