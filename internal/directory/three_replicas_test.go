@@ -37,12 +37,14 @@ func TestThirdReplicaNeedsClusterVersion6AndAThirdMachine(t *testing.T) {
 
 func TestOnlyASiteOfSevenNodesHasAThirdReplicaByDefault(t *testing.T) {
 	for nodeCount, expectedCount := range map[int]int{6: 2, 7: 3} {
-		waittest.RunInVirtualTime(t, func(t *testing.T) {
-			config := newTestConfig()
-			config.WriteReplicasPerSite = 0
-			site, _ := startCluster(t, config, 1, nodeCount)
-			volume := site.nodes[0].openVolume()
-			require.Len(t, volume.ListWriteReplicas(cluster.SiteA), expectedCount)
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				config := newTestConfig()
+				config.WriteReplicasPerSite = 0
+				site, _ := startCluster(t, config, 1, nodeCount)
+				volume := site.nodes[0].openVolume()
+				require.Len(t, volume.ListWriteReplicas(cluster.SiteA), expectedCount)
+			})
 		})
 	}
 }
