@@ -51,7 +51,7 @@ The exit status is 1 if the backup may lack anything. The file then records that
 					return fmt.Errorf("%s exists, and may be newer than a stopped member's disk; wait for a leader, or choose another --output", *path)
 				}
 				source, save = "the stopped member's disk", func(output io.Writer) (backup.Totals, error) {
-					return backup.SaveFromDisk(settings.DataDirectory, own.Client.GetIdentity(), output)
+					return backup.SaveFromDisk(settings.DataDirectory, *tableDirectory, own.Client.GetIdentity(), output)
 				}
 				appendNames = func(output io.Writer) (int, error) {
 					return backup.AppendNamesFromDisk(cmp.Or(*tableDirectory, settings.DataDirectory), output)

@@ -16,7 +16,7 @@ import (
 // maxUnconfirmedRows bounds protocol.TableBackupPage.UnconfirmedRows, at about 30 bytes each.
 const maxUnconfirmedRows = 10_000
 
-var errNoTable = errors.New("this member has no copy of the name table; if that is on table servers, pass --names-from")
+var errNoTable = errors.New("this member has no copy of the name table; if that is on table servers, pass --names-from DATA_DIR/directory-ID of one")
 
 // scanRows serves protocol.ScanTable. It needs no verified history, as the directory's backup does not.
 func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.TableBackupPage, err error) {
@@ -80,11 +80,7 @@ func readUnconfirmedRows(view state.View, start, end uint64) (unconfirmed []prot
 // ReadStoppedMember passes read the equivalent of protocol.ScanTable for a stopped directory member's data directory.
 // The rows include those of the whole log, because any of its writes may have been acknowledged.
 func ReadStoppedMember(parentDirectory string, read func(readPage func(start []byte) (protocol.TableBackupPage, error)) error) error {
-	path, exists := findDataDirectory(parentDirectory)
-	if !exists {
-		return errNoTable
-	}
-	err := consensus.ReadStoppedMember(path, func(member consensus.StoppedMember) error {
+	return OpenStoppedMember(parentDirectory, func(member consensus.StoppedMember) error {
 		machine := state.Machine{NotifyCommit: func() {}}
 		if err := machine.Restore(member.State, 0); err != nil {
 			return err
@@ -102,6 +98,15 @@ func ReadStoppedMember(parentDirectory string, read func(readPage func(start []b
 		}
 		return err
 	})
+}
+
+// OpenStoppedMember passes read the first range's replica in parentDirectory.
+func OpenStoppedMember(parentDirectory string, read func(consensus.StoppedMember) error) error {
+	path, exists := findDataDirectory(parentDirectory)
+	if !exists {
+		return errNoTable
+	}
+	err := consensus.ReadStoppedMember(path, read)
 	if errors.Is(err, consensus.ErrNoState) || errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return errNoTable
 	}

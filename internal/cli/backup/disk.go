@@ -15,16 +15,18 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/table"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 const diskPageBytes = 512 << 10
 
 // SaveFromDisk writes a backup of the stopped member whose identity is owner. It has what that member had received.
-func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Writer) (totals Totals, err error) {
+// namesDirectory, unless empty, is the table server's directory that AppendNamesFromDisk is going to read.
+func SaveFromDisk(dataDirectory, namesDirectory string, owner identity.Identity, output io.Writer) (totals Totals, err error) {
 	err = consensus.ReadStoppedMember(dataDirectory, func(member consensus.StoppedMember) error {
-		if member.Owner != owner.String() {
-			return fmt.Errorf("%s belongs to %s, expected %s", dataDirectory, member.Owner, owner)
+		if err := checkOwner(dataDirectory, member, owner); err != nil {
+			return err
 		}
 		_, omittedCount, err := applyCommands(member, member.Committed)
 		if err != nil {
@@ -36,6 +38,15 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		header, err := readHeader(view, owner, member.ModifiedAt)
 		if err != nil {
 			return err
+		}
+		if namesDirectory != "" { // a restore replays the name logs from StartedAt, so that must not postdate the names
+			err := table.OpenStoppedMember(namesDirectory, func(replica consensus.StoppedMember) error {
+				header.limitStartTime(replica.ModifiedAt)
+				return checkOwner(namesDirectory, replica, owner)
+			})
+			if err != nil {
+				return fmt.Errorf("--names-from %s: %w", namesDirectory, err)
+			}
 		}
 		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite, ClusterVersion: header.ClusterVersion}
 		meta, err := view.GetMeta()
@@ -63,6 +74,13 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		})
 	})
 	return totals, err
+}
+
+func checkOwner(path string, member consensus.StoppedMember, owner identity.Identity) error {
+	if member.Owner != owner.String() {
+		return fmt.Errorf("%s belongs to %s, expected %s", path, member.Owner, owner)
+	}
+	return nil
 }
 
 // listStateOmissions describes a state that is known to be outdated or to lack keys.
