@@ -39,10 +39,8 @@ Ranges never merge, and a backup cannot hold the names of a table with several r
 			return session.printTableRanges(ctx, *isJSON)
 		}),
 		flags.bindSession(split, func(ctx context.Context, session *adminSession, arguments []string) error {
+			fmt.Fprintln(session.progress, "warning: a backup cannot hold the names of a table with several ranges yet, and a split that times out may still take effect")
 			err := session.client.SplitTableRange(ctx, session.sites[0], arguments[0])
-			if err == nil {
-				fmt.Fprintln(session.progress, "warning: a backup cannot hold the names of a table with several ranges yet")
-			}
 			return session.reportResult(err, "a range starts at %s", arguments[0])
 		}),
 	)
