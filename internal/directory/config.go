@@ -28,7 +28,7 @@ type Config struct {
 
 	// VolumeSize is the size at which a writer closes a volume.
 	VolumeSize units.Bytes `toml:"volume_size"`
-	// WriteReplicasPerSite is 2 or 3, of which two confirm an append, or 0 for 3 in a site of at least 7 nodes. With 3, a
+	// WriteReplicasPerSite is 2 or 3, of which two confirm an append, or 0 for 3 on the fast disks of a large site. With 3, a
 	// paused store delays no upload, and open volumes take 50% more writes. See journal/decisions/gateway/two-of-three.md.
 	WriteReplicasPerSite int `toml:"write_replicas_per_site"`
 	// DeletesPerSecond throttles the needles that this site's gateways delete.

@@ -48,6 +48,7 @@ type fakeNode struct {
 	// label, if set, replaces disk as the ID that the node reports.
 	label       cluster.DiskID
 	diskProblem string
+	syncLatency time.Duration
 	// foreignBytes is other data on the disk's file system.
 	foreignBytes                            int64
 	readLatencySum, readLatencyPerHeartbeat time.Duration
@@ -174,7 +175,7 @@ func (n *fakeNode) startProcess() {
 
 func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 	n.editLocked(func() {
-		report := protocol.DiskReport{Disk: n.getLabel(), Problem: n.diskProblem, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes - n.foreignBytes, IsIdle: true}
+		report := protocol.DiskReport{Disk: n.getLabel(), Problem: n.diskProblem, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes - n.foreignBytes, IsIdle: true, SyncLatency: n.syncLatency}
 		n.readLatencySum += n.readLatencyPerHeartbeat
 		report.ReadLatencySum = n.readLatencySum
 		for _, file := range n.disks[n.disk] {

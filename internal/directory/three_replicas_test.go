@@ -3,6 +3,7 @@ package directory_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,15 +36,23 @@ func TestThirdReplicaNeedsClusterVersion6AndAThirdMachine(t *testing.T) {
 	}
 }
 
-func TestOnlyASiteOfSevenNodesHasAThirdReplicaByDefault(t *testing.T) {
-	for nodeCount, expectedCount := range map[int]int{6: 2, 7: 3} {
-		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+func TestOnlySevenNodesWithFastDisksHaveAThirdReplicaByDefault(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount     int
+		syncLatency   time.Duration
+		expectedCount int
+	}{{6, 0, 2}, {7, time.Millisecond, 3}, {7, 15 * time.Millisecond, 2}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			waittest.RunInVirtualTime(t, func(t *testing.T) {
 				config := newTestConfig()
 				config.WriteReplicasPerSite = 0
-				site, _ := startCluster(t, config, 1, nodeCount)
+				site, _ := startCluster(t, config, 1, test.nodeCount)
+				for _, node := range site.nodes {
+					node.editLocked(func() { node.syncLatency = test.syncLatency })
+				}
+				time.Sleep(5 * time.Second) // several heartbeats
 				volume := site.nodes[0].openVolume()
-				require.Len(t, volume.ListWriteReplicas(cluster.SiteA), expectedCount)
+				require.Len(t, volume.ListWriteReplicas(cluster.SiteA), test.expectedCount)
 			})
 		})
 	}

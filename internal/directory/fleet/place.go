@@ -188,6 +188,14 @@ func isUsefulThirdReplica(targets []Target, request placement.Request) bool {
 	return !weakensRackSpread && third.isHealthy && !request.IsFailing(third.Node) && (third.IsFlash || !targets[0].IsFlash || !targets[1].IsFlash)
 }
 
+// minSeekingSyncLatency is about one rotation of a hard disk.
+const minSeekingSyncLatency = 8 * time.Millisecond
+
+// isCostlyThirdReplica reports whether the default omits third, because its syncs would take a hard disk's time from reads.
+func (f *Fleet) isCostlyThirdReplica(third Target) bool {
+	return f.options.WriteReplicasPerSite == 0 && !third.IsFlash && f.diskReports[third.ID].SyncLatency >= minSeekingSyncLatency
+}
+
 func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol.PlaceWriteReplicasRequest, preferredNode string, now time.Time) ([]Target, error) {
 	if !topology.Meta.IsImported() {
 		return nil, state.ErrNotImported
@@ -210,7 +218,7 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol
 	if request.Count = cluster.ReplicasPerSite; len(targets) < request.Count {
 		return nil, f.explainShortage(topology, request, len(targets), now)
 	}
-	if len(targets) > request.Count && !isUsefulThirdReplica(targets, request) {
+	if len(targets) > request.Count && (!isUsefulThirdReplica(targets, request) || f.isCostlyThirdReplica(targets[request.Count])) {
 		targets = targets[:request.Count]
 	}
 	if site.ImageWriter != "" {

@@ -85,6 +85,7 @@ The runs with flash, and those at 21 requests/s with three replicas, did not fin
 
 It is three in a site of at least seven nodes, after [the run at full size](../../measurements/full-size.md). In the runs above, the p99 falls by a fifth to a quarter, for 13 to 20% more CPU time at one upload in six requests.
 They do not support that default for a site without flash, where the one run shows 55% more write time and no gain.
+So the default omits a third replica on a disk that is not listed as flash and takes 8 ms to sync. The list alone would not do, because a node with only flash lists none, and neither did the virtual machines that gained most.
 
 ## No append that only one machine knows
 
