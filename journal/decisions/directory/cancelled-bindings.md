@@ -20,5 +20,7 @@ A crash costs one table write for each object of the gateway's last 3 to 6 s.
 
 **Evidence.** `TestCancellationModelDeletesNoAcknowledgedObject` explores all orders of one object's steps with three undetected rollbacks, and finds a loss for each of four seeded bugs: no tombstone, no continuity check, an ID that outlasts a recovery, and no check of the row.
 It assumes that no paused gateway outlasts the loss of a confirmed cancellation in both sites. The garbage row is then lost too, unless its delay had ended.
+On real processes, a gateway is killed or paused with 32 stored PUTs and parts. Without the cancellation, all 32 were still live after two minutes. With it, each subtest ended within 30 s, with none left and no garbage delay. Without the check of the rows, the test lost an acknowledged part.
+There the resumed gateway's writes have timed out, so only the tests in one process reach the refusal of a late write.
 
 **Not built.** A restarted group could keep its ID if the peer that verifies it has run throughout, because that has every acknowledged write. This would cover the power loss of one site.
