@@ -250,3 +250,4 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [version-6-flash](reviews/version-6-flash.md) | Do the flash cache, routing by ID and paced purges keep the promises under faults? |
 | [version-6-write-replicas](reviews/version-6-write-replicas.md) | Does a lagging third replica lose a needle, or make `erased` or an audit wrong? |
 | [version-6-registers](reviews/version-6-registers.md) | How many duplicates do upload tokens leave, and do batched registers and their compaction keep one object under faults? |
+| [version-6-ranges](reviews/version-6-ranges.md) | Do table servers, moves and splits lose a name, a listing or a backup? |
