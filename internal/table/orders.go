@@ -187,7 +187,12 @@ func (r *replica) newReport() protocol.ReplicaReport {
 
 func (r *replica) applyOrder(orders *receivedOrders, order protocol.RangeOrder) {
 	l := r.getLeader()
+	// The upper half of a group from before a split must not inherit the lower half's versions, which it never reaches.
+	mayBeWider := len(order.End) > 0 && (l == nil || l.bounds.CanSplitAt(order.End))
 	for _, presented := range order.Witnesses {
+		if mayBeWider {
+			presented.SharedVersion, presented.LatestWrite = 0, protocol.TableWriteMark{}
+		}
 		r.presentWitness(presented)
 	}
 	if l != nil && len(order.Witnesses) > 0 {

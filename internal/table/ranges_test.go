@@ -321,6 +321,9 @@ func TestRestartedServersServeWithoutThePeerUnlessTheyLackTheDirectorysMark(t *t
 			member.Stop()
 		}
 		time.Sleep(2 * time.Second)
+		for _, server := range f.Servers[cluster.SiteA] { // a commit after the snapshot would make this a rollback
+			server.Stop()
+		}
 		snapshotMembers(f.Servers[cluster.SiteA]...)()
 		time.Sleep(20 * time.Second)
 		f.requireNames(cluster.SiteA)

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +17,11 @@ func TestStatusNamesANodeThatCannotReachTheOtherSite(t *testing.T) {
 	shell, node := c.GetShell(), c.Sites[0].Nodes[0]
 	shell.WaitUntilHealthy()
 	c.BlockTraffic(node, c.ListSiteProcesses(cluster.SiteB)...)
-	status := shell.WaitForStatus("the node is named", func(status admin.Status) bool { return hasEvidence(status, "cannot reach the other site") })
+	status := shell.WaitForStatus("the node is named", func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Summary.Unhealthy, func(part admin.UnhealthyPart) bool {
+			return part.Name == node.Name && strings.Contains(part.Evidence, "cannot reach the other site")
+		})
+	})
 	require.False(t, status.Sites[0].Nodes[0].IsHealthy())
 	require.Equal(t, "up", status.Summary.Link.State)
 	c.UnblockTraffic()

@@ -67,3 +67,11 @@ The audit then rightly reported three missing needles, whereas the scenario need
 
 `TestDialFallsBackWhileIPv6IsPending` failed once in CI: its dial of a closed listener's port succeeded, 300 ms after the close. The likely cause is that another package's test had taken that ephemeral port.
 It and `TestClientPassesDeadAndSilentNodes` now dial port 0, on which nothing can listen. No assertion changed.
+
+## Found by repeating the tests of ranges on a busy machine
+
+| test | failures | cause | change |
+|---|---|---|---|
+| `TestSiteOnDisksFromBeforeASplitSplitsAgainAndMerges` | 2 of 30 | **A bug.** A group from before a split took the directory's versions of its lower half, and passed them on to its upper half. Both sites then refused that range as lost. | A group takes no versions from an order with narrower bounds. The marks still reveal its rollback. |
+| `TestRestartedServersServeWithoutThePeerUnlessTheyLackTheDirectorysMark` | 5 of 180 | The servers held an election after the snapshot, so the intended restart was a rollback, and rightly refused. | They stop before the snapshot: 0 of 180. |
+| `TestStatusNamesANodeThatCannotReachTheOtherSite` | once | A node of the other site was suspected first, and the test took that evidence for the blocked node's. | It waits for that node's. Why the healthy one was suspected is not diagnosed. |
