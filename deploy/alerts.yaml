@@ -11,7 +11,7 @@ groups:
         annotations:
           summary: Site {{ $labels.site }} gets no answer from the other site's directory.
           description: Deletes and new volumes are refused, and reads go on. Do not bootstrap a directory that is merely unreachable.
-          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/operations.md#operate-during-a-long-site-outage
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/disaster-recovery.md#operate-during-a-long-site-outage
       - alert: HaystoreUploadsRefused
         expr: max by (site) (haystore_directory_accepts_uploads) == 0 or avg by (site) (haystore_gateway_link_down) > 0.5
         for: 1m
@@ -221,8 +221,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Directory member {{ $labels.instance }} cannot apply a committed command.
-          description: Reads go on. Follow "Restore writes after a command has failed" in docs/operate/operations.md.
-          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/operations.md#restore-writes-after-a-command-has-failed
+          description: Reads go on. Follow "Restore writes after a command has failed" in docs/operate/disaster-recovery.md.
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/disaster-recovery.md#restore-writes-after-a-command-has-failed
       - alert: HaystoreDisksUnconfirmed
         expr: max by (site) (haystore_directory_disks_unconfirmed) == 1
         for: 30s
@@ -230,7 +230,7 @@ groups:
         annotations:
           summary: Site {{ $labels.site }} has restarted without reaching the other site, and serves no reads.
           description: Restore the link, or if its disks are current and it has not been replaced, run "haystore admin confirm-disks --only-site {{ $labels.site }}".
-          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/operations.md#confirm-the-disks-after-an-isolated-restart
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/disaster-recovery.md#confirm-the-disks-after-an-isolated-restart
       - alert: HaystoreDirectoryLostState
         expr: sum by (site) (increase(haystore_directory_rollbacks_total[1h]) + increase(haystore_directory_repaired_tombstone_sets_total[1h])) > 0
         labels: {severity: warning}
@@ -278,7 +278,7 @@ groups:
         annotations:
           summary: The name table may lack acknowledged writes, and answers 503.
           description: Bring back a current directory, or run "haystore admin accept-name-loss".
-          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/operations.md#accept-a-loss-of-names
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/disaster-recovery.md#accept-a-loss-of-names
       - alert: HaystoreDirectoryStateDiffers
         expr: haystore_directory_state_comparisons_total{result="different"} > 0
         labels: {severity: critical}
@@ -371,4 +371,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Neither directory has a complete backup from the last 26 hours.
-          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/operations.md#back-up-and-restore
+          runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/disaster-recovery.md#back-up-and-restore

@@ -140,5 +140,6 @@ func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 	}
 	calls, err := exec.Command("grep", "-rh", "--include=*_test.go", `knownbug\.ExpectFailure(t,`, "..").Output()
 	require.NoError(t, err)
-	require.Equal(t, listNames(`\(t, "([^"]+)"`, calls), listNames(`\(journal/bugs/\w+/([^)]+)\.md\) \|`, harness.ReadFileContent(t, "../README.md")))
+	tables := slices.Concat(harness.ReadFileContent(t, "../README.md"), harness.ReadFileContent(t, "../docs/reference/known-issues.md"))
+	require.Equal(t, listNames(`\(t, "([^"]+)"`, calls), listNames(`journal/bugs/\w+/([^)]+)\.md\) \|`, tables))
 }

@@ -36,7 +36,7 @@ func newAdminCommand() *cobra.Command {
 	command := cli.RequireKnownSubcommand(&cobra.Command{
 		Use:   "admin",
 		Short: "Seal, convert, compact, scrub, drain, audit and list",
-		Long:  "Operate a cluster with the admin token. docs/operate/operations.md has the runbooks.",
+		Long:  "Operate a cluster with the admin token. docs/operate/ has the runbooks.",
 	})
 	flags.connection.RegisterFlags(command)
 	command.PersistentFlags().StringVar(&flags.onlySite, "only-site", "", "act in this `site` (a or b) only, and look for names there")

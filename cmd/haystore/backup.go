@@ -140,7 +140,7 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore --input FILE --deleted FILE",
 		Short: "Restore a backup into the other site's new directory, after both directories were lost",
-		Long: `Restore a backup after both directories were lost. Follow the runbook in docs/operate/operations.md.
+		Long: `Restore a backup after both directories were lost. Follow the runbook in docs/operate/disaster-recovery.md.
 
 The command stands in for this site's directory, which must be stopped: it gives the other site's newly bootstrapped
 directory the backup, the volumes and tombstones on the stores' disks, and the gateways' keys and logged deletes. The

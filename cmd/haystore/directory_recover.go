@@ -25,7 +25,7 @@ func newDirectoryRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --force",
 		Short: "Restart a directory that has too few members left, from the surviving members' disks",
-		Long: `Restart a directory that has too few members left. Follow the runbook in docs/operate/operations.md.
+		Long: `Restart a directory that has too few members left. Follow the runbook in docs/operate/disaster-recovery.md.
 
 Run it on one stopped member whose disk is intact. Then start all surviving members, that one last. After 15 s the
 survivor with the newest log takes over, and members with empty disks can join it. The name table recovers in the same way.

@@ -27,7 +27,7 @@ func TestDocumentedCommandsAndFlagsExist(t *testing.T) {
 	paths, err := filepath.Glob("../../docs/*/*.md")
 	require.NoError(t, err)
 	commandCount := 0
-	for _, path := range append(paths, "../../README.md", "../../docs/README.md", "../../docs/s3.md") {
+	for _, path := range append(paths, "../../README.md", "../../docs/README.md") {
 		page, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, match := range documentedCommand.FindAllStringSubmatch(extractCode(string(page)), -1) {

@@ -25,7 +25,7 @@ func (e *commandError) Error() string { return fmt.Sprintf("command %d: %v", e.i
 
 func (c *core) becomeStuck(failure *commandError) {
 	c.logger.Error("cannot apply a committed command; this member serves reads and takes no part in writes. "+
-		"See \"Restore writes after a command has failed\" in docs/operate/operations.md", "index", failure.index, "error", failure.cause)
+		"See \"Restore writes after a command has failed\" in docs/operate/disaster-recovery.md", "index", failure.index, "error", failure.cause)
 	c.stuckIndex, c.node = failure.index, nil
 	c.updateLeadership()
 	c.broadcastReport()

@@ -136,7 +136,7 @@ func TestMemberStaysAWitnessThroughAnOutageOf40Seconds(t *testing.T) {
 		site.isCut.Store(true)
 		time.Sleep(2 * protocol.MaxWitnessAge)
 		stopMembers(site.members[1:])
-		time.Sleep(40 * time.Second) // the limit in docs/operate/operations.md
+		time.Sleep(40 * time.Second) // the limit in docs/operate/disaster-recovery.md
 		site.startMembers(site.members[1:])
 		site.requireFirstLease(volume)
 	})

@@ -21,16 +21,19 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// startS3Guide starts a cluster and rclone's own S3 server, and returns the two scripts of docs/s3.md.
+// startS3Guide starts a cluster and rclone's own S3 server, and returns the two commands of docs/use/s3-scripts.md.
 func startS3Guide(t *testing.T, settings ...string) (importScript, exportScript string, runScript func(string) string) {
 	requireInstalled(t, `rclone with "serve s3"`, exec.Command("sh", "-c", "rclone serve s3 --help | grep -e --auth-key").Run())
-	scripts := regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllStringSubmatch(string(harness.ReadFileContent(t, "../../docs/s3.md")), -1)
+	scripts := regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllStringSubmatch(string(harness.ReadFileContent(t, "../../docs/use/s3-scripts.md")), -1)
 	require.Len(t, scripts, 2)
 	importScript, exportScript = scripts[0][1], scripts[1][1]
 
 	c := harness.StartCluster(t, harness.Options{Settings: settings})
 	workDirectory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
 	require.NoError(t, os.Symlink(harness.ReleaseBuild.GetExecutable(t), filepath.Join(workDirectory, "haystore")))
+	examplesDirectory, err := filepath.Abs("../../examples")
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink(examplesDirectory, filepath.Join(workDirectory, "examples")))
 	startProgram(t, "rclone", "serve", "s3", "--config", os.DevNull, "--addr", address, "--auth-key", "user,secret", "--no-unicode-normalization", ":memory:")
 	return importScript, exportScript, func(script string) string {
 		output, _ := runProgram(t, "env", "--ignore-environment", "--chdir", workDirectory, "PATH="+workDirectory+":"+os.Getenv("PATH"),

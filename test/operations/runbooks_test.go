@@ -21,7 +21,7 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// Each test in this file follows the section of docs/operate/operations.md that names it.
+// Each test in this file follows the section of docs/operate/ that names it.
 
 func TestRunbookDeploy(t *testing.T) {
 	directory, port := harness.ReserveDirectoryAndPorts(t)
@@ -271,7 +271,11 @@ func TestEveryRunbookNamesItsTest(t *testing.T) {
 	for _, path := range paths {
 		sources += string(harness.ReadFileContent(t, path))
 	}
-	for _, section := range strings.Split(string(harness.ReadFileContent(t, "../../docs/operate/operations.md")), "\n## ")[1:] {
+	var sections []string
+	for _, page := range []string{"deployment", "operations", "disaster-recovery"} {
+		sections = append(sections, strings.Split(string(harness.ReadFileContent(t, "../../docs/operate/"+page+".md")), "\n## ")[1:]...)
+	}
+	for _, section := range sections {
 		title, _, _ := strings.Cut(section, "\n")
 		match := regexp.MustCompile("Tests?:\\s`(\\w+)`").FindStringSubmatch(section)
 		require.True(t, match != nil && strings.Contains(sources, "func "+match[1]+"("), "section %q names no existing test", title)

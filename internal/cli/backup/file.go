@@ -1,5 +1,5 @@
 // Package backup saves the part of the directories that the stores cannot supply (keys, volumes and tombstones),
-// and restores it after both directories are lost. docs/operate/operations.md has the runbook.
+// and restores it after both directories are lost. docs/operate/disaster-recovery.md has the runbook.
 //
 // A backup is a gzip stream, whose checksum and length reveal damage and truncation, of JSON values: one Header,
 // then any number of metadata.SyncRecords and of tablePage, then an endPage. Placement is not in it, because the stores report their shards.

@@ -1,4 +1,4 @@
-// Package knownbug marks assertions that are expected to fail, because of a bug in the README's known issues.
+// Package knownbug marks assertions that are expected to fail, because of a bug in the known issues.
 package knownbug
 
 import (
@@ -26,7 +26,7 @@ func ExpectFailure(t Reporter, bugName string, assertCorrect func(t require.Test
 	group.Go(func() { assertCorrect(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("known bug %q did not occur: if it is fixed, remove ExpectFailure and its entry in the README's known issues", bugName)
+		t.Errorf("known bug %q did not occur: if it is fixed, remove ExpectFailure and its entry in the known issues", bugName)
 		return
 	}
 	t.Logf("expected failure of known bug %q: %s", bugName, strings.Join(recorder.messages, "\n"))
