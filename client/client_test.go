@@ -26,6 +26,19 @@ import (
 func startClient(t *testing.T, nearestCount, fallbackCount int, options client.Options) (*client.Client, *fakegateway.Cluster) {
 	t.Parallel()
 	cluster := fakegateway.Start(t, nearestCount+fallbackCount)
+	return newClient(t, cluster, nearestCount, options), cluster
+}
+
+// runClientInVirtualTime is startClient for a test whose result a stall of the machine would change.
+func runClientInVirtualTime(t *testing.T, nearestCount, fallbackCount int, options client.Options, test func(*testing.T, *client.Client, *fakegateway.Cluster)) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster, transport := fakegateway.StartInMemory(t, nearestCount+fallbackCount)
+		options.Transport = transport
+		test(t, newClient(t, cluster, nearestCount, options), cluster)
+	})
+}
+
+func newClient(t *testing.T, cluster *fakegateway.Cluster, nearestCount int, options client.Options) *client.Client {
 	urls := cluster.GetSite().GetNodeURLs()
 	options.URLs, options.FallbackURLs = urls[:nearestCount], urls[nearestCount:]
 	if options.Token == "" {
@@ -34,7 +47,7 @@ func startClient(t *testing.T, nearestCount, fallbackCount int, options client.O
 	store, err := client.New(options)
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
-	return store, cluster
+	return store
 }
 
 func makeContent(size int) []byte {
@@ -66,11 +79,11 @@ func requireContent(t *testing.T, store *client.Client, id client.ID, expected [
 	require.True(t, bytes.Equal(expected, actual), "content differs")
 }
 
-// interceptFirst applies fault to the first request.
+// interceptFirst applies fault to the first request that is not a probe.
 func interceptFirst(fault fakegateway.Interceptor) fakegateway.Interceptor {
 	var requestCount atomic.Int64
 	return func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		if requestCount.Add(1) == 1 {
+		if !isProbe(r) && requestCount.Add(1) == 1 {
 			fault(w, r, next)
 		} else {
 			next.ServeHTTP(w, r)
@@ -147,7 +160,9 @@ func TestFinalErrorsAreTypedAndNotRetried(t *testing.T) {
 	store, cluster := startClient(t, 1, 0, client.Options{Token: "wrong"})
 	var requestCount atomic.Int64
 	cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		requestCount.Add(1)
+		if !isProbe(r) {
+			requestCount.Add(1)
+		}
 		next.ServeHTTP(w, r)
 	})
 	_, err := store.Put(t.Context(), bytes.NewReader(makeContent(16<<20)), "")
@@ -205,32 +220,34 @@ func TestStreamIsRetriedOnlyWhileReplayable(t *testing.T) {
 }
 
 func TestRetryAfterIsHonoured(t *testing.T) {
-	store, cluster := startClient(t, 2, 0, client.Options{})
-	cluster.SetInterceptor(interceptFirst(refuseRequest("1")))
-	start := time.Now()
-	id := putContent(t, store, []byte("content"))
-	require.GreaterOrEqual(t, time.Since(start), time.Second)
+	runClientInVirtualTime(t, 2, 0, client.Options{}, func(t *testing.T, store *client.Client, cluster *fakegateway.Cluster) {
+		cluster.SetInterceptor(interceptFirst(refuseRequest("1")))
+		start := time.Now()
+		id := putContent(t, store, []byte("content"))
+		require.GreaterOrEqual(t, time.Since(start), time.Second)
 
-	cluster.SetInterceptor(refuseRequest("3600"))
-	require.ErrorIs(t, store.Delete(t.Context(), id), client.ErrUnavailable)
-	cluster.SetInterceptor(refuseRequest("50"))
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, store.Delete(ctx, id), context.DeadlineExceeded)
+		cluster.SetInterceptor(refuseRequest("3600"))
+		require.ErrorIs(t, store.Delete(t.Context(), id), client.ErrUnavailable)
+		cluster.SetInterceptor(refuseRequest("50"))
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, store.Delete(ctx, id), context.DeadlineExceeded)
+	})
 }
 
 func TestAttemptsAreBounded(t *testing.T) {
-	store, cluster := startClient(t, 2, 1, client.Options{MaxAttempts: 4})
-	var requestCount atomic.Int64
-	cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		if !isProbe(r) { // an attempt that takes 100 ms starts two
-			requestCount.Add(1)
-		}
-		fakegateway.WriteError(w, http.StatusBadGateway)
+	runClientInVirtualTime(t, 2, 1, client.Options{MaxAttempts: 4}, func(t *testing.T, store *client.Client, cluster *fakegateway.Cluster) {
+		var requestCount atomic.Int64
+		cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+			if !isProbe(r) {
+				requestCount.Add(1)
+			}
+			fakegateway.WriteError(w, http.StatusBadGateway)
+		})
+		_, err := store.Put(t.Context(), strings.NewReader("content"), "")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.EqualValues(t, 4, requestCount.Load())
 	})
-	_, err := store.Put(t.Context(), strings.NewReader("content"), "")
-	require.ErrorIs(t, err, client.ErrUnavailable)
-	require.EqualValues(t, 4, requestCount.Load())
 }
 
 func TestBrokenDownloadResumes(t *testing.T) {
@@ -261,24 +278,25 @@ func TestIgnoredRangeIsNotReturned(t *testing.T) {
 
 func TestStallTimeoutCountsOnlyTheServer(t *testing.T) {
 	const timeout = time.Second
-	store, cluster := startClient(t, 1, 0, client.Options{StallTimeout: timeout, DisableHedging: true, DisableDirectReads: true})
-	content := makeContent(9 << 20)
-	slowSource, producer := io.Pipe()
-	go func() {
-		_, _ = producer.Write(content)
-		time.Sleep(timeout * 3 / 2)
-		producer.Close()
-	}()
-	info, err := store.Put(t.Context(), slowSource, "")
-	require.NoError(t, err)
+	runClientInVirtualTime(t, 1, 0, client.Options{StallTimeout: timeout, DisableHedging: true, DisableDirectReads: true}, func(t *testing.T, store *client.Client, cluster *fakegateway.Cluster) {
+		content := makeContent(9 << 20)
+		slowSource, producer := io.Pipe()
+		go func() {
+			_, _ = producer.Write(content)
+			time.Sleep(timeout * 3 / 2)
+			producer.Close()
+		}()
+		info, err := store.Put(t.Context(), slowSource, "")
+		require.NoError(t, err)
 
-	cluster.SetInterceptor(interceptFirst(stallRequest))
-	reader, err := store.Get(t.Context(), info.ID)
-	require.NoError(t, err)
-	time.Sleep(timeout * 3 / 2)
-	_, err = readAll(reader, nil)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, cluster.Gateways[0].ReadCount.Load())
+		cluster.SetInterceptor(interceptFirst(stallRequest))
+		reader, err := store.Get(t.Context(), info.ID)
+		require.NoError(t, err)
+		time.Sleep(timeout * 3 / 2)
+		_, err = readAll(reader, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, cluster.Gateways[0].ReadCount.Load())
+	})
 }
 
 func TestReadsGoToTheHolder(t *testing.T) {
@@ -296,12 +314,13 @@ func TestReadsGoToTheHolder(t *testing.T) {
 func TestCallsFailOverToTheOtherSite(t *testing.T) {
 	for name, fault := range map[string]fakegateway.Interceptor{"reset": abortRequest, "refusal": refuseRequest("3600")} {
 		t.Run(name, func(t *testing.T) {
-			store, cluster := startClient(t, 10, 1, client.Options{MaxAttempts: 3})
-			cluster.SetInterceptor(fault)
-			cluster.Gateways[10].SetInterceptor(nil)
-			id := putContent(t, store, []byte("content"))
-			requireContent(t, store, id, []byte("content"))
-			require.NoError(t, store.Delete(t.Context(), id))
+			runClientInVirtualTime(t, 10, 1, client.Options{MaxAttempts: 3}, func(t *testing.T, store *client.Client, cluster *fakegateway.Cluster) {
+				cluster.SetInterceptor(fault)
+				cluster.Gateways[10].SetInterceptor(nil)
+				id := putContent(t, store, []byte("content"))
+				requireContent(t, store, id, []byte("content"))
+				require.NoError(t, store.Delete(t.Context(), id))
+			})
 		})
 	}
 }
@@ -318,26 +337,27 @@ func TestHedgesCarryReadsPastADarkSite(t *testing.T) {
 
 func TestHedgesAreBudgeted(t *testing.T) {
 	const readCount = 100
-	store, cluster := startClient(t, 3, 0, client.Options{DisableDirectReads: true})
-	id := putContent(t, store, []byte("content"))
-	var requestCount atomic.Int64
-	cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		requestCount.Add(1)
-		time.Sleep(time.Second)
-		next.ServeHTTP(w, r)
+	runClientInVirtualTime(t, 3, 0, client.Options{DisableDirectReads: true}, func(t *testing.T, store *client.Client, cluster *fakegateway.Cluster) {
+		id := putContent(t, store, []byte("content"))
+		var requestCount atomic.Int64
+		cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			requestCount.Add(1)
+			time.Sleep(time.Second)
+			next.ServeHTTP(w, r)
+		})
+		errs := make(chan error)
+		for range readCount {
+			go func() {
+				_, err := store.Head(t.Context(), id)
+				errs <- err
+			}()
+		}
+		for range readCount {
+			require.NoError(t, <-errs)
+		}
+		require.Greater(t, requestCount.Load(), int64(readCount))
+		require.LessOrEqual(t, requestCount.Load(), int64(readCount+20+readCount/20))
 	})
-	errs := make(chan error)
-	for range readCount {
-		go func() {
-			_, err := store.Head(t.Context(), id)
-			errs <- err
-		}()
-	}
-	for range readCount {
-		require.NoError(t, <-errs)
-	}
-	require.Greater(t, requestCount.Load(), int64(readCount))
-	require.LessOrEqual(t, requestCount.Load(), int64(readCount+20+readCount/20))
 }
 
 func TestParseID(t *testing.T) {

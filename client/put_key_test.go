@@ -37,6 +37,9 @@ func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
 			t.Parallel()
 			received := make(chan string, len(test.codes))
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if isProbe(r) {
+					return
+				}
 				_, _ = io.Copy(io.Discard, r.Body)
 				code, status := test.codes[len(received)], http.StatusServiceUnavailable
 				if received <- r.Header.Get("Idempotency-Key"); code == lost {
@@ -94,6 +97,9 @@ func TestPutDrawsKeysInItsGatewaysSiteUntilThatRefusesOne(t *testing.T) {
 	require.NoError(t, err)
 	gatewaySite, homeSites := first.Needle.Volume.GetIncarnation().GetSite(), make(chan cluster.Site, 8)
 	gateways.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if isProbe(r) {
+			return
+		}
 		homeSite := registerkey.GetHomeSite(registerkey.HashIdempotencyKey([]byte(r.Header.Get("Idempotency-Key"))))
 		if homeSites <- homeSite; homeSite == gatewaySite {
 			writeInjectedError(w, http.StatusServiceUnavailable, "idempotency_key_unavailable")

@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/latency/backlog"
 )
 
 var heldLocally = fixtureOptions{holders: []int{0, 1}}
@@ -38,6 +39,7 @@ func TestObjectsComeBackUnchanged(t *testing.T) {
 						require.Equal(t, method == http.MethodGet && size > 0, received.header.Get("Last-Modified") != "")
 						received.header.Del("Last-Modified")
 						received.header.Del("Date")
+						received.header.Del(backlog.HeaderServerTiming) // present if the request has waited for the CPU
 						received.header.Del(auth.RequestIDHeader)
 						require.Equal(t, http.Header{
 							"Content-Type": {mediaType}, "Content-Length": {strconv.Itoa(size)}, "Etag": {stored.etag},

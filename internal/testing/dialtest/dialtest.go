@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/sys/hostdial"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 var lookupCount atomic.Int64
@@ -33,5 +34,6 @@ func RequireCachingResolver(t *testing.T, dial func(ctx context.Context, network
 	connection, err := dial(t.Context(), "tcp", "localhost:"+port)
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
-	require.Greater(t, lookupCount.Load(), previousCount)
+	// A dial of a known name does not wait for a slow lookup.
+	waittest.WaitUntil(t, "hostdial.Default looks the name up", func() bool { return lookupCount.Load() > previousCount })
 }

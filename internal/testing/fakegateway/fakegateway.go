@@ -3,10 +3,12 @@ package fakegateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"hash/crc32"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -19,6 +21,8 @@ import (
 	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 // Token is the bearer token for uploads and deletes.
@@ -53,13 +57,29 @@ type object struct {
 
 // Start runs gatewayCount gateways until the test ends.
 func Start(t testing.TB, gatewayCount int) *Cluster {
+	return startServers(t, gatewayCount, httptest.NewUnstartedServer)
+}
+
+// StartInMemory is Start for tests in virtual time. Only the returned transport reaches the gateways.
+func StartInMemory(t testing.TB, gatewayCount int) (*Cluster, *http.Transport) {
+	network := &rpctest.Network{}
+	transport := &http.Transport{ExpectContinueTimeout: time.Second, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		return network.Dial(ctx, rpc.DialTarget{Address: address})
+	}}
+	t.Cleanup(transport.CloseIdleConnections)
+	return startServers(t, gatewayCount, func(handler http.Handler) *httptest.Server {
+		return &httptest.Server{Listener: network.Listen("gateway:0"), Config: &http.Server{Handler: handler}}
+	}), transport
+}
+
+func startServers(t testing.TB, gatewayCount int, newServer func(http.Handler) *httptest.Server) *Cluster {
 	c := &Cluster{objects: map[string]*object{}}
 	var servers []*httptest.Server
 	for range gatewayCount {
 		gateway := &Gateway{}
 		gateway.SetInterceptor(nil)
 		handler := c.newHandler(gateway)
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if intercept := *gateway.interceptor.Load(); intercept != nil {
 				intercept(w, r, handler)
 			} else {
