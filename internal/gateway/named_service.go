@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/lifecycle"
 	"github.com/mipic/haystore/internal/gateway/migration"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
+	"github.com/mipic/haystore/internal/latency/admission"
 )
 
 // NewMigratingService is NewNamedService with a table that also sees the sources of buckets.
@@ -21,6 +25,17 @@ func (s *Service) newMigration() *migration.Service {
 	})
 }
 
+func (s *Service) newLifecycleWorker() *lifecycle.Worker {
+	return lifecycle.NewWorker(lifecycle.Options{
+		Table: s.Migration.NewTable(s.newNameClient()), GetElapsedTime: s.Objects.ExpiryClock.GetElapsedTime, GetClusterVersion: s.Objects.GetClusterVersion,
+		Logger: s.Logger, Registerer: s.Registerer,
+		AdmitBatch: func() error {
+			_, err := s.Scheduler.Admit(admission.Batch, admission.WriteCost, 0)
+			return err
+		},
+	})
+}
+
 // NewNamedService connects the gateway to the name table. Requests for IDs do not depend on it.
 func (s *Service) NewNamedService() *namedobjects.Service {
 	return &namedobjects.Service{Table: s.newNameClient(), Objects: s.Objects, Link: s.Link, Resolver: s.nameResolver}
@@ -30,6 +45,7 @@ func (s *Service) newNameClient() *names.Client {
 	return names.NewClient(names.Options{
 		Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness, RetriesLinkDown: true, CommitLinks: s.deletion.CommitLinks,
 		Clock: &s.Clock, GetClusterVersion: func() cluster.Version { return s.Objects.GetClusterVersion() },
+		GetTime: func() time.Time { return s.Objects.ExpiryClock.GetUploadTime() },
 	})
 }
 

@@ -46,6 +46,7 @@ func (s *Service) HandleHeartbeat(request protocol.HeartbeatRequest, response pr
 	s.Tenants.RecordClusterVersion(response.ClusterVersion)
 	s.readiness.RecordHeartbeat(response.Site)
 	s.collector.HandleHeartbeat(response)
+	s.lifecycleWorker.HandleHeartbeat(response)
 	s.awaitsDiskConfirmation.Store(response.AwaitsDiskConfirmation)
 	s.Objects.RecordClusterVersion(response.ClusterVersion)
 	s.snapshotGuard.RecordHeartbeat(response.Time.Count, func() { s.Objects.ExpiryClock.FollowLeader(response.Time) })

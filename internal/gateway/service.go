@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/direct"
+	"github.com/mipic/haystore/internal/gateway/lifecycle"
 	"github.com/mipic/haystore/internal/gateway/migration"
 	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
@@ -85,17 +86,18 @@ type Service struct {
 	// Migration runs the backfills, and is behind the admin API's requests about sources.
 	Migration *migration.Service
 
-	reader        *reader.Reader
-	writer        NeedleWriter
-	sender        *sitelink.Sender
-	deletion      *deletion.Batcher
-	snapshotGuard *snapshotguard.Guard
-	deleteLog     *restorelog.Log
-	logReplayer   *restorelog.Replayer
-	collector     *names.Collector
-	nameResolver  *namedobjects.Resolver
-	cancellations *names.Client
-	logPeers      logPeers
+	reader          *reader.Reader
+	writer          NeedleWriter
+	sender          *sitelink.Sender
+	deletion        *deletion.Batcher
+	snapshotGuard   *snapshotguard.Guard
+	deleteLog       *restorelog.Log
+	logReplayer     *restorelog.Replayer
+	collector       *names.Collector
+	lifecycleWorker *lifecycle.Worker
+	nameResolver    *namedobjects.Resolver
+	cancellations   *names.Client
+	logPeers        logPeers
 
 	readiness     *readiness.Monitor
 	shutdownDrain shutdownDrain
@@ -158,6 +160,7 @@ func New(options Options) (*Service, error) {
 	s.nameResolver = namedobjects.NewResolver(s.newNameClient(), s.discardUnboundObject, options.Logger)
 	s.nameResolver.LoadQueue(options.FS, options.DataDirectory, options.Client.GetIdentity().Cluster)
 	s.Migration = s.newMigration()
+	s.lifecycleWorker = s.newLifecycleWorker()
 	s.readiness = s.newReadinessMonitor()
 	s.registerGauges()
 	s.deleteLog.Site = options.Node.Endpoint.Site.String()
@@ -204,6 +207,7 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.collector.Run(ctx) })
 	loops.Go(func() { s.nameResolver.Run(ctx) })
 	loops.Go(func() { s.Migration.Run(ctx) })
+	loops.Go(func() { s.lifecycleWorker.Run(ctx) })
 	loops.Go(func() { s.fetchPeerTime(ctx) })
 	loops.Go(func() { s.logReplayer.Run(ctx) })
 	loops.Go(func() { s.deleteLog.RunNameLogPruning(ctx) })

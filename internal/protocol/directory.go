@@ -161,7 +161,7 @@ type HeartbeatResponse struct {
 	// Mark is the directory's position, or zero while its history is unverified.
 	Mark  metadata.Cursor `cbor:"Mark"`
 	Table TableWitness    `cbor:"Table,omitzero"`
-	// HasGarbage asks a gateway to call TakeGarbage for the first range, and GarbageRanges for those with these first keys.
+	// HasGarbage asks a gateway to call TakeGarbage and TakeDueTimers for the first range, and GarbageRanges for those with these first keys.
 	HasGarbage    bool     `cbor:"HasGarbage,omitempty"`
 	GarbageRanges [][]byte `cbor:"GarbageRanges,omitempty"`
 	// AwaitsDiskConfirmation is set while the site needs the other site or ConfirmDisks to serve.

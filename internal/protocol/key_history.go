@@ -71,7 +71,8 @@ func IsWrittenOnce(key []byte) bool {
 	return bytes.HasPrefix(key, []byte{GarbageKeyPrefix}) || bytes.HasPrefix(key, []byte{VersionRowPrefix})
 }
 
-// IsHistoryKey reports whether key is that of a version or of a queued change. TableStatus.RowCount omits those.
+// IsHistoryKey reports whether key is that of a version, a queued change, a timer or a sweep. TableStatus.RowCount omits those.
 func IsHistoryKey(key []byte) bool {
-	return len(key) > 1 && (key[0] == VersionRowPrefix || key[0] == GarbageKeyPrefix && key[1] >= ChangeQueueOffset)
+	return len(key) > 1 && (key[0] == VersionRowPrefix || key[0] == GarbageKeyPrefix && key[1] >= ChangeQueueOffset ||
+		key[0] == TimerRowPrefix || key[0] == TimerQueuePrefix || key[0] == SweepRowPrefix)
 }

@@ -224,6 +224,8 @@ type TableWrite struct {
 	Change KeyChange `cbor:"Change,omitzero"`
 	// Cancellation, unless nil, replaces the conditions and rows. It needs cluster version 6.
 	Cancellation *Cancellation `cbor:"Cancellation,omitempty"`
+	// Timers concern distinct rows of Key. They need cluster version 6.
+	Timers []RowTimer `cbor:"Timers,omitempty"`
 }
 
 // TableBatch commits up to MaxTableBatch Transactions of one group and home site under the ID of Write, if its conditions

@@ -137,6 +137,16 @@ func (c *Clock) confirmTime(latest *siteTime) (time.Time, error) {
 	return now.Add(-max(lead, 0)), nil
 }
 
+// GetElapsedTime returns GetTime, or the elapsed time if that is earlier. Whatever expires by it has expired.
+func (c *Clock) GetElapsedTime() (time.Time, error) {
+	latest := c.latest.Load()
+	now, err := c.confirmTime(latest)
+	if err != nil {
+		return now, err
+	}
+	return now.Add(min(latest.GetTime().Sub(now)-latest.gap, 0)), nil
+}
+
 // ConfirmExpiry takes an expiry that GetTime has passed, and returns ErrInGap unless the elapsed time has passed it too.
 func (c *Clock) ConfirmExpiry(expiresUnix int64) error {
 	latest := c.latest.Load()

@@ -72,7 +72,7 @@ func (l *leader) runGarbageQueue() {
 		for ; len(confirmations) > 0 && time.Since(confirmations[0].time) >= l.options.Config.GarbageDelay.Get(); confirmations = confirmations[1:] {
 			queue.dueVersion.Store(confirmations[0].version)
 		}
-		queue.isAnnouncementDue.Store(l.hasDueGarbage())
+		queue.isAnnouncementDue.Store(l.hasDueGarbage() || l.hasDueTimers())
 	}
 }
 

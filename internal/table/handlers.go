@@ -30,6 +30,7 @@ func (t *Table) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(t, server, protocol.WriteTable, (*leader).writeRows, func(write protocol.TableWrite) route { return route{key: write.Key} })
 	handleAsLeader(t, server, protocol.WriteTableBatch, (*leader).writeBatch, func(batch protocol.TableBatch) route { return route{key: batch.Write.Key} })
 	handleAsLeader(t, server, protocol.TakeGarbage, (*leader).takeGarbage, routeByKey)
+	handleAsLeader(t, server, protocol.TakeDueTimers, (*leader).takeDueTimers, func(query protocol.DueTimerQuery) route { return route{key: query.Key} })
 	handleAsLeader(t, server, protocol.FinishGarbage, (*leader).finishGarbage, routeToFirstRange)
 	handleAsLeader(t, server, protocol.FinishRangeGarbage, (*leader).finishRangeGarbage, func(finished protocol.FinishedGarbage) route { return route{key: finished.Key} })
 	handleAsLeader(t, server, protocol.ReadTableGarbage, (*leader).readGarbage, func(read protocol.TableRead) route { return route{read.Key, true} })

@@ -31,6 +31,7 @@ type leader struct {
 	locks      *lockTable
 	evidence   witnessEvidence
 	garbage    garbageQueue
+	timers     timerQueue
 	writeMarks *writeMarks
 	// isCaughtUp is set once this epoch has all entries of the peer's outbox that an earlier one may have confirmed.
 	isCaughtUp atomic.Bool
@@ -66,6 +67,7 @@ func (m *member) getWallVersion() uint64 {
 func (m *member) leadEpoch(term context.Context, previousCause error) error {
 	l := &leader{member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm, locks: newLockTable(), writeMarks: newWriteMarks()}
 	l.garbage.limiter = rate.NewLimiter(maxGarbageIDsPerSecond, maxGarbageIDsPerSecond)
+	l.timers.limiter = rate.NewLimiter(maxTimersPerSecond, maxTimersPerSecond)
 	l.peerAnsweredAt.Store(new(time.Now()))
 	l.epochChangedAt.Store(new(time.Now()))
 	l.lifetime, l.endEpoch = context.WithCancelCause(term)

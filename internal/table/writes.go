@@ -162,10 +162,13 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			partIDs = append(partIDs, previous.ObjectIDs...)
 		}
 	}
+	var replacedKeys [][]byte
 	for _, row := range request.Rows {
 		previous, err := view.GetRow(row.Key)
 		if err != nil {
 			return write, err
+		} else if previous.Version != 0 {
+			replacedKeys = append(replacedKeys, row.Key)
 		}
 		sources, isUpdate := parts, len(row.ObjectIDs) > 0 && slices.Equal(row.ObjectIDs, previous.ObjectIDs)
 		if isUpdate {
@@ -202,9 +205,11 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 	}
 	// An overwrite adds to the garbage queue. An exclusive write is part of the deletion of a bucket.
 	isGrowing := write.AddedRowCount > 0 || write.AddedRowCount == 0 && (len(isBound) > 0 || hasLargerRow)
-	if isGrowing && !request.IsExclusive && !l.hasSpaceFor(write.Rows) {
-		return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{IsTableFull: true}}, nil
+	timerRows, err := l.planTimers(view, request, replacedKeys)
+	if err != nil || isGrowing && !request.IsExclusive && !l.hasSpaceFor(write.Rows) || l.lacksSpaceForTimers(request, timerRows) {
+		return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{IsTableFull: true}}, err
 	}
+	write.Rows = append(write.Rows, timerRows...)
 	if replacedIDs = slices.DeleteFunc(replacedIDs, func(id string) bool { return isBound[id] }); len(replacedIDs) > 0 || request.GarbageTag != "" {
 		replaceRow(protocol.TableRow{}, l.newGarbageRow(request, replacedIDs))
 	}

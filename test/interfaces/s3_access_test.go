@@ -31,7 +31,7 @@ func checkS3Refusals(t *testing.T, f *s3Fixture) {
 		f.sendSigned("PUT", "/key", "refused", name, "1").requireResult(501, "NotImplemented")
 		f.sendSigned("DELETE", "/key", "", name, "1").requireResult(501, "NotImplemented")
 	}
-	for _, path := range []string{"/key?retention", "/key?partNumber=1", "?versioning", "?lifecycle", "?encryption"} {
+	for _, path := range []string{"/key?retention", "/key?partNumber=1", "?versioning", "?replication", "?encryption"} {
 		f.sendSigned("PUT", path, "refused").requireResult(501, "NotImplemented")
 		f.sendSigned("DELETE", path, "").requireResult(501, "NotImplemented")
 	}

@@ -18,7 +18,7 @@ func checkS3Programs(t *testing.T, f *s3Fixture) {
 	require.NoError(t, err)
 	for name, probe := range map[string]string{
 		"aws": "aws --version", "boto3": "python3 -c 'import boto3'", "rclone": "rclone version", "restic": "restic version", "s3fs": "s3fs --version",
-		"forms": "python3 -c 'import boto3'", "django": "python3 -c 'import storages'",
+		"forms": "python3 -c 'import boto3'", "django": "python3 -c 'import storages'", "lifecycle": "aws --version && python3 -c 'import boto3'",
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name == "s3fs" && exec.Command("unshare", "--mount", "test", "-w", "/dev/fuse").Run() != nil {

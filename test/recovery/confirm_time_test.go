@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/api/admin"
@@ -35,11 +39,38 @@ func waitUntilPurged(t *testing.T, c *harness.Cluster, upload history.Event) {
 	})
 }
 
+// storeExpiringKey stores a public key that a lifecycle rule ends within 48 hours. An unsigned read needs no clock.
+func storeExpiringKey(t *testing.T, c *harness.Cluster) (waitForStatus func(expected int)) {
+	url, bucket := c.Sites[0].Nodes[0].URL, aws.String("stories")
+	client := c.NewS3Client(url, 1)
+	harness.WaitUntil(t, "the bucket has its rule and its key", func() error {
+		_, createErr := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket, ACL: types.BucketCannedACLPublicRead})
+		_, putErr := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: aws.String("story"), Body: strings.NewReader("text")})
+		rule := types.LifecycleRule{Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{}, Expiration: &types.LifecycleExpiration{Days: aws.Int32(1)}}
+		_, ruleErr := client.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+			Bucket: bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{rule}},
+		})
+		return errors.Join(createErr, putErr, ruleErr)
+	})
+	return func(expected int) {
+		harness.WaitUntil(t, fmt.Sprint("the key has the status ", expected), func() error {
+			response, err := http.Head(url + "/stories/story")
+			if err != nil {
+				return err
+			} else if _ = response.Body.Close(); response.StatusCode != expected {
+				return errors.New(response.Status)
+			}
+			return nil
+		})
+	}
+}
+
 // Clocks that are ahead at the start are the same execution as an outage of that length.
 func TestConfirmTimeEndsExpiredObjectsAndKeepsTheTrash(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2, Settings: []string{"directory.trash_retention=1h"}})
 	url, shell := c.Sites[0].Nodes[0].URL, c.GetShell()
 	expired, unexpired, deleted := c.UploadWithTTL(url, 1000, 3600), c.UploadWithTTL(url, 1000, 100*3600), c.UploadObject(url, 20_000)
+	checkStory := storeExpiringKey(t, c)
 	shell.RunCommand("admin", "seal", "--all", "--wait")
 	time.Sleep(clockObservationTime / 2)
 
@@ -50,8 +81,12 @@ func TestConfirmTimeEndsExpiredObjectsAndKeepsTheTrash(t *testing.T) {
 	require.Regexp(t, `are 48h0m\d+s ahead(.|\n)*erases [1-9]`, shell.RunCommand("admin", "confirm-time", "--dry-run"))
 	require.Equal(t, http.StatusServiceUnavailable, c.Client.GetObject(url, expired).Reply.Status)
 
+	time.Sleep(clockObservationTime)
+	checkStory(http.StatusOK)
+
 	require.Contains(t, shell.RunCommand("admin", "confirm-time"), "site b: the gap is closed")
 	waitForTimeWarnings(c, false)
+	checkStory(http.StatusNotFound)
 	for _, node := range c.ListNodes() {
 		c.WaitUntilReadStatus(node.URL, expired, http.StatusNotFound)
 		c.WaitUntilReadStatus(node.URL, unexpired, http.StatusOK)

@@ -76,7 +76,7 @@ func (r *request) authorizeBucket(bucket names.Bucket, isPublic func() bool) (er
 	if expectedOwner := r.header[headerExpectedOwner]; expectedOwner != "" && expectedOwner != bucket.Tenant {
 		return newAccessDenied("the bucket's tenant differs from %s", headerExpectedOwner)
 	}
-	return nil
+	return r.awaitTimeForLifecycle()
 }
 
 func (r *request) isBucketTenant() bool {

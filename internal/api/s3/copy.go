@@ -149,6 +149,7 @@ func (r *request) copyRow(parsed objectCopy) error {
 	if err != nil {
 		return err
 	}
+	r.addExpirationField(object)
 	return r.respondCopy("CopyObjectResult", object.ETag, object.ModifiedAt, attributes(object.Attributes).getChecksum())
 }
 

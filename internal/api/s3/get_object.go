@@ -104,6 +104,7 @@ func (r *request) sendCurrentObject(startedAt clock.Instant) error {
 	}
 	r.setObjectHeader(status, object, metadata)
 	r.addPropertyFields(object.Properties)
+	r.addExpirationField(object)
 	if status == fasthttp.StatusOK && strings.EqualFold(r.header[headerChecksumMode], "ENABLED") {
 		r.addChecksumFields(attributes(object.Attributes).getChecksum())
 	}

@@ -37,7 +37,7 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	if algorithm != nil {
+	if r.addAbortFields(upload); algorithm != nil {
 		r.addField(headerChecksumAlgorithm, algorithm.name)
 		r.addField(headerChecksumType, checksumType)
 	}
@@ -172,5 +172,6 @@ func (r *request) listParts() error {
 		}
 		result.Part = append(result.Part, listedPart{part.Number, formatTimestamp(part.ModifiedAt), quoteETag(part.ETag), part.ID.Size, attributes(part.Attributes).getChecksum().toElement()})
 	}
+	r.addAbortFields(upload)
 	return r.respondXML("ListPartsResult", result)
 }

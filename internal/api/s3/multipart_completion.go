@@ -59,6 +59,7 @@ func (r *request) completeUpload() error {
 	if err != nil {
 		return r.explainWriteError(err)
 	}
+	r.addExpirationField(object)
 	stored := attributes(object.Attributes).getChecksum()
 	return r.respondXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket, ETag string
@@ -125,7 +126,7 @@ func (r *request) assembleObject(requested []requestedPart, etag string, expecte
 	}
 	metadata, _ := attributes(upload.Attributes).splitMetadata()
 	stored := metadata.appendChecksum(combined).appendField(attributeUploadID, upload.ID)
-	object = names.Object{Name: r.key, ETag: etag, Attributes: stored, Properties: upload.Properties, ModifiedAt: r.server.Objects.ExpiryClock.GetUploadTime()}
+	object = names.Object{Name: r.key, Size: size, ETag: etag, Attributes: stored, Properties: upload.Properties, ModifiedAt: r.server.Objects.ExpiryClock.GetUploadTime()}
 	return object, r.named.CompleteUpload(r.ctx, r.bucket, upload.ID, object, parts, condition)
 }
 

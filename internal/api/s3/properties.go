@@ -20,7 +20,7 @@ const (
 	updateConflictTimeout = 10 * time.Second
 )
 
-var errNeedsVersion6 = newNotImplemented("until cluster version %d is committed, an object's own ACL, tags or storage class, or a block of public access", cluster.Version6)
+var errNeedsVersion6 = newNotImplemented("until cluster version %d is committed, an object's own ACL, tags or storage class, a lifecycle rule, or a block of public access", cluster.Version6)
 
 var errPublicACLDenied = newAccessDenied("the ACL public-read needs a key with the scopes read, upload, delete and sign")
 

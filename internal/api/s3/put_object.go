@@ -140,6 +140,9 @@ func (r *request) commitUpload() error {
 	r.conn.BeginUpload(r.server.Link.CheckLink) // for skipping the rest of a refused body
 	if err == nil {
 		r.server.RecordUploadBytes(r.http, r.upload.content.readBytes)
+		if r.upload.object != nil {
+			r.addExpirationField(*r.upload.object)
+		}
 	}
 	return r.explainWriteError(err)
 }

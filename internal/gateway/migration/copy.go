@@ -128,15 +128,6 @@ func (r *chargedReader) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-// newBatchContext returns a context whose uploads yield to ordinary traffic, and which ends with parent.
-func newBatchContext(parent context.Context) (context.Context, context.CancelFunc) {
-	trace := &requesttrace.Trace{}
-	trace.IsBatch.Store(true)
-	ctx, cancel := context.WithCancel(trace)
-	stop := context.AfterFunc(parent, cancel)
-	return ctx, func() { stop(); cancel() }
-}
-
 type readCopyKey struct {
 	bucketID uint64
 	name     string
@@ -177,7 +168,7 @@ func (s *Service) runReadCopies(ctx context.Context) {
 }
 
 func (s *Service) runReadCopy(ctx context.Context, request readCopy) {
-	ctx, cancel := newBatchContext(ctx)
+	ctx, cancel := requesttrace.NewBatchContext(ctx)
 	defer cancel()
 	defer time.AfterFunc(readCopyTimeout, cancel).Stop()
 	state, err := s.Client.GetKeyState(ctx, request.bucket, request.name)

@@ -142,3 +142,9 @@ func (t Table) hasVisibleKey(ctx context.Context, bucket names.Bucket, prefix st
 	}
 	return false, err
 }
+
+// SelectUnwritten returns those objects of the source's page whose names were unwritten at one moment during the call.
+func (t Table) SelectUnwritten(ctx context.Context, bucket names.Bucket, query names.ListQuery, page names.Page[names.Object]) ([]names.Object, error) {
+	written, err := t.FindWrittenKeys(ctx, bucket, query, listEntries(page))
+	return slices.DeleteFunc(page.Items, func(object names.Object) bool { _, isWritten := written[object.Name]; return isWritten }), err
+}

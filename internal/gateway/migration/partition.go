@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/s3source"
 	"github.com/mipic/haystore/internal/gateway/tenants"
 	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -54,7 +55,7 @@ func (s *Service) copyPartition(ctx context.Context, bucket names.Bucket) error 
 		return err
 	}
 	s.hasWork.Notify() // the gateway may take another
-	copyCtx, cancel := newBatchContext(ctx)
+	copyCtx, cancel := requesttrace.NewBatchContext(ctx)
 	var renewals sync.WaitGroup
 	renewals.Go(func() {
 		defer cancel()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/ledger"
@@ -116,7 +115,7 @@ func (t Trash) findVersion(ctx context.Context, query names.VersionQuery, reques
 // copyAndBind treats the copies as StoreAndBind does its object.
 func (t Trash) copyAndBind(ctx context.Context, bucket names.Bucket, object names.Object, condition names.Condition) (err error) {
 	originals, entries := object.IDs, []*ledger.Entry(nil)
-	object.IDs, object.ModifiedAt, object.IsCopy = nil, time.Now(), false
+	object.IDs, object.ModifiedAt, object.IsCopy = nil, t.Names.Objects.ExpiryClock.GetUploadTime(), false
 	defer func() {
 		for _, entry := range entries {
 			entry.RecordOutcome(err == nil)

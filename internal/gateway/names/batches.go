@@ -45,7 +45,7 @@ func (c *Client) groupByLeader(ctx context.Context, transactions []*transaction)
 
 func (c *Client) commitWithOneLeader(ctx context.Context, bucket Bucket, batch []*transaction) error {
 	for len(batch) > 1 {
-		joined := &transaction{TableWrite: protocol.TableWrite{Key: batch[0].Key, Hash: batch[0].Hash}, ignoresFence: batch[0].ignoresFence}
+		joined := &transaction{TableWrite: protocol.TableWrite{Key: batch[0].Key, Hash: batch[0].Hash}, ignoresFence: batch[0].ignoresFence, dependsOnRules: batch[0].dependsOnRules}
 		for _, t := range batch {
 			joined.batch, joined.dependsOnSource = append(joined.batch, t.TableWrite), joined.dependsOnSource || t.dependsOnSource
 		}

@@ -14,8 +14,7 @@ const (
 	// bucketLeaseWait delays the acknowledgement of new settings. It allows for clocks whose rates differ by a tenth.
 	bucketLeaseWait = BucketLease * 11 / 10
 	// bucketRenewalAge is that from which one lookup reads the bucket again, while the others still use the entry.
-	bucketRenewalAge = BucketLease * 3 / 4
-	// An entry counts as bucketEntryBytes plus its settings.
+	bucketRenewalAge    = BucketLease * 3 / 4
 	maxBucketCacheBytes = 16 << 20
 	bucketEntryBytes    = 512
 )
@@ -26,6 +25,10 @@ type bucketEntry struct {
 	revision   string
 	sentAt     clock.Instant
 	isRenewing atomic.Bool
+}
+
+func (e *bucketEntry) estimateBytes() int {
+	return bucketEntryBytes + len(e.bucket.Settings) + e.bucket.Lifecycle.estimateBytes()
 }
 
 // bucketCache keeps entries under a lease. It has no entry for an absent bucket, so a new one is usable at once.
@@ -64,13 +67,13 @@ func (c *bucketCache) storeEntry(name string, entry *bucketEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.entries[name]; previous != nil {
-		c.byteCount -= bucketEntryBytes + len(previous.bucket.Settings)
+		c.byteCount -= previous.estimateBytes()
 		delete(c.entries, name)
 	}
 	if entry == nil {
 		return
 	}
-	size := bucketEntryBytes + len(entry.bucket.Settings)
+	size := entry.estimateBytes()
 	if c.entries == nil || c.byteCount+size > maxBucketCacheBytes { // no entry is worth more than one read
 		c.entries, c.byteCount = map[string]*bucketEntry{}, 0
 	}

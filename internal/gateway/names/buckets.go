@@ -19,7 +19,7 @@ import (
 func encodeBucket(bucket Bucket) protocol.TableRow {
 	return protocol.TableRow{Key: makeBucketKey(bucket.Name), Tag: cryptorand.Text(), Value: encodeValue(rowValue{
 		UnixMilli: bucket.CreatedAt.UnixMilli(), Attributes: bucket.Settings, BucketID: bucket.ID, Generation: bucket.Generation, Tenant: bucket.Tenant,
-		Source: bucket.Source, HasAllVersions: bucket.HasAllVersions,
+		Source: bucket.Source, HasAllVersions: bucket.HasAllVersions, Lifecycle: bucket.Lifecycle,
 	})}
 }
 
@@ -30,7 +30,7 @@ func decodeBucket(name string, row protocol.TableRow) (Bucket, error) {
 	value, err := decodeValue(row)
 	return Bucket{
 		Name: name, Tenant: value.Tenant, Settings: value.Attributes, ID: value.BucketID, Generation: value.Generation, CreatedAt: time.UnixMilli(value.UnixMilli),
-		Source: value.Source, HasAllVersions: value.HasAllVersions,
+		Source: value.Source, HasAllVersions: value.HasAllVersions, Lifecycle: value.Lifecycle,
 	}, err
 }
 

@@ -53,6 +53,8 @@ type Options struct {
 	Clock *clock.Clock
 	// GetClusterVersion returns a lower bound of the committed version. If it is nil, the client assumes the newest.
 	GetClusterVersion func() cluster.Version
+	// GetTime dates multipart uploads and sweeps. If it is nil, the client uses time.Now.
+	GetTime func() time.Time
 }
 
 // Client implements Table. It caches only buckets.
@@ -66,6 +68,7 @@ type Client struct {
 	retriesLinkDown          bool
 	commitLinks              func(context.Context, []metadata.CopyLink) error
 	getClusterVersion        func() cluster.Version
+	getTime                  func() time.Time
 	// buckets may be nil.
 	buckets *bucketCache
 }
@@ -84,6 +87,9 @@ func NewClient(options Options) *Client {
 	c.groups[c.site], c.groups[c.site.GetPeer()] = rangemap.New(options.Directory, newGroup), rangemap.New(options.PeerDirectory, newGroup)
 	if options.Clock != nil {
 		c.buckets = &bucketCache{clock: *options.Clock}
+	}
+	if c.getTime = options.GetTime; c.getTime == nil {
+		c.getTime = time.Now
 	}
 	if c.getClusterVersion == nil {
 		c.getClusterVersion = func() cluster.Version { return cluster.NewestVersion }

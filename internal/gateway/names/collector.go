@@ -7,13 +7,11 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rangemap"
 )
 
@@ -26,6 +24,7 @@ const (
 
 // Collector deletes the objects of the garbage queue, when the response to a heartbeat asks for that.
 type Collector struct {
+	*DueRanges
 	// IsDiscarded reports whether a needle has a cluster.DiscardMark. It is set before Run.
 	IsDiscarded func(context.Context, cluster.NeedleKey) (bool, error)
 	// DiscardManifest returns once both sites have the tombstone of a cancelled manifest, and leaves its parts. It is set before Run.
@@ -36,55 +35,22 @@ type Collector struct {
 	table         *Client
 	deleteObjects func(context.Context, []objectid.ID) []error
 	logger        *slog.Logger
-	signal        wakeup.Signal
-
-	mutex sync.Mutex
-	// dueKeys has the first keys of the ranges that have garbage.
-	dueKeys []string
 }
 
 // NewCollector returns a collector, which needs Run. deleteObjects returns a result for each ID, which is nil once both sites have the tombstone.
 func NewCollector(table *Client, deleteObjects func(context.Context, []objectid.ID) []error, logger *slog.Logger) *Collector {
-	return &Collector{table: table, deleteObjects: deleteObjects, logger: logger, signal: wakeup.NewSignal()}
+	return &Collector{table: table, deleteObjects: deleteObjects, logger: logger, DueRanges: NewDueRanges()}
 }
 
-// HandleHeartbeat does not block.
-func (c *Collector) HandleHeartbeat(response protocol.HeartbeatResponse) {
-	if response.HasGarbage {
-		c.queueRange("")
-	}
-	for _, firstKey := range response.GarbageRanges {
-		c.queueRange(string(firstKey))
-	}
-}
-
-func (c *Collector) queueRange(firstKey string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !slices.Contains(c.dueKeys, firstKey) {
-		c.dueKeys = append(c.dueKeys, firstKey)
-	}
-	c.signal.Notify()
-}
-
-func (c *Collector) takeDueKeys() (firstKeys []string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	firstKeys, c.dueKeys = c.dueKeys, nil
-	return firstKeys
-}
-
-// Run collects until ctx ends, one batch of each range in turn.
+// Run collects until ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	for c.signal.WaitIndefinitely(ctx); ctx.Err() == nil; c.signal.WaitIndefinitely(ctx) {
-		for _, firstKey := range c.takeDueKeys() {
-			if rowCount, err := c.collectBatch(ctx, []byte(firstKey)); err == nil && rowCount > 0 {
-				c.queueRange(firstKey)
-			} else if err != nil && ctx.Err() == nil {
-				c.logger.Warn("cannot delete the objects of replaced names; the name table repeats the request", "error", err)
-			}
+	c.ServeRanges(ctx, func(firstKey []byte) (hasMore bool) {
+		rowCount, err := c.collectBatch(ctx, firstKey)
+		if err != nil && ctx.Err() == nil {
+			c.logger.Warn("cannot delete the objects of replaced names; the name table repeats the request", "error", err)
 		}
-	}
+		return err == nil && rowCount > 0
+	})
 }
 
 // collectBatch leaves only the rows that have failed in the queue.

@@ -49,6 +49,8 @@ type Bucket struct {
 	Settings []byte
 	// Source is nil unless the bucket is being migrated.
 	Source *Source
+	// Lifecycle changes only with Generation.
+	Lifecycle LifecycleRules
 	// The table sets the remaining fields. ID is never reused, and Generation rises when a write interrupts DeleteBucket.
 	ID, Generation uint64
 	CreatedAt      time.Time

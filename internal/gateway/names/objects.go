@@ -17,6 +17,8 @@ type transaction struct {
 	name   string
 	// dependsOnSource is set if a condition is about an object, which the bucket's source may have.
 	dependsOnSource bool
+	// dependsOnRules is set if the bucket's Lifecycle has decided the write.
+	dependsOnRules bool
 	// batch has the protocol.TableBatch.Transactions, if it stands for those of several names.
 	batch []protocol.TableWrite
 	// ignoresFence is set for a write that may follow the deletion of its bucket.
@@ -100,9 +102,9 @@ func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transact
 			return protocol.WriteOutcome{}, ErrKeyStateChanged
 		}
 		t.Change.IsForced = bucket.Source != nil && !t.Change.IsCopy
-		write, batch := addDeletionMarkers(bucket, t.TableWrite), slices.Clone(t.batch)
+		write, batch := addTimers(bucket, addDeletionMarkers(bucket, t.TableWrite)), slices.Clone(t.batch)
 		for index := range batch {
-			batch[index] = addDeletionMarkers(bucket, batch[index])
+			batch[index] = addTimers(bucket, addDeletionMarkers(bucket, batch[index]))
 		}
 		write.Conditions = append([]protocol.TableCondition{newFenceCondition(bucket, t.Hash)}, t.Conditions...)
 		outcome, err := c.writeLinkedRows(ctx, write, batch)
@@ -112,6 +114,8 @@ func (c *Client) sendTransaction(ctx context.Context, bucket Bucket, t *transact
 		}
 		if bucket, err = c.advanceGeneration(ctx, bucket); err != nil {
 			return outcome, NewUnsentWriteError(err) // hides the pending write of the bucket's row: t itself was refused
+		} else if t.dependsOnRules {
+			return outcome, ErrRulesOutdated
 		}
 	}
 }

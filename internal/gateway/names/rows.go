@@ -22,6 +22,7 @@ const (
 	prefixObject = protocol.ObjectRowPrefix // bucket name, 0, name; the tag is the ETag
 	prefixPart   = 'p'                      // upload ID, part number; the tag is the object ID
 	prefixUpload = 'u'                      // bucket ID, name, 0, upload ID
+	prefixSweep  = protocol.SweepRowPrefix  // random text; the tag is a random revision
 	// These exist only while a bucket has a Source. A backup scans the markers after the objects that they replace.
 	prefixBackfill = 'j'                      // Source.BackfillID; the tag is a random revision
 	prefixMarker   = protocol.MarkerRowPrefix // bucket name, 0, Source.ID, name; it has the hash of its object's key
@@ -53,6 +54,9 @@ type rowValue struct {
 	IsCopy bool    `cbor:"21,keyasint,omitempty" since:"6"`
 	// HasAllVersions is set only in a bucket.
 	HasAllVersions bool `cbor:"22,keyasint,omitempty" since:"6"`
+	// Lifecycle is set only in a bucket, and Sweep only in a sweep.
+	Lifecycle LifecycleRules `cbor:"23,keyasint,omitempty" since:"6"`
+	Sweep     *SweepProgress `cbor:"24,keyasint,omitempty" since:"6"`
 }
 
 // newRowValue returns the fields that an object and an upload share.

@@ -202,19 +202,34 @@ func (c *Client) visitEntries(ctx context.Context, mapping protocol.KeyMapping, 
 // UpdateBucketSource replaces bucket.Source, which may be nil, and may call update several times. It returns once no
 // gateway uses the earlier one, and no write that depends on it can commit.
 func (c *Client) UpdateBucketSource(ctx context.Context, bucket Bucket, update func(*Source) (*Source, error)) error {
+	return c.startGeneration(ctx, bucket, func(next *Bucket) (_ []SweepProgress, err error) {
+		if next.Source, err = update(next.Source); !next.Source.IsConsulted() {
+			return nil, err
+		}
+		return listSourceSweeps(*next, next.Lifecycle), err
+	})
+}
+
+// startGeneration commits the bucket as edit leaves it, with the sweeps that edit returns. It may call edit several times.
+func (c *Client) startGeneration(ctx context.Context, bucket Bucket, edit func(next *Bucket) ([]SweepProgress, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, conflictTimeout)
 	defer cancel()
 	for {
+		var sweeps []SweepProgress
 		next, revision, err := c.refreshBucket(ctx, bucket)
 		if err == nil {
-			next.Source, err = update(next.Source)
+			sweeps, err = edit(&next)
 		}
 		if err != nil {
 			return err
 		}
 		// The fence follows the row. Otherwise a busy bucket's writes would meet it and change the row first.
 		next.Generation++
-		if isReplaced, err := c.replaceBucketRow(ctx, revision, encodeBucket(next)); err != nil {
+		write := newBucketWrite(revision, encodeBucket(next))
+		for _, progress := range sweeps {
+			write = addSweep(write, makeSweepKey(), progress, c.getTime())
+		}
+		if isReplaced, err := c.commitBucketWrite(ctx, write); err != nil {
 			return err
 		} else if isReplaced {
 			err = c.FenceEarlierGenerations(ctx, next)

@@ -19,7 +19,7 @@ func (c *Client) CreateUpload(ctx context.Context, bucket Bucket, name string, a
 	if err := cmp.Or(checkName(name, MaxNameBytes), checkMetadata("", attributes), checkTags(properties.Tags)); err != nil {
 		return Upload{}, err
 	}
-	now := time.Now()
+	now := c.getTime()
 	upload := Upload{Name: name, ID: fmt.Sprintf("%016x%016x", uint64(now.UnixNano()), rand.Uint64()), Attributes: attributes, Properties: properties, CreatedAt: time.UnixMilli(now.UnixMilli())}
 	row := protocol.TableRow{Key: makeUploadKey(bucket, name, upload.ID), Value: encodeValue(newRowValue(now, attributes, properties))}
 	t := newTransaction(bucket, name, row)

@@ -91,3 +91,12 @@ func (t *Trace) DrainStages() string {
 	t.stages = nil
 	return stages
 }
+
+// NewBatchContext returns a context whose work yields to ordinary traffic, and which ends with parent.
+func NewBatchContext(parent context.Context) (context.Context, context.CancelFunc) {
+	trace := &Trace{}
+	trace.IsBatch.Store(true)
+	ctx, cancel := context.WithCancel(trace)
+	stop := context.AfterFunc(parent, cancel)
+	return ctx, func() { stop(); cancel() }
+}
