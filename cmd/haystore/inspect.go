@@ -93,9 +93,9 @@ func describeShard(output io.Writer, c *volume.Shard) error {
 	case info.Form == cluster.Replica:
 		fmt.Fprintln(table, "form\treplica")
 	case info.Form == cluster.DataFragment:
-		fmt.Fprintf(table, "form\tdata fragment %d of stripe %s, with bounds %v\n", info.Fragment, info.Stripe.ID, info.Stripe.Bounds)
+		fmt.Fprintf(table, "form\tdata fragment %d of stripe %s, with bounds %v\n", info.Fragment, info.Stripe.ID, info.Stripe.ListBounds())
 	default:
-		fmt.Fprintf(table, "form\tparity fragment %d of stripe %s, with bounds %v\n", info.Fragment, info.Stripe.ID, info.Stripe.Bounds)
+		fmt.Fprintf(table, "form\tparity fragment %d of stripe %s, with bounds %v\n", info.Fragment, info.Stripe.ID, info.Stripe.ListBounds())
 	}
 	fmt.Fprintf(table, "generation\t%d\n", info.Generation)
 	fmt.Fprintf(table, "needles\t[%d, %d): %d dropped, %d known to be bad\n", state.First, state.End, state.DroppedCount, state.BadCount)

@@ -34,7 +34,7 @@ func runOfflineCommand(t *testing.T, arguments ...string) (string, error) {
 func createVolumeFiles(t *testing.T, directory string) (dataStem, parityStem string) {
 	require.NoError(t, vfs.CreateDirectories(vfs.OS{}, directory))
 	disk := volume.NewDisk(vfs.OS{}, directory, volume.Options{})
-	info := cluster.ShardInfo{Volume: 7, Shard: 1, Salt: 3, Form: cluster.DataFragment, Stripe: cluster.Stripe{ID: 9, Bounds: [5]cluster.Sequence{0, 2, 2, 2, 2}}}
+	info := cluster.ShardInfo{Volume: 7, Shard: 1, Salt: 3, Form: cluster.DataFragment, Stripe: cluster.Stripe{ID: 9, Bounds: cluster.StripeBounds{0, 2, 2, 2, 2}}}
 	record := needletest.BuildRecord(cluster.NeedleKey{Volume: 7, Sequence: 1}, 3, []byte("123456789"))
 	builder, err := disk.NewBuilder(t.Context(), info, 0, nil)
 	require.NoError(t, err)

@@ -5,9 +5,6 @@ const (
 	// ReplicasPerSite is also the number of write replicas that must confirm an append.
 	ReplicasPerSite         = 2
 	MaxWriteReplicasPerSite = ReplicasPerSite + 1
-	DataFragments           = 4
-	ParityFragments         = 2
-	StripeFragments         = DataFragments + ParityFragments
 )
 
 // Volume is the immutable record of a volume's creation. Both directories hold it before its first append.
@@ -88,23 +85,6 @@ const (
 	ParityFragment
 )
 
-// Stripe describes one 4+2 encoding of a sealed volume in one site.
-type Stripe struct {
-	// ID is the job that first built the stripe. Fragments with different IDs never decode together.
-	ID JobID `cbor:"ID"`
-	// Data fragment i holds the sequence numbers from Bounds[i] up to, and excluding, Bounds[i+1].
-	Bounds [DataFragments + 1]Sequence `cbor:"Bounds"`
-}
-
-// FindFragment returns the index of the data fragment whose range includes sequence.
-func (s Stripe) FindFragment(sequence Sequence) int {
-	fragment := 0
-	for fragment < DataFragments-1 && sequence >= s.Bounds[fragment+1] {
-		fragment++
-	}
-	return fragment
-}
-
 // ShardInfo is the immutable identity of a shard. Its file's superblock records it.
 type ShardInfo struct {
 	Volume VolumeID `cbor:"Volume"`
@@ -115,7 +95,7 @@ type ShardInfo struct {
 	WriteReplica bool `cbor:"Original"`
 	// Generation is site-local. It is zero for write replicas and rises with each rewrite of the volume.
 	Generation uint32 `cbor:"Generation"`
-	// Fragment (0 to 3 for data, 4 and 5 for parity) and Stripe are zero for a replica.
+	// Fragment (data fragments precede parity) and Stripe are zero for a replica.
 	Fragment uint8  `cbor:"Fragment"`
 	Stripe   Stripe `cbor:"Stripe"`
 	// MissingCount is the number of live needles for which the job that built the shard found no source.
@@ -129,7 +109,7 @@ type ShardInfo struct {
 // Route tells a gateway which disks of one site hold a volume. It is a hint and may be stale.
 type Route struct {
 	Volume VolumeID `cbor:"Volume"`
-	// Disks lists the replicas, or, if Stripe is set, the six fragments in order (zero for a lost one).
+	// Disks lists the replicas, or, if Stripe is set, the fragments in order (zero for a lost one).
 	// It is empty if the site stores nothing of the volume.
 	Disks  []DiskID `cbor:"Disks"`
 	Stripe *Stripe  `cbor:"Stripe"`

@@ -88,12 +88,16 @@ func (l *leader) listJobBlockers(disks []cluster.DiskID) (reasons []string, _ er
 }
 
 func isReadableAfterJob(volume *state.Volume, stoppedDisks []cluster.DiskID) bool {
-	job, fragmentCount := cmp.Or(volume.Job, &state.Job{}), 0
+	job, stripe, fragmentCount := cmp.Or(volume.Job, &state.Job{}), volume.FindStripe(), 0
+	width := job.GetWidth()
+	if stripe != nil && job.Kind != metadata.BuildStripe {
+		width = stripe.GetWidth()
+	}
 	countShard := func(disk cluster.DiskID, isReplica bool) {
 		switch {
 		case slices.Contains(stoppedDisks, disk):
 		case isReplica:
-			fragmentCount += cluster.DataFragments
+			fragmentCount += width
 		default:
 			fragmentCount++
 		}
@@ -101,13 +105,12 @@ func isReadableAfterJob(volume *state.Volume, stoppedDisks []cluster.DiskID) boo
 	for _, target := range job.Targets {
 		countShard(target.Disk, job.Kind == metadata.BuildReplicas)
 	}
-	stripe := volume.FindStripe()
 	for _, stored := range volume.Shards {
 		if stored.IsInLayout(stripe) && !slices.Contains(job.Replaces, stored.ID) {
 			countShard(stored.Disk, stored.Stripe == nil)
 		}
 	}
-	return fragmentCount >= cluster.DataFragments
+	return fragmentCount >= width
 }
 
 func (l *leader) listNodeBlockers(ctx context.Context, nodes []string) (reasons []string, err error) {

@@ -210,7 +210,7 @@ func TestOperationsTakeVolumesThroughTheirStages(t *testing.T) {
 		require.Equal(t, 1, siteB.runOperation(protocol.OperationSeal).DoneCount)
 		siteA.runOperation(protocol.OperationSeal)
 		require.Equal(t, 1, siteA.runOperation(protocol.OperationConvert).DoneCount)
-		require.Len(t, siteA.listFiles(id), cluster.StripeFragments, "an operation finishes only after the replicas are removed")
+		require.Len(t, siteA.listFiles(id), cluster.NarrowFragments, "an operation finishes only after the replicas are removed")
 
 		siteB.deleteRange(id, 0, 1)
 		require.Equal(t, 1, siteA.runOperation(protocol.OperationCompact).DoneCount)

@@ -289,7 +289,7 @@ func (c *testCluster) canSupply(job protocol.Job) bool {
 		fragmentCounts[file.Info.Stripe.ID]++
 		// A fragment is rebuilt only from its stripe, or the outcome would depend on which loss is reported first.
 		isWholeReplica := file.Info.Form == cluster.Replica && file.End >= job.NeedleCount && job.Kind != metadata.RebuildFragments
-		if isWholeReplica || file.Info.Form != cluster.Replica && fragmentCounts[file.Info.Stripe.ID] >= cluster.DataFragments {
+		if isWholeReplica || file.Info.Form != cluster.Replica && fragmentCounts[file.Info.Stripe.ID] >= cluster.NarrowWidth {
 			return true
 		}
 	}

@@ -329,7 +329,7 @@ func TestDegradedStripeIsCompactedAlthoughOnlyItsHoldersHaveSpace(t *testing.T) 
 				mustCall(site, protocol.DrainNode, spareDrain)
 				site.setFreeBytes(volumeBytes/5, others...) // less than an old fragment, and within the space of uploads
 				waittest.WaitUntil(t, "the new stripe has its sixth fragment", func() bool { return len(site.listUnderReplicated()) == 0 })
-				require.Len(t, site.listFiles(id), cluster.StripeFragments)
+				require.Len(t, site.listFiles(id), cluster.NarrowFragments)
 			})
 		})
 	}

@@ -294,7 +294,7 @@ func (s *testSite) getVolume(id cluster.VolumeID) protocol.VolumeStatus {
 // removal of every other file of the volume in the site.
 func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume protocol.VolumeStatus) {
 	s.t.Helper()
-	nominalCount := map[string]int{"replicated": cluster.ReplicasPerSite, "striped": cluster.StripeFragments}[stage]
+	nominalCount := map[string]int{"replicated": cluster.ReplicasPerSite, "striped": cluster.NarrowFragments}[stage]
 	waittest.WaitUntil(s.t, fmt.Sprintf("volume %s is %s in site %s", id, stage, s.site), func() bool {
 		volume = s.getVolume(id)
 		volume.Shards = slices.DeleteFunc(volume.Shards, func(stored protocol.ShardStatus) bool { return stored.Retired })

@@ -21,7 +21,7 @@ const keptStripeEraseDeadline = 30 * time.Second
 
 // acceptLossOfDecodableNeedle returns a volume whose replicas in site omit needle 0, and the holders of its earlier
 // stripe by fragment. Fragment 0 is destroyed, both parity holders are stopped, and the other site omits the needle too.
-func acceptLossOfDecodableNeedle(t *testing.T) (site *testSite, id cluster.VolumeID, holders [cluster.StripeFragments]*fakeNode) {
+func acceptLossOfDecodableNeedle(t *testing.T) (site *testSite, id cluster.VolumeID, holders [cluster.NarrowFragments]*fakeNode) {
 	config := newTestConfig()
 	config.EraseDeadline = units.Duration(keptStripeEraseDeadline)
 	site, peer := startCluster(t, config, 1, 8)
@@ -48,7 +48,7 @@ func acceptLossOfDecodableNeedle(t *testing.T) (site *testSite, id cluster.Volum
 	require.Zero(t, site.runOperation(protocol.OperationAcceptLoss).Problems)
 	time.Sleep(20 * time.Second) // virtual, for the retirement and the attempts at a removal
 	retired := slices.DeleteFunc(site.getVolume(id).Shards, func(stored protocol.ShardStatus) bool { return !stored.Retired })
-	require.Len(t, retired, cluster.StripeFragments-1)
+	require.Len(t, retired, cluster.NarrowFragments-1)
 	return site, id, holders
 }
 

@@ -51,6 +51,8 @@ type ConfirmingFragment struct {
 	PartIndex int           `cbor:"PartIndex"`
 	Stripe    cluster.JobID `cbor:"Stripe"`
 	Fragment  uint8         `cbor:"Fragment"`
+	// Width is that of the stripe. Zero means cluster.NarrowWidth.
+	Width int `cbor:"Width,omitempty"`
 }
 
 // ScanPartsRequest names the needles to examine.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -71,10 +72,15 @@ type DecodeRequest struct {
 	Read ReadRequest `cbor:"Read"`
 	// Layout lets the parity holder verify the range, and decode from other fragments on a mismatch. It is optional.
 	Layout *needle.Layout `cbor:"Layout"`
-	// Holders lists the stores of the six fragments, with an empty address for one that is lost.
-	Holders [cluster.StripeFragments]cluster.Endpoint `cbor:"Holders"`
+	// Holders lists the stores of the fragments, with an empty address for one that is lost.
+	Holders []cluster.Endpoint `cbor:"Holders"`
 	// IsImpaired marks the holders to ask last.
-	IsImpaired [cluster.StripeFragments]bool `cbor:"IsImpaired"`
+	IsImpaired []bool `cbor:"IsImpaired"`
+}
+
+// NewDecodeRequest returns a request in which every fragment of stripe is lost.
+func NewDecodeRequest(read ReadRequest, layout *needle.Layout, stripe cluster.Stripe) DecodeRequest {
+	return DecodeRequest{Read: read, Layout: layout, Holders: make([]cluster.Endpoint, stripe.CountFragments()), IsImpaired: make([]bool, stripe.CountFragments())}
 }
 
 // FenceRequest names one write replica.
@@ -131,11 +137,16 @@ type Job struct {
 	// MayOmit makes the job read every needle twice, and build without those that no source supplies. Otherwise
 	// such a needle fails it.
 	MayOmit bool `cbor:"MayOmit"`
+	// Width is that of the stripe that BuildStripe builds. Zero means cluster.NarrowWidth.
+	Width int `cbor:"Width,omitempty"`
 	// Stripe is the stripe that RebuildFragments restores.
 	Stripe cluster.JobID `cbor:"Stripe"`
 	// Trash has deleted needles that are not in Tombstones. The job shards those that exist, and misses none.
 	Trash metadata.NeedleSet `cbor:"Trash,omitzero"`
 }
+
+// GetWidth returns the width of the stripe that BuildStripe builds.
+func (j Job) GetWidth() int { return cmp.Or(j.Width, cluster.NarrowWidth) }
 
 // JobSource is an existing shard.
 type JobSource struct {

@@ -44,7 +44,7 @@ func (s *Store) purgeCache(withdrawn *Shard) {
 	if s.cache == nil || s.catalog.findVolume(id) != nil {
 		return
 	}
-	for sequence := range max(withdrawn.GetState().End, withdrawn.GetInfo().Stripe.Bounds[cluster.DataFragments]) {
+	for sequence := range max(withdrawn.GetState().End, withdrawn.GetInfo().Stripe.GetLength()) {
 		s.cache.RemoveRecord(cluster.NeedleKey{Volume: id, Sequence: sequence})
 	}
 }

@@ -26,7 +26,7 @@ func (s *Store) measureGarbage(ctx context.Context, request protocol.MeasureGarb
 		if err != nil {
 			return measured, err
 		}
-		indexes = stripeIndexes[:]
+		indexes = stripeIndexes
 	}
 	for _, needles := range indexes {
 		for sequence, extent := range needles.IterateFrom(0) {

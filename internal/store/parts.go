@@ -33,7 +33,7 @@ func (s *Store) confirmParts(ctx context.Context, request protocol.PartList) (pr
 					response.Shards[index] = info.Shard
 				}
 			case info.MissingCount == 0 && (int(info.Fragment) != info.Stripe.FindFragment(part.Sequence) || shard.hasNeedle(part.Sequence)):
-				response.Fragments = append(response.Fragments, protocol.ConfirmingFragment{PartIndex: index, Stripe: info.Stripe.ID, Fragment: info.Fragment})
+				response.Fragments = append(response.Fragments, protocol.ConfirmingFragment{PartIndex: index, Stripe: info.Stripe.ID, Fragment: info.Fragment, Width: info.Stripe.GetWidth()})
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 			if err != nil {
 				continue
 			}
-			indexes, hasKinds = stripeIndexes[:], false
+			indexes, hasKinds = stripeIndexes, false
 		}
 		if shard.GetState().IsIncomplete || !shard.Disk.isMounted() { // the mount ends with the check of the flash cache
 			continue // the caller takes a shard that is not listed to have every needle

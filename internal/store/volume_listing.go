@@ -47,7 +47,7 @@ func (s *Store) describeVolume(id cluster.VolumeID) protocol.ListedVolume {
 		case info.Form == cluster.Replica:
 			needleCount = stored.GetState().End
 		default:
-			needleCount = info.Stripe.Bounds[cluster.DataFragments]
+			needleCount = info.Stripe.GetLength()
 		}
 		if !stored.IsDamaged() {
 			listed.IsIntact, listed.Salt, listed.NeedleCount = true, info.Salt, max(listed.NeedleCount, needleCount)

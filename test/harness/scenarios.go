@@ -48,7 +48,7 @@ func ConvertVolumes(c *Cluster) {
 		shards, _, err := c.listShards()
 		for _, id := range volumeIDs {
 			for _, site := range c.Sites {
-				if count := len(shards[siteVolume{site.Name, id}]); err == nil && count != cluster.StripeFragments && count != 0 {
+				if count := len(shards[siteVolume{site.Name, id}]); err == nil && count != cluster.NarrowFragments && count != 0 {
 					return fmt.Errorf("volume %s has %d copies in site %s", id, count, site.Name)
 				}
 			}

@@ -74,7 +74,7 @@ func TestImagesOutlastClipsOnFlashAndSurviveARacksFlashDisks(t *testing.T) {
 	requireDataOnFlash := func(volumes []cluster.VolumeID) {
 		tiers := listTiers(c)
 		for _, id := range volumes {
-			require.LessOrEqual(t, strings.Count(tiers[id], "H"), cluster.StripeFragments-cluster.DataFragments, "volume %s has %s", id, tiers[id])
+			require.LessOrEqual(t, strings.Count(tiers[id], "H"), cluster.NarrowFragments-cluster.NarrowWidth, "volume %s has %s", id, tiers[id])
 		}
 	}
 

@@ -225,7 +225,8 @@ func (s *simulation) checkSurplus(allowsThirdReplica bool) error {
 		if allowsThirdReplica && replicaCount == cluster.MaxWriteReplicasPerSite && !slices.ContainsFunc(shards, func(h shard) bool { return !h.WriteReplica }) {
 			return nil
 		}
-		if replicaCount > cluster.ReplicasPerSite || len(shards) > cluster.StripeFragments || replicaCount > 0 && replicaCount < len(shards) {
+		if replicaCount > cluster.ReplicasPerSite || slices.ContainsFunc(shards, func(h shard) bool { return len(shards) > h.Stripe.CountFragments() }) ||
+			replicaCount > 0 && replicaCount < len(shards) {
 			return fmt.Errorf("surplus shards remain: %v", shards)
 		}
 		return nil

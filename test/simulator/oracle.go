@@ -102,7 +102,7 @@ func (s *simulation) checkNeedles(isSufficient func([]shard, cluster.Sequence) b
 	return nil
 }
 
-// checkRecoverable requires one intact replica or four intact fragments of each live needle. A clone does not count,
+// checkRecoverable requires one intact replica or enough intact fragments of each live needle. A clone does not count,
 // because the operator may discard it.
 func (s *simulation) checkRecoverable() error {
 	return s.checkNeedles(isRecoverable)
@@ -111,7 +111,7 @@ func (s *simulation) checkRecoverable() error {
 func isRecoverable(shards []shard, sequence cluster.Sequence) bool {
 	shards = filterShards(shards, func(h shard) bool { return !h.disk.isClone })
 	return slices.ContainsFunc(shards, func(h shard) bool { return h.Form == cluster.Replica && slices.Contains(h.intactNeedles, sequence) }) ||
-		countFragments(filterShards(shards, func(h shard) bool { return h.isIntact && h.MissingCount == 0 && h.coversNeedle(sequence) })) >= cluster.DataFragments
+		countSpareFragments(filterShards(shards, func(h shard) bool { return h.isIntact && h.MissingCount == 0 && h.coversNeedle(sequence) })) >= 0
 }
 
 // countRecoverableNeedles includes those that are deleted or unacknowledged.
@@ -132,14 +132,15 @@ func (s shard) coversNeedle(sequence cluster.Sequence) bool {
 	if s.Form == cluster.Replica || s.Stripe.FindFragment(sequence) == int(s.Fragment) {
 		return slices.Contains(s.intactNeedles, sequence)
 	}
-	return s.isIntact && sequence < s.Stripe.Bounds[cluster.DataFragments]
+	return s.isIntact && sequence < s.Stripe.GetLength()
 }
 
-// countFragments returns the greatest number of distinct fragments of one stripe on distinct machines.
-func countFragments(shards []shard) (count int) {
+// countSpareFragments returns the greatest number of distinct fragments of one stripe on distinct machines, less its width.
+func countSpareFragments(shards []shard) int {
+	count := -cluster.WideWidth
 	for _, first := range shards {
 		stripe := filterShards(shards, func(h shard) bool { return h.Form != cluster.Replica && h.Stripe == first.Stripe })
-		count = max(count, min(countMachines(stripe), countDistinct(stripe, func(h shard) uint8 { return h.Fragment })))
+		count = max(count, min(countMachines(stripe), countDistinct(stripe, func(h shard) uint8 { return h.Fragment }))-first.Stripe.GetWidth())
 	}
 	return count
 }
@@ -159,11 +160,11 @@ func countDistinct[Key comparable](shards []shard, getKey func(shard) Key) int {
 func isRedundant(shards []shard, sequence cluster.Sequence) bool {
 	shards = filterShards(shards, func(h shard) bool { return h.coversNeedle(sequence) })
 	replicas := filterShards(shards, func(h shard) bool { return h.Form == cluster.Replica })
-	return countMachines(replicas) >= cluster.ReplicasPerSite || countFragments(shards) == cluster.StripeFragments
+	return countMachines(replicas) >= cluster.ReplicasPerSite || countSpareFragments(shards) == cluster.ParityFragments
 }
 
 // isReplacedByPartialStripe reports whether a later stripe in remaining has the needle, all data fragments, and at least as
-// many fragments as the stripe of removed, whose damaged ones count too.
+// many spare fragments as the stripe of removed, whose damaged ones count too.
 func isReplacedByPartialStripe(removed shard, remaining []shard, sequence cluster.Sequence) bool {
 	if removed.Form == cluster.Replica {
 		return false
@@ -174,8 +175,8 @@ func isReplacedByPartialStripe(removed shard, remaining []shard, sequence cluste
 	})
 	return slices.ContainsFunc(later, func(first shard) bool {
 		stripe := filterShards(later, func(h shard) bool { return h.Stripe == first.Stripe })
-		return countFragments(filterShards(stripe, func(h shard) bool { return h.Form == cluster.DataFragment })) == cluster.DataFragments &&
-			countFragments(stripe) >= countDistinct(earlier, func(h shard) uint8 { return h.Fragment })
+		return countSpareFragments(filterShards(stripe, func(h shard) bool { return h.Form == cluster.DataFragment })) == 0 &&
+			countSpareFragments(stripe) >= countDistinct(earlier, func(h shard) uint8 { return h.Fragment })-removed.Stripe.GetWidth()
 	})
 }
 

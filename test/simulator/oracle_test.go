@@ -10,10 +10,10 @@ import (
 
 func TestPartialStripeReplacesOnlyAnEarlierStripeWithNoMoreFragments(t *testing.T) {
 	buildStripe := func(generation uint32, fragments ...uint8) (shards []shard) {
-		stripe := cluster.Stripe{ID: cluster.JobID(generation), Bounds: [...]cluster.Sequence{0, 1, 1, 1, 1}}
+		stripe := cluster.Stripe{ID: cluster.JobID(generation), Bounds: cluster.StripeBounds{0, 1, 1, 1, 1}}
 		for _, fragment := range fragments {
 			info := cluster.ShardInfo{Form: cluster.DataFragment, Generation: generation, Stripe: stripe, Fragment: fragment}
-			if fragment >= cluster.DataFragments {
+			if fragment >= cluster.NarrowWidth {
 				info.Form = cluster.ParityFragment
 			}
 			shards = append(shards, shard{ShardInfo: info, intactNeedles: []cluster.Sequence{0}, isIntact: true, machine: &machine{}})

@@ -34,7 +34,7 @@ func (s *simulation) checkParity() error {
 			fragments := filterShards(s.listShards(id), func(h shard) bool {
 				return h.Form != cluster.Replica && h.machine != nil && h.machine.site == site
 			})
-			if len(fragments) != cluster.StripeFragments || countFragments(fragments) != cluster.StripeFragments {
+			if countSpareFragments(fragments) != cluster.ParityFragments || len(fragments) != fragments[0].Stripe.CountFragments() {
 				continue
 			}
 			if err := compareParity(fragments); err != nil {
@@ -46,7 +46,7 @@ func (s *simulation) checkParity() error {
 }
 
 func compareParity(fragments []shard) error {
-	var stored, encoded erasure.Ranges
+	stored, encoded := make(erasure.Ranges, len(fragments)), make(erasure.Ranges, len(fragments))
 	var areaBytes int64
 	slices.SortFunc(fragments, func(left, right shard) int { return int(right.Fragment) - int(left.Fragment) }) // parity is longest
 	for _, fragment := range fragments {

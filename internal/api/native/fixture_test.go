@@ -139,7 +139,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	case options.isStriped:
 		options.holders = []int{1}
 		route.Disks = []cluster.DiskID{getDiskID(1), 0, 0, 0, getDiskID(2), getDiskID(3)}
-		route.Stripe = &cluster.Stripe{Bounds: [5]cluster.Sequence{0, 1000, 2000, 3000, 4000}}
+		route.Stripe = &cluster.Stripe{Bounds: cluster.StripeBounds{0, 1000, 2000, 3000, 4000}}
 	case options.holders == nil:
 		options.holders = []int{1, 2}
 	}

@@ -30,11 +30,11 @@ func TestStripedPartIsConfirmedOnlyByAWholeStripe(t *testing.T) {
 			striped := f.getNeedleKey(0)
 			f.stores[2].unconfirmed.addNeedle(striped)
 			f.stores[3].unconfirmed.addNeedle(striped)
-			route := cluster.Route{Volume: striped.Volume, Stripe: &cluster.Stripe{ID: 1, Bounds: [5]cluster.Sequence{0, 1, 1, 1, 1}}}
+			route := cluster.Route{Volume: striped.Volume, Stripe: &cluster.Stripe{ID: 1, Bounds: cluster.StripeBounds{0, 1, 1, 1, 1}}}
 			var holders []metadata.NodeRecord
-			for index := range cluster.StripeFragments {
+			for index := range cluster.NarrowFragments {
 				answer := []protocol.ConfirmingFragment{{Stripe: 1, Fragment: uint8(index)}}
-				if index == cluster.StripeFragments-1 {
+				if index == cluster.NarrowFragments-1 {
 					answer = test.lastAnswer
 				}
 				holder := cluster.Node{Name: fmt.Sprint("holder-", index), Disks: []cluster.DiskID{getDiskID(10 + index)}}

@@ -1,6 +1,6 @@
 package metadata
 
-// GarbageMeasurement describes a replica, a data fragment or a stripe's four data fragments.
+// GarbageMeasurement describes a replica, a data fragment or a stripe's data fragments.
 type GarbageMeasurement struct {
 	GarbageCount   int64 `cbor:"GarbageCount"`
 	GarbageBytes   int64 `cbor:"GarbageBytes"`

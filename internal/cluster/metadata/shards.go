@@ -10,10 +10,10 @@ type JobKind uint8
 // The kinds of job.
 const (
 	// BuildReplicas writes each target as a replica without the deleted needles. It serves replica repair,
-	// moves, compaction, and the recovery of a stripe with fewer than four fragments.
+	// moves, compaction, and the recovery of a stripe with too few fragments.
 	BuildReplicas JobKind = iota
-	// BuildStripe writes six targets as a new stripe without the deleted needles. It serves conversion and the
-	// compaction of a stripe. From cluster version 5 on, the last one or two parity fragments may have no target.
+	// BuildStripe writes the targets as a new stripe without the deleted needles. It serves conversion, a change
+	// of width and the compaction of a stripe. From cluster version 5 on, the last one or two parity fragments may have no target.
 	BuildStripe
 	// RebuildFragments restores fragments of an existing stripe byte for byte. It serves repair and moves.
 	RebuildFragments

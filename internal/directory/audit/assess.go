@@ -56,8 +56,8 @@ func AssessVolume(volume *state.Volume, getEvidence func(state.Shard) Evidence) 
 }
 
 func newUnderReplication(volume *state.Volume) protocol.UnderReplicatedVolume {
-	if volume.FindStripe() != nil {
-		return protocol.UnderReplicatedVolume{Volume: volume.Volume.ID, RequiredCount: cluster.DataFragments, NominalCount: cluster.StripeFragments}
+	if stripe := volume.FindStripe(); stripe != nil {
+		return protocol.UnderReplicatedVolume{Volume: volume.Volume.ID, RequiredCount: stripe.GetWidth(), NominalCount: stripe.CountFragments()}
 	}
 	return protocol.UnderReplicatedVolume{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
 }

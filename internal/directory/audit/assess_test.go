@@ -25,7 +25,7 @@ func getTestEvidence(stored state.Shard) Evidence {
 func newFragments(disks ...cluster.DiskID) (fragments []state.Shard) {
 	for index, disk := range disks {
 		fragments = append(fragments, state.Shard{
-			ID: cluster.ShardID(index + 1), Disk: disk, Fragment: uint8(index % cluster.StripeFragments), Stripe: &cluster.Stripe{ID: 1},
+			ID: cluster.ShardID(index + 1), Disk: disk, Fragment: uint8(index % cluster.NarrowFragments), Stripe: &cluster.Stripe{ID: 1},
 		})
 	}
 	return fragments

@@ -56,7 +56,7 @@ func (m machineSpace) allocateDrain(input planner.Input, sources map[cluster.Dis
 	case m.allocateShards(leavingCount, shardBytes, staying):
 		return true
 	}
-	isAllocated = m.allocateShards(cluster.ReplicasPerSite, cluster.DataFragments*shardBytes, nil)
+	isAllocated = m.allocateShards(cluster.ReplicasPerSite, int64(stripe.GetWidth())*shardBytes, nil)
 	for _, machine := range staying {
 		if _, isTarget := m[machine]; isTarget {
 			m[machine] += shardBytes
@@ -68,9 +68,9 @@ func (m machineSpace) allocateDrain(input planner.Input, sources map[cluster.Dis
 // checkDrainTargets fails if the shards on sources, which have at most requiredBytes, do not fit on machines that lack their volumes.
 // It modifies usable.
 func (f *Fleet) checkDrainTargets(ctx context.Context, sources map[cluster.DiskID]bool, requiredBytes int64, usable machineSpace) error {
-	// A volume excludes at most five machines, so most sites need no scan.
+	// A volume excludes at most eleven machines, so most sites need no scan.
 	ascending := slices.Sorted(maps.Values(usable))
-	for _, usableBytes := range ascending[:max(len(ascending)-(cluster.StripeFragments-1), 0)] {
+	for _, usableBytes := range ascending[:max(len(ascending)-(cluster.WideFragments-1), 0)] {
 		requiredBytes -= usableBytes
 	}
 	if requiredBytes <= 0 {

@@ -169,7 +169,7 @@ func (f *Fleet) areAllStoresIsolated(topology *replicated.Topology, now time.Tim
 }
 
 // minNodesForThirdReplica is the size at which a site also has stripes. In a smaller one, most nodes would write every upload.
-const minNodesForThirdReplica = cluster.StripeFragments + 1
+const minNodesForThirdReplica = cluster.NarrowFragments + 1
 
 // getWriteReplicaCount returns how many write replicas a new volume gets in this site, if it has that many usable disks.
 func (f *Fleet) getWriteReplicaCount(allowsThirdReplica bool, topology *replicated.Topology) int {

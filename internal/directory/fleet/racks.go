@@ -36,7 +36,7 @@ func (f *Fleet) listRackMachines(topology *replicated.Topology, disks map[cluste
 	}
 	for rack, members := range racks {
 		slices.SortFunc(members, func(left, right planner.RackMachine) int { return cmp.Compare(right.HardDiskBytes, left.HardDiskBytes) })
-		racks[rack] = members[:min(len(members), cluster.StripeFragments)]
+		racks[rack] = members[:min(len(members), cluster.WideFragments)]
 	}
 	return racks
 }

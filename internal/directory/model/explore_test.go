@@ -184,7 +184,7 @@ func (w *world) hasUnneededBytes(id cluster.Site) bool {
 		}
 	}
 	return slices.ContainsFunc(files, func(f file) bool {
-		return f.written&w.deleted != 0 || len(files) > cluster.StripeFragments || f.stripe == nil && len(files) > cluster.ReplicasPerSite
+		return f.written&w.deleted != 0 || len(files) > cluster.NarrowFragments || f.stripe == nil && len(files) > cluster.ReplicasPerSite
 	})
 }
 

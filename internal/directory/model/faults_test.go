@@ -110,7 +110,7 @@ func (w *world) addMachineFaults(steps *stepList, id cluster.Site, index int) {
 }
 
 func listFlips(f file) (flips []needleMask) {
-	if f.fragment >= cluster.DataFragments {
+	if f.fragment >= cluster.NarrowWidth {
 		return []needleMask{f.written}
 	}
 	for needles := f.listIndexed(); needles != 0; needles &= needles - 1 {

@@ -137,7 +137,7 @@ func (w *world) addLeaderSteps(steps *stepList, id cluster.Site, rules ruleSet) 
 		*steps = append(*steps, step{"remove", id, -1, func(w *world) string { return w.removeShards(id, input, decision, rules) }})
 	}
 	for job := decision.Job; job != nil && w.prefersPartialStripes; job = job.Fallback {
-		if job.Kind == metadata.BuildStripe && len(job.Targets) < cluster.StripeFragments {
+		if job.Kind == metadata.BuildStripe && len(job.Targets) < cluster.NarrowFragments {
 			decision.Job = job
 		}
 	}
@@ -214,7 +214,7 @@ func (w *world) runJob(id cluster.Site, plan *planner.Job) {
 		output.id, output.fragment = cluster.ShardID(m.disk%idStride)+idStride*cluster.ShardID(m.buildCount), plan.Targets[index].Fragment
 		if plan.Kind == metadata.BuildStripe && index == 0 {
 			stripe := cluster.Stripe{ID: cluster.JobID(output.id)}
-			for bound := range stripe.Bounds {
+			for bound := range cluster.NarrowWidth + 1 {
 				stripe.Bounds[bound] = min(cluster.Sequence(bound), plan.NeedleCount)
 			}
 			output.stripe = internStripe(stripe)
@@ -272,12 +272,12 @@ func (w *world) removeShards(id cluster.Site, input planner.Input, decision plan
 	}
 	before := listObtainable(s.listAllFiles())
 	original, witnessCount := *s, len(decision.Removal.Witnesses)
-	var removed [cluster.StripeFragments + 1]needleMask // indexed by the required number of fragments
+	var removed [cluster.NarrowFragments + 1]needleMask // indexed by the required number of fragments
 	for _, stored := range proof.Removable {
 		m := s.findMachine(stored.Disk)
 		if f := m.findFile(stored.ID); f != nil && !s.hasTwin(f) {
-			requiredCount := cluster.StripeFragments
-			if f.stripe != nil && witnessCount >= cluster.DataFragments {
+			requiredCount := cluster.NarrowFragments
+			if f.stripe != nil && witnessCount >= cluster.NarrowWidth {
 				requiredCount = max(witnessCount, original.countFragments(f.stripe))
 			}
 			removed[requiredCount] |= f.listIntact()
@@ -286,7 +286,7 @@ func (w *world) removeShards(id cluster.Site, input planner.Input, decision plan
 		s.editRecord(func(volume *state.Volume) { volume.ForgetShards(stored.GetKey()) })
 	}
 	endangered := before &^ listObtainable(s.listAllFiles())
-	for requiredCount := cluster.DataFragments; requiredCount < len(removed); requiredCount++ {
+	for requiredCount := cluster.NarrowWidth; requiredCount < len(removed); requiredCount++ {
 		endangered |= removed[requiredCount] &^ s.listRedundantWith(requiredCount, true)
 	}
 	if endangered &= w.listLiveNeedles(); endangered != 0 {

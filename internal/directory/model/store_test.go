@@ -56,7 +56,7 @@ func (m *machine) inspectShard(id cluster.ShardID, isCandidate bool, check needl
 		}
 		f.isOpen = f.isOpen && !isCandidate
 		held = f.listIndexed() &^ (f.corrupt & check)
-		if possible = held; f.fragment >= cluster.DataFragments {
+		if possible = held; f.fragment >= cluster.NarrowWidth {
 			possible = newPrefixMask(f.length)
 		}
 		inspection.Report = new(f.getReport(m.disk))
@@ -66,7 +66,7 @@ func (m *machine) inspectShard(id cluster.ShardID, isCandidate bool, check needl
 }
 
 // needleSets and complementSets are indexed by needleMask.
-var needleSets, complementSets = func() (sets, complements [1 << cluster.DataFragments]metadata.NeedleSet) {
+var needleSets, complementSets = func() (sets, complements [1 << cluster.NarrowWidth]metadata.NeedleSet) {
 	for mask := range needleMask(len(sets)) {
 		sets[mask], complements[mask] = metadata.NewNeedleSet(mask.toBitmap()), metadata.NewNeedleSet(roaring.Flip(mask.toBitmap(), 0, cluster.MaxNeedleCount))
 	}

@@ -135,8 +135,8 @@ func (m *machine) isWritable() bool { return !m.isStopped && !m.needsInventory &
 // job is a job whose targets are built, and which has not committed.
 type job struct {
 	kind          metadata.JobKind
-	targets       [cluster.StripeFragments]state.ShardKey
-	outputs       [cluster.StripeFragments]file
+	targets       [cluster.NarrowFragments]state.ShardKey
+	outputs       [cluster.NarrowFragments]file
 	replaces      [16]cluster.ShardID
 	targetCount   uint8
 	compacts      bool
@@ -246,7 +246,7 @@ func listObtainable(files []file) (needles needleMask) {
 				fragments |= 1 << other.fragment
 			}
 		}
-		if needles |= f.listIntact(); bits.OnesCount8(fragments) >= cluster.DataFragments {
+		if needles |= f.listIntact(); bits.OnesCount8(fragments) >= cluster.NarrowWidth {
 			needles |= f.written
 		}
 	}
@@ -256,7 +256,7 @@ func listObtainable(files []file) (needles needleMask) {
 // listRedundant returns the needles that running machines hold in two replicas or a whole stripe. Bits that have
 // flipped unnoticed count only if seesCorruption is set.
 func (s *site) listRedundant(seesCorruption bool) needleMask {
-	return s.listRedundantWith(cluster.StripeFragments, seesCorruption)
+	return s.listRedundantWith(cluster.NarrowFragments, seesCorruption)
 }
 
 // countFragments counts the intact fragments of stripe on the machines that are not lost.

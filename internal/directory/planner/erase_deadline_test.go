@@ -32,8 +32,8 @@ func TestStripeWithFourFragmentsInAFullSiteKeepsTheEraseDeadline(t *testing.T) {
 	countUnpurgedShards := func(hasSpace bool) (unpurgedCount int) {
 		s := newPurgeSite(t, 8)
 		s.isFull = !hasSpace
-		s.setAvailability(cluster.DataFragments, planner.Lost)
-		s.setAvailability(cluster.DataFragments+1, planner.Lost)
+		s.setAvailability(cluster.NarrowWidth, planner.Lost)
+		s.setAvailability(cluster.NarrowWidth+1, planner.Lost)
 		s.advanceTime(2 * s.input.Policy.EraseDeadline)
 		s.runPurges()
 		for _, stored := range s.getVolume().Shards {
@@ -68,7 +68,7 @@ func TestLatePurgeOfReusedDataFragmentsWaitsForBothParityFragments(t *testing.T)
 func TestReusedFragmentsKeepTheEraseDeadlineDuringAResync(t *testing.T) {
 	s := newPurgeSite(t, 8)
 	s.input.Resync.IsEnabled = true
-	s.attachShards(s.detachShards()[cluster.DataFragments-1:])
+	s.attachShards(s.detachShards()[cluster.NarrowWidth-1:])
 	s.advanceToPurge(0)
 	require.Nil(t, s.decideNext().Purge)
 	s.machine.Now = s.decideNext().RecheckAt

@@ -51,7 +51,7 @@ func (p Policy) NewDemotionCandidate(volume *state.Volume, stored state.Shard, m
 	candidate := DemotionCandidate{Volume: volume.Volume.ID, Shard: stored.GetKey(), FreedBytes: stored.SizeBytes, stage: demoteImages, createdUnix: volume.Volume.CreatedUnix}
 	candidate.sealedUnix = min(volume.SealedUnix, candidate.createdUnix+maxFillSeconds)
 	switch {
-	case stored.Retired || stored.Fragment >= cluster.DataFragments || !IsImageVolume(volume):
+	case stored.Retired || stored.IsParity() || !IsImageVolume(volume):
 		candidate.stage = demoteClips
 	case stored.Stripe == nil && machineCount >= MinStripeMachines && stored.SizeBytes >= p.ConvertMinBytes && volume.Volume.ExpiresUnix == 0:
 		candidate.stage, candidate.FreedBytes = convertImages, stored.SizeBytes/cluster.ReplicasPerSite
@@ -97,7 +97,7 @@ func (l *layout) listDemotedShards() []state.Shard {
 func (l *layout) isInFlashTier() bool {
 	var dataCount, flashCount int
 	for _, stored := range l.kept {
-		if stored.Fragment >= cluster.DataFragments {
+		if stored.IsParity() {
 			continue
 		}
 		if dataCount++; l.Disks[stored.Disk].IsFlash {
@@ -116,7 +116,7 @@ func (l *layout) assignTiers(job *Job) {
 			continue
 		}
 		for _, target := range job.Targets { // data fragments precede parity
-			if target.Fragment < cluster.DataFragments {
+			if job.Kind == metadata.BuildReplicas || int(target.Fragment) < job.Width {
 				job.Placement.FlashCount++
 			}
 		}

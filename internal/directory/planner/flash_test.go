@@ -116,7 +116,7 @@ func TestRandomFaultsNeverChangeAVolumesTier(t *testing.T) {
 		s.requireJobs("demote stripe 6")
 		for range 15 {
 			for range 1 + s.random.IntN(2) {
-				switch index := s.random.IntN(cluster.StripeFragments); s.random.IntN(5) {
+				switch index := s.random.IntN(cluster.NarrowFragments); s.random.IntN(5) {
 				case 0:
 					s.setAvailability(index, planner.Lost)
 				case 1:

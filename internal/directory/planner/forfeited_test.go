@@ -14,7 +14,7 @@ import (
 
 func TestOnlyNeedlesThatAStripeOmitsAreForfeited(t *testing.T) {
 	volume := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 8, AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(1, 2))}}
-	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 2, 4, 6, 8}}
+	stripe := &cluster.Stripe{ID: 1, Bounds: cluster.StripeBounds{0, 2, 4, 6, 8}}
 	for fragment, end := range []cluster.Sequence{2, 4, 6, 8, 8, 8} {
 		volume.Shards = append(volume.Shards, state.Shard{Stripe: stripe, Fragment: uint8(fragment), End: end})
 	}

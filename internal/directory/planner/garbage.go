@@ -132,10 +132,10 @@ func CountUnpurgedDeletes(input *Input) int64 {
 	return (&layout{Input: input}).countUnpurged(active, input.Tombstones)
 }
 
-// findParityForLostData returns a kept parity fragment if a data fragment is lost. It has the indexes of all four.
+// findParityForLostData returns a kept parity fragment if a data fragment is lost. It has the indexes of all.
 func (l *layout) findParityForLostData() (_ state.Shard, isFound bool) {
-	index := slices.IndexFunc(l.kept, func(stored state.Shard) bool { return stored.Fragment >= cluster.DataFragments })
-	if index < 0 || len(l.listDataFragments()) == cluster.DataFragments {
+	index := slices.IndexFunc(l.kept, state.Shard.IsParity)
+	if index < 0 || l.hasAllDataFragments() {
 		return state.Shard{}, false
 	}
 	return l.kept[index], true
@@ -151,7 +151,7 @@ func (l *layout) countKeptGarbage() int64 {
 
 // countEncodedGarbage is countShardGarbage, but also covers parity, which encodes the needles of all data fragments.
 func (l *layout) countEncodedGarbage(stored state.Shard, deleted *roaring.Bitmap) int64 {
-	if stored.Fragment >= cluster.DataFragments {
+	if stored.IsParity() {
 		stored.Stripe, stored.End = nil, stored.GetVolumeLength()
 	}
 	return l.countShardGarbage(stored, deleted)

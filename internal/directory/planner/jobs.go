@@ -48,7 +48,7 @@ func (l *layout) addDrainFallback(job *Job) {
 	for movesFragments := false; job != nil; job = job.Fallback {
 		if movesFragments = movesFragments || job.Purpose == Drain && job.Kind == metadata.RebuildFragments; movesFragments && job.Fallback == nil {
 			replicas := l.planRewrite(metadata.BuildReplicas, Drain, job.Urgency)
-			// Replicas take eight times the space of a fragment, so not even a forced drain gives them that of uploads.
+			// Replicas take many times the space of a fragment, so not even a forced drain gives them that of uploads.
 			replicas.Placement.Priority, replicas.RequiresLackOfSpace, job.Fallback = space.Background, true, replicas
 			return
 		}
@@ -135,8 +135,7 @@ func (l *layout) planDegradedPurge() (*Job, time.Time) {
 }
 
 func (l *layout) canRebuildFragments() bool {
-	return !l.CannotRebuild && l.MachineCount >= cluster.StripeFragments &&
-		l.countShards(func(Disk) bool { return true }) >= cluster.DataFragments
+	return !l.CannotRebuild && l.MachineCount >= l.nominalCount && l.countShards(func(Disk) bool { return true }) >= l.requiredCount
 }
 
 // chooseMaintenanceJob returns the most urgent job that is due, or else when the next may be.
@@ -222,7 +221,7 @@ func sortByFragment(shards []state.Shard) []state.Shard {
 }
 
 func (l *layout) planCompaction(urgency Urgency) *Job {
-	if l.stripe != nil && l.MachineCount >= cluster.StripeFragments {
+	if l.stripe != nil && l.MachineCount >= cluster.NarrowFragments {
 		return l.planRewrite(metadata.BuildStripe, Compact, urgency)
 	}
 	return l.planRewrite(metadata.BuildReplicas, Compact, urgency)
@@ -233,7 +232,7 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 	job := l.newJob(kind, purpose, urgency, nil)
 	job.Targets = make([]Target, cluster.ReplicasPerSite)
 	if kind == metadata.BuildStripe {
-		job.Targets = make([]Target, cluster.StripeFragments)
+		job.Targets = make([]Target, job.Width+cluster.ParityFragments)
 		for fragment := range job.Targets {
 			job.Targets[fragment].Fragment = uint8(fragment)
 		}
@@ -244,7 +243,7 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 		if l.FailureCount+l.NoSpaceCount < maxShardFailures { // otherwise a holder's disk may be the cause of the failures
 			job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
 		}
-		// A replica is four times the fragment that it replaces, and would occupy the reserve for good.
+		// A replica is several times the fragment that it replaces, and would occupy the reserve for good.
 		if l.stripe == nil || kind == metadata.BuildStripe || purpose == Compact {
 			job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
 		}
@@ -295,10 +294,11 @@ func (l *layout) newJob(kind metadata.JobKind, purpose Purpose, urgency Urgency,
 		job.Placement.SizeBytes = max(job.Placement.SizeBytes-l.getMeasurement().GarbageBytes, 0)
 	}
 	if kind != metadata.BuildReplicas {
-		job.Placement.SizeBytes /= cluster.DataFragments
+		job.Width = l.getWidth()
+		job.Placement.SizeBytes /= int64(job.Width)
 	}
 	if kind == metadata.RebuildFragments {
-		job.Generation, job.NeedleCount = l.kept[0].Generation, l.stripe.Bounds[cluster.DataFragments]
+		job.Generation, job.NeedleCount = l.kept[0].Generation, l.stripe.GetLength()
 	}
 	job.MayUseFlash, job.Placement.Priority = purpose == Repair, l.getSpacePriority(purpose)
 	for _, stored := range staying {

@@ -32,7 +32,7 @@ type layout struct {
 func newLayout(input *Input) *layout {
 	l := &layout{Input: input, stripe: input.Volume.FindStripe(), nominalCount: cluster.ReplicasPerSite, requiredCount: 1, purgeable: input.ListPurgeable()}
 	if l.stripe != nil {
-		l.nominalCount, l.requiredCount = cluster.StripeFragments, cluster.DataFragments
+		l.nominalCount, l.requiredCount = l.stripe.CountFragments(), l.stripe.GetWidth()
 	}
 	if volume := input.Volume; volume.Sealed && (volume.Empty || countBelow(l.purgeable, volume.FinalLength) == uint64(volume.FinalLength)) {
 		l.isEmpty, l.nominalCount = true, 0
@@ -105,9 +105,9 @@ func (l *layout) isSupersededFragment(stored state.Shard) bool {
 	return l.stripe != nil && stored.Stripe != nil && !stored.IsInLayout(l.stripe) && len(l.kept) > 0 && stored.Generation < l.kept[0].Generation
 }
 
-// hasMoreFragmentsThanKept reports whether stripe may survive more losses than the kept fragments. A damaged fragment
+// hasMoreSparesThanKept reports whether stripe may survive more losses than the kept fragments. A damaged fragment
 // counts, because most of it still decodes. So does a lost one that may return, if the kept ones have no redundancy.
-func (l *layout) hasMoreFragmentsThanKept(stripe *cluster.Stripe) bool {
+func (l *layout) hasMoreSparesThanKept(stripe *cluster.Stripe) bool {
 	fragments := map[uint8]bool{}
 	for _, stored := range l.Volume.Shards {
 		disk := l.Disks[stored.Disk]
@@ -115,11 +115,21 @@ func (l *layout) hasMoreFragmentsThanKept(stripe *cluster.Stripe) bool {
 			fragments[stored.Fragment] = true
 		}
 	}
-	return len(fragments) > len(l.kept)
+	return len(fragments)-stripe.GetWidth() > len(l.kept)-l.requiredCount
 }
 
 func (l *layout) listDataFragments() []state.Shard {
-	return l.filterKept(func(stored state.Shard) bool { return stored.Stripe != nil && stored.Fragment < cluster.DataFragments })
+	return l.filterKept(func(stored state.Shard) bool { return stored.Stripe != nil && !stored.IsParity() })
+}
+
+func (l *layout) hasAllDataFragments() bool { return len(l.listDataFragments()) == l.getWidth() }
+
+// getWidth returns that of the volume's stripe, or else that of its first one.
+func (l *layout) getWidth() int {
+	if l.stripe == nil {
+		return cluster.NarrowWidth
+	}
+	return l.stripe.GetWidth()
 }
 
 func isAvailable(disk Disk) bool { return disk.Availability == Available }
@@ -144,7 +154,7 @@ func (l *layout) getSizeBytes() (sizeBytes int64) {
 			continue
 		}
 		if stored.Stripe != nil {
-			stored.SizeBytes *= cluster.DataFragments
+			stored.SizeBytes *= int64(stored.Stripe.GetWidth())
 		}
 		sizeBytes = max(sizeBytes, stored.SizeBytes)
 	}

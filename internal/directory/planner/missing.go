@@ -150,7 +150,7 @@ func MayPeerHoldAny(volume *state.Volume, peer protocol.DescribeVolumeResponse, 
 
 // listPeerDecodableNeedles returns the needles of stripe that none of its fragments omits, if enough of those are undamaged.
 func listPeerDecodableNeedles(peer protocol.DescribeVolumeResponse, stripe cluster.Stripe) *roaring.Bitmap {
-	needles, intactFragments := newRange(0, stripe.Bounds[cluster.DataFragments]), roaring.New()
+	needles, intactFragments := newRange(0, stripe.GetLength()), roaring.New()
 	for _, source := range peer.Sources {
 		if report := source.Report; report.Info.Stripe.ID == stripe.ID {
 			if needles.AndNot(report.Omitted.ToBitmap()); !report.Damaged {
@@ -158,7 +158,7 @@ func listPeerDecodableNeedles(peer protocol.DescribeVolumeResponse, stripe clust
 			}
 		}
 	}
-	if intactFragments.GetCardinality() < cluster.DataFragments {
+	if intactFragments.GetCardinality() < uint64(stripe.GetWidth()) {
 		needles.Clear()
 	}
 	return needles

@@ -31,8 +31,8 @@ func TestAcceptedLossEndsInBothSitesWhenTheNeedleIsRestored(t *testing.T) {
 }
 
 func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
-	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 1, 1, 1, 1}}
-	parity := state.Shard{ID: 2, Stripe: stripe, Fragment: cluster.DataFragments}
+	stripe := &cluster.Stripe{ID: 1, Bounds: cluster.StripeBounds{0, 1, 1, 1, 1}}
+	parity := state.Shard{ID: 2, Stripe: stripe, Fragment: cluster.NarrowWidth}
 	volume := &state.Volume{Shards: []state.Shard{{ID: 1, Stripe: stripe}, parity}}
 	beyondStripe := metadata.NewNeedleSet(roaring.Flip(roaring.New(), 1, cluster.MaxNeedleCount))
 	inspections := planner.Inspections{parity.GetKey(): {Report: new(volume.GetReport(parity)), Excluded: beyondStripe}}
@@ -43,7 +43,7 @@ func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 }
 
 func TestAcceptedLossKeepsTheFragmentsThatMayDecodeTheNeedle(t *testing.T) {
-	stripe, lost := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 1, 2, 3, 4}}, metadata.NewNeedleSet(roaring.BitmapOf(0))
+	stripe, lost := &cluster.Stripe{ID: 1, Bounds: cluster.StripeBounds{0, 1, 2, 3, 4}}, metadata.NewNeedleSet(roaring.BitmapOf(0))
 	// Only the holder of fragment 1 answers. Needle 0 is the only live one.
 	isKept := func(edit func(*state.Volume), fragments ...uint8) bool {
 		volume := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: 4, AcceptedLoss: lost}}
@@ -76,7 +76,7 @@ func TestOnlyAnIntactShardWithTheNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) 
 
 func TestDecodableNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
 	volume, missing := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 8}}, metadata.NewNeedleSet(roaring.BitmapOf(0))
-	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 2, 4, 6, 8}}
+	stripe := &cluster.Stripe{ID: 1, Bounds: cluster.StripeBounds{0, 2, 4, 6, 8}}
 	mayHold := func(first state.Shard, fragments ...uint8) bool {
 		first.Stripe = stripe
 		peer := protocol.DescribeVolumeResponse{Sources: []protocol.JobSource{{Report: volume.GetReport(first)}}}
@@ -91,8 +91,8 @@ func TestDecodableNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
 
 	// A failed decode has marked both parity fragments as damaged.
 	var peer protocol.DescribeVolumeResponse
-	for fragment := uint8(1); fragment < cluster.StripeFragments; fragment++ {
-		stored := state.Shard{Stripe: stripe, Fragment: fragment, Damaged: fragment >= cluster.DataFragments}
+	for fragment := uint8(1); fragment < cluster.NarrowFragments; fragment++ {
+		stored := state.Shard{Stripe: stripe, Fragment: fragment, Damaged: fragment >= cluster.NarrowWidth}
 		peer.Sources = append(peer.Sources, protocol.JobSource{Report: volume.GetReport(stored)})
 	}
 	require.False(t, planner.MayPeerHoldAny(volume, peer, missing))
@@ -136,7 +136,7 @@ func TestReplicaWithANeedleThatItsStripeOmitsIsOnlyASourceOfTheRepair(t *testing
 	}
 	volume := s.getVolume()
 	require.EqualValues(t, 1, volume.MissingCount)
-	require.Len(t, volume.Shards, cluster.StripeFragments+1)
+	require.Len(t, volume.Shards, cluster.NarrowFragments+1)
 	require.NotNil(t, volume.GetRoute().Stripe)
 	require.NotContains(t, volume.GetRoute().Disks, replica.Disk)
 }

@@ -39,7 +39,7 @@ func (s *site) settleRecord() planner.Decision {
 
 func (s *site) findPartialStripeJob() *planner.Job {
 	job := s.decideNext().Job
-	for job != nil && (job.Kind != metadata.BuildStripe || job.MinTargetCount == cluster.StripeFragments) {
+	for job != nil && (job.Kind != metadata.BuildStripe || job.MinTargetCount == cluster.NarrowFragments) {
 		job = job.Fallback
 	}
 	return job
@@ -65,7 +65,7 @@ func TestPartialStripeThatLosesAFragmentReplacesNothing(t *testing.T) {
 	for fragment := range 5 {
 		s, _ := newDegradedSite(t, 1)
 		require.True(t, s.runJob(s.findPartialStripeJob()))
-		s.reportShard(cluster.StripeFragments+fragment, func(report *metadata.ShardReport) { report.Damaged = true })
+		s.reportShard(cluster.NarrowFragments+fragment, func(report *metadata.ShardReport) { report.Damaged = true })
 		require.Nil(t, s.settleRecord().Removal, "fragment %d", fragment)
 	}
 }
@@ -75,10 +75,10 @@ func TestCompactedStripeThatLosesADataFragmentErasesTheOldStripe(t *testing.T) {
 	s, _ := newDegradedSite(t, 0)
 	s.input.PurgesOnlyByRewrite = false
 	require.True(t, s.runJob(s.decideNext().Job))
-	require.Len(t, s.settleRecord().Removal.Candidates, cluster.StripeFragments)
-	lost := s.getVolume().Shards[cluster.StripeFragments]
+	require.Len(t, s.settleRecord().Removal.Candidates, cluster.NarrowFragments)
+	lost := s.getVolume().Shards[cluster.NarrowFragments]
 	require.Zero(t, lost.Fragment)
-	require.True(t, slices.ContainsFunc(s.getVolume().Shards[:cluster.StripeFragments], func(old state.Shard) bool { return old.Disk == lost.Disk }))
+	require.True(t, slices.ContainsFunc(s.getVolume().Shards[:cluster.NarrowFragments], func(old state.Shard) bool { return old.Disk == lost.Disk }))
 	s.editDisk(lost.Disk, func(disk *planner.Disk) { disk.Availability, disk.IsAbandoned = planner.Lost, true })
 	s.settleRecord()
 	s.advanceTime(2 * s.input.Policy.EraseDeadline)
@@ -89,7 +89,7 @@ func TestCompactedStripeThatLosesADataFragmentErasesTheOldStripe(t *testing.T) {
 	require.NotNil(t, job)
 	require.Equal(t, space.Critical, job.Placement.Priority)
 	require.True(t, s.runJob(job))
-	require.Len(t, s.settleRecord().Removal.Candidates, 2*(cluster.StripeFragments-1))
+	require.Len(t, s.settleRecord().Removal.Candidates, 2*(cluster.NarrowFragments-1))
 	require.Nil(t, s.findPartialStripeJob(), "the rewrite is not repeated")
 }
 

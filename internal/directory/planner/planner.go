@@ -17,7 +17,7 @@ import (
 
 const (
 	// MinStripeMachines leaves one machine on which a lost fragment can be rebuilt.
-	MinStripeMachines = cluster.StripeFragments + 1
+	MinStripeMachines = cluster.NarrowFragments + 1
 	// recheckDelay applies to work that waits for a condition whose change is not announced.
 	recheckDelay = 2 * time.Second
 	// hotRecheckDelay applies to a conversion that waits for the read rate to fall.
@@ -188,6 +188,8 @@ type Job struct {
 	Urgency     Urgency
 	Generation  uint32
 	NeedleCount cluster.Sequence
+	// Width is that of the stripe whose fragments the targets are, or zero for replicas.
+	Width int
 	// Any prefix of Targets with at least MinTargetCount elements is a valid job.
 	Targets        []Target
 	MinTargetCount int

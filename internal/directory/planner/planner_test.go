@@ -226,7 +226,7 @@ func TestVolumeGetsJobsOnceItHasAProvisionalLength(t *testing.T) {
 	s.reportShard(0, func(report *metadata.ShardReport) { report.End++ })
 	require.Nil(t, s.decideNext().Removal)
 	s.requireJobs("repair replicas 1", "convert stripe 6")
-	require.EqualValues(t, needleCount+1, s.getVolume().FindStripe().Bounds[cluster.DataFragments])
+	require.EqualValues(t, needleCount+1, s.getVolume().FindStripe().Bounds[cluster.NarrowWidth])
 }
 
 func TestTimesFromAClockThatWasAheadPostponeNothing(t *testing.T) {
@@ -328,7 +328,7 @@ func (s *site) countSpareShards() int {
 				fragments[stored.Stripe.ID] = map[uint8]bool{}
 			}
 			fragments[stored.Stripe.ID][stored.Fragment] = true
-			best = max(best, len(fragments[stored.Stripe.ID])-cluster.DataFragments)
+			best = max(best, len(fragments[stored.Stripe.ID])-cluster.NarrowWidth)
 		}
 	}
 	return best
@@ -383,7 +383,7 @@ func TestRandomFaultsNeverMakeThePlannerReduceRedundancy(t *testing.T) {
 			require.Equal(t, planner.Decision{IsCompact: true}, decision, "seed %d with %d disks", seed, diskCount)
 			disks := s.getVolume().GetRoute().Disks
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(disks))), len(s.getVolume().Shards))
-			require.Contains(t, []int{cluster.ReplicasPerSite, cluster.StripeFragments}, len(disks))
+			require.Contains(t, []int{cluster.ReplicasPerSite, cluster.NarrowFragments}, len(disks))
 		}
 	}
 }

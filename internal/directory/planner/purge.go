@@ -98,7 +98,7 @@ func (l *layout) isPatchable(stored state.Shard) bool {
 // listPatchableShards returns the shards of the layout that can be purged now. It returns nil if that would leave a stripe
 // that cannot survive another loss, whereas an absent parity fragment could have saved it.
 func (l *layout) listPatchableShards() (shards []state.Shard) {
-	var isPresent [cluster.StripeFragments]bool
+	var isPresent [cluster.WideFragments]bool
 	presentCount := 0
 	for _, stored := range l.Volume.Shards {
 		if !stored.IsInLayout(l.stripe) || !l.isPatchable(stored) {
@@ -109,8 +109,8 @@ func (l *layout) listPatchableShards() (shards []state.Shard) {
 			presentCount++
 		}
 	}
-	if presentCount <= cluster.DataFragments && slices.ContainsFunc(l.Volume.Shards, func(stored state.Shard) bool {
-		return stored.IsInLayout(l.stripe) && stored.Fragment >= cluster.DataFragments && !isPresent[stored.Fragment] && !l.Disks[stored.Disk].IsAbandoned
+	if presentCount <= l.getWidth() && slices.ContainsFunc(l.Volume.Shards, func(stored state.Shard) bool {
+		return stored.IsInLayout(l.stripe) && stored.IsParity() && !isPresent[stored.Fragment] && !l.Disks[stored.Disk].IsAbandoned
 	}) {
 		return nil
 	}
@@ -127,7 +127,7 @@ func (l *layout) planPurge() (*Purge, time.Time) {
 	}
 	shards := l.listPatchableShards()
 	// Before a resync, parity reads its inputs over the link, outside the budget. Unrecorded parity may yet arrive on a reused disk.
-	if l.needsResync() && (l.getPurgeUrgency() != UrgencyLatePurge || !hasAllParity(shards)) {
+	if l.needsResync() && (l.getPurgeUrgency() != UrgencyLatePurge || !l.hasAllParity(shards)) {
 		return nil, time.Time{}
 	}
 	purge, recheckAt := l.planShardPurge(shards)
@@ -144,7 +144,7 @@ func (l *layout) planPurge() (*Purge, time.Time) {
 func (l *layout) planShardPurge(shards []state.Shard) (*Purge, time.Time) {
 	dueAt, recheckAt := l.getPurgeTime(), time.Time{}
 	// A rewrite, a repair or a restart may be under way.
-	if !dueAt.IsZero() && (l.needsRewriteToPurge() || l.stripe != nil && len(shards) < cluster.StripeFragments) {
+	if !dueAt.IsZero() && (l.needsRewriteToPurge() || l.stripe != nil && len(shards) < l.nominalCount) {
 		dueAt = dueAt.Add(l.Policy.getLatePurgeDelay())
 	}
 	isDue := !dueAt.IsZero() && !l.Now.Before(dueAt)
@@ -168,7 +168,7 @@ func (l *layout) planShardPurge(shards []state.Shard) (*Purge, time.Time) {
 		purge.YieldsUntil = l.getLatePurgeTime()
 	}
 	for _, stored := range shards {
-		if stored.Fragment >= cluster.DataFragments {
+		if stored.IsParity() {
 			purge.Parity = append(purge.Parity, stored)
 		} else {
 			purge.Data = append(purge.Data, stored)
@@ -177,8 +177,8 @@ func (l *layout) planShardPurge(shards []state.Shard) (*Purge, time.Time) {
 	return purge, recheckAt
 }
 
-func hasAllParity(shards []state.Shard) bool {
-	for fragment := cluster.DataFragments; fragment < cluster.StripeFragments; fragment++ {
+func (l *layout) hasAllParity(shards []state.Shard) bool {
+	for fragment := l.getWidth(); fragment < l.getWidth()+cluster.ParityFragments; fragment++ {
 		if !slices.ContainsFunc(shards, func(stored state.Shard) bool { return int(stored.Fragment) == fragment }) {
 			return false
 		}

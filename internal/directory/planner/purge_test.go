@@ -83,7 +83,7 @@ func TestBlankRecordsCountTowardsACompaction(t *testing.T) {
 }
 
 func TestPurgeLeavesEveryStripeASpareFragment(t *testing.T) {
-	for second := range cluster.StripeFragments {
+	for second := range cluster.NarrowFragments {
 		for first := range second + 1 {
 			s := newPurgeSite(t, 8)
 			s.setAvailability(first, planner.Unreachable)
@@ -91,17 +91,17 @@ func TestPurgeLeavesEveryStripeASpareFragment(t *testing.T) {
 			s.advanceToPurge(0)
 			require.Nil(t, s.decideNext().Purge, "a restart is awaited")
 			require.Nil(t, s.decideNext().Job)
-			if s.advanceToPurge(day); first != second && second >= cluster.DataFragments {
+			if s.advanceToPurge(day); first != second && second >= cluster.NarrowWidth {
 				require.Nil(t, s.decideNext().Purge)
 				require.Equal(t, planner.Compact, s.decideNext().Job.Purpose)
 				continue
 			}
 			require.Equal(t, 1, s.runPurges())
-			isIncomplete := first == 0 || second >= cluster.DataFragments
+			isIncomplete := first == 0 || second >= cluster.NarrowWidth
 			require.Equal(t, isIncomplete, s.getVolume().GetOldestGarbageUnix() != 0)
 			s.setAvailability(first, planner.Available)
 			s.setAvailability(second, planner.Available)
-			require.Equal(t, second >= cluster.DataFragments, s.decideNext().UnderReplicatedVolume != nil)
+			require.Equal(t, second >= cluster.NarrowWidth, s.decideNext().UnderReplicatedVolume != nil)
 			require.Equal(t, isIncomplete, s.runPurges() == 1)
 			require.Nil(t, s.decideNext().UnderReplicatedVolume)
 			require.Zero(t, s.getVolume().GetOldestGarbageUnix())
@@ -139,7 +139,7 @@ func TestSingleDataFragmentKeepsDeletedBytesUntilItsParityReturnsOrIsRemoved(t *
 			require.Zero(t, s.runPurges())
 			require.Equal(t, &shards[0], s.getVolume().FindShard(shards[0].GetKey()))
 			require.Equal(t, deletedUnix, s.getVolume().GetOldestGarbageUnix(), "HaystoreErasureOverdue depends on this time")
-			for _, parity := range shards[cluster.DataFragments:] {
+			for _, parity := range shards[cluster.NarrowWidth:] {
 				s.editDisk(parity.Disk, endAbsence)
 			}
 			purge := s.decideNext().Purge

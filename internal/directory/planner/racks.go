@@ -5,7 +5,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
@@ -38,7 +37,7 @@ func (l *layout) violatesRackSpread() bool {
 	}
 	shardBytes := l.getSizeBytes()
 	if l.stripe != nil {
-		shardBytes /= cluster.DataFragments
+		shardBytes /= int64(l.getWidth())
 	}
 	canTakeShard := func(machine RackMachine) bool {
 		usableBytes := machine.HardDiskBytes

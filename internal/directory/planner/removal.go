@@ -18,14 +18,14 @@ import (
 type Removal struct {
 	Candidates []state.Shard
 	// Witnesses is two replicas or a stripe with all its data fragments, on distinct machines, or else empty. If the stripe
-	// lacks parity, each candidate is blank or belongs to an earlier stripe that has no more fragments.
+	// lacks parity, each candidate is blank or belongs to an earlier stripe that has no more spare fragments.
 	Witnesses []state.Shard
 	// Trash, unless nil, has the deleted needles for which a candidate is kept too.
 	Trash *roaring.Bitmap
 }
 
 func (r Removal) hasPartialStripe() bool {
-	return len(r.Witnesses) >= cluster.DataFragments && len(r.Witnesses) < cluster.StripeFragments
+	return len(r.Witnesses) > 0 && r.Witnesses[0].Stripe != nil && len(r.Witnesses) < r.Witnesses[0].Stripe.CountFragments()
 }
 
 // Inspections has the answers of the stores. A shard whose store did not answer has none.
@@ -120,8 +120,8 @@ func listNeededNeedles(volume *state.Volume, tombstones *roaring.Bitmap, inspect
 
 // listDecodableNeedles returns the needles of a stripe's other fragments, which a fragment may help to decode.
 func listDecodableNeedles(volume *state.Volume, stripe cluster.Stripe, fragment uint8) *roaring.Bitmap {
-	needles := newRange(0, stripe.Bounds[cluster.DataFragments])
-	if fragment < cluster.DataFragments {
+	needles := newRange(0, stripe.GetLength())
+	if int(fragment) < stripe.GetWidth() {
 		needles.RemoveRange(uint64(stripe.Bounds[fragment]), uint64(stripe.Bounds[fragment+1]))
 	}
 	for _, stored := range volume.Shards {
@@ -132,18 +132,18 @@ func listDecodableNeedles(volume *state.Volume, stripe cluster.Stripe, fragment 
 	return needles
 }
 
-// listNeedlesWithEnoughFragments returns the needles of stripe for which the record has four fragments other than their own.
+// listNeedlesWithEnoughFragments returns the needles of stripe for which the record has enough fragments other than their own.
 // An absent fragment counts because it may return, and a damaged one because most of it still decodes.
 func listNeedlesWithEnoughFragments(volume *state.Volume, stripe cluster.Stripe) *roaring.Bitmap {
 	needles := roaring.New()
-	for own := range uint8(cluster.DataFragments) {
+	for own := range uint8(stripe.GetWidth()) {
 		others := map[uint8]bool{}
 		for _, stored := range volume.Shards {
 			if stored.IsInLayout(&stripe) && stored.Fragment != own {
 				others[stored.Fragment] = true
 			}
 		}
-		if len(others) >= cluster.DataFragments {
+		if len(others) >= stripe.GetWidth() {
 			needles.AddRange(uint64(stripe.Bounds[own]), uint64(stripe.Bounds[own+1]))
 		}
 	}
@@ -181,5 +181,5 @@ func (l *layout) planRemoval() (_ *Removal, isPostponed bool) {
 // isReplacedByPartialStripe reports whether the kept fragments, although they lack parity, survive as many losses as the stripe of stored.
 func (l *layout) isReplacedByPartialStripe(stored state.Shard) bool {
 	return !l.Now.Before(l.RepairsHeldUntil) && l.isSupersededFragment(stored) &&
-		len(l.listDataFragments()) == cluster.DataFragments && !l.hasMoreFragmentsThanKept(stored.Stripe)
+		l.hasAllDataFragments() && !l.hasMoreSparesThanKept(stored.Stripe)
 }

@@ -85,17 +85,16 @@ func (l *layout) planCriticalRepair(urgency Urgency) (job *Job) {
 // waits only for a lost data fragment. Either would otherwise wait until the repair has space.
 func (l *layout) needsCompactionBeforeRepair() bool {
 	awaitsDataFragment := func(stored state.Shard) bool {
-		return isAvailable(l.Disks[stored.Disk]) && l.isSupersededFragment(stored) && !l.hasMoreFragmentsThanKept(stored.Stripe)
+		return isAvailable(l.Disks[stored.Disk]) && l.isSupersededFragment(stored) && !l.hasMoreSparesThanKept(stored.Stripe)
 	}
-	lacksDataFragment := len(l.listDataFragments()) < cluster.DataFragments
-	return l.isSettled() && (l.isCompactionDue() || lacksDataFragment && slices.ContainsFunc(l.surplus, awaitsDataFragment))
+	return l.isSettled() && (l.isCompactionDue() || !l.hasAllDataFragments() && slices.ContainsFunc(l.surplus, awaitsDataFragment))
 }
 
 // planShrinkingReplicas returns nil unless two replicas are smaller than the kept fragments. They may then use the
 // holders' reserves, so they need no space on a further machine.
 func (l *layout) planShrinkingReplicas(urgency Urgency) *Job {
 	job := l.planRewrite(metadata.BuildReplicas, Compact, urgency)
-	if cluster.ReplicasPerSite*job.Placement.SizeBytes >= int64(len(l.kept))*l.getSizeBytes()/cluster.DataFragments {
+	if cluster.ReplicasPerSite*job.Placement.SizeBytes >= int64(len(l.kept))*l.getSizeBytes()/int64(l.getWidth()) {
 		return nil
 	}
 	job.Purpose, job.MayUseFlash = Repair, true
@@ -105,19 +104,19 @@ func (l *layout) planShrinkingReplicas(urgency Urgency) *Job {
 // planPartialStripe compacts a degraded stripe into at least as many fragments as it has, which needs only its holders'
 // reserves. It returns nil unless the old fragments could then be removed.
 func (l *layout) planPartialStripe(urgency Urgency) *Job {
-	if l.CannotRebuild || len(l.kept) < l.requiredCount || l.hasMoreFragmentsThanKept(l.stripe) {
+	if l.CannotRebuild || len(l.kept) < l.requiredCount || l.hasMoreSparesThanKept(l.stripe) {
 		return nil
 	}
 	job := l.planRewrite(metadata.BuildStripe, Repair, urgency)
-	job.Targets, job.MinTargetCount = job.Targets[:cluster.StripeFragments-1], len(l.kept)
+	job.Targets, job.MinTargetCount = job.Targets[:l.nominalCount-1], len(l.kept)
 	job.Targets[job.MinTargetCount-1].Replaces, job.Placement.Priority = listIDs(l.Volume.Shards), space.Critical
 	return job
 }
 
 // isPartialStripe reports whether the record has all data fragments of the stripe, and no trace of its last parity fragment.
 func (l *layout) isPartialStripe() bool {
-	return len(l.listDataFragments()) == cluster.DataFragments && !slices.ContainsFunc(l.Volume.Shards, func(stored state.Shard) bool {
-		return stored.IsInLayout(l.stripe) && stored.Fragment == cluster.StripeFragments-1
+	return l.hasAllDataFragments() && !slices.ContainsFunc(l.Volume.Shards, func(stored state.Shard) bool {
+		return stored.IsInLayout(l.stripe) && int(stored.Fragment) == l.nominalCount-1
 	})
 }
 
@@ -138,7 +137,7 @@ func (l *layout) planFragmentRebuild(urgency Urgency) *Job {
 			job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
 		}
 	}
-	for fragment := range uint8(cluster.StripeFragments) {
+	for fragment := range uint8(l.nominalCount) {
 		if slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return stored.Fragment == fragment }) {
 			continue
 		}

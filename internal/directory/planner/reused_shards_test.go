@@ -41,7 +41,7 @@ func TestVolumeLeavesTheResyncWithFourFragmentsOfOneStripe(t *testing.T) {
 	s.attachShards(older[3:4])
 	s.requireJobs("repair fragments 2")
 	require.Equal(t, older[0].Info.Stripe, *s.getVolume().FindStripe())
-	require.Len(t, s.getVolume().Shards, cluster.StripeFragments)
+	require.Len(t, s.getVolume().Shards, cluster.NarrowFragments)
 }
 
 func TestReusedParityIsPurgedOnlyWithItsStripe(t *testing.T) {
@@ -49,8 +49,8 @@ func TestReusedParityIsPurgedOnlyWithItsStripe(t *testing.T) {
 	s.input.Resync.IsEnabled, s.input.PurgesOnlyByRewrite = true, false
 	reports := s.detachShards()
 	s.input.Tombstones.AddMany([]uint32{1, uint32(cluster.EraseMark) + 1})
-	s.attachShards(reports[cluster.DataFragments:])
+	s.attachShards(reports[cluster.NarrowWidth:])
 	require.Nil(t, s.decideNext().Purge)
-	s.attachShards(reports[:cluster.DataFragments])
+	s.attachShards(reports[:cluster.NarrowWidth])
 	require.Len(t, s.decideNext().Purge.Parity, cluster.ParityFragments)
 }

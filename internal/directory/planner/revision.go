@@ -86,7 +86,7 @@ func (l *layout) isUselessToReaders(stored state.Shard) bool {
 func (l *layout) mayHaveGarbage(shards []state.Shard) bool {
 	// The record has no count for an open shard, or for parity whose data fragments may be gone.
 	isUncounted := func(stored state.Shard) bool {
-		return stored.Open || stored.HasUnreadTail || stored.Fragment >= cluster.DataFragments && !stored.IsInLayout(l.stripe)
+		return stored.Open || stored.HasUnreadTail || stored.IsParity() && !stored.IsInLayout(l.stripe)
 	}
 	hasUnpurged := func(stored state.Shard) bool { return l.hasUnpurged(stored, l.Tombstones) }
 	return slices.ContainsFunc(shards, hasUnpurged) || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isUncounted)

@@ -59,7 +59,7 @@ func TestDegradedStripeWithMuchGarbageNeedsOnlyTheReservesOfItsHolders(t *testin
 		require.Equal(t, expectsReplicas, compaction.Fallback != nil)
 		if expectsReplicas {
 			require.Equal(t, metadata.BuildReplicas, compaction.Fallback.Kind)
-			require.Len(t, compaction.Fallback.Placement.Replaced, cluster.StripeFragments-1)
+			require.Len(t, compaction.Fallback.Placement.Replaced, cluster.NarrowFragments-1)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (s Site) estimateStoredBytes(sizeBytes float64) float64 {
 	if s.MachineCount < planner.MinStripeMachines {
 		return sizeBytes * cluster.ReplicasPerSite
 	}
-	return sizeBytes * cluster.StripeFragments / cluster.DataFragments
+	return sizeBytes * cluster.NarrowFragments / cluster.NarrowWidth
 }
 
 // getBacklogBytes returns the space of the queued volumes that Site.FreeBytes does not account for yet.

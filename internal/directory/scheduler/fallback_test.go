@@ -36,7 +36,7 @@ func assessDeletedVolume(edit func(*planner.Input)) *assessment {
 
 func TestFullSiteCompactsAVolumeThatItCannotConvert(t *testing.T) {
 	for _, isOnFlash := range []bool{false, true} {
-		for targetCount, expectedKind := range map[int]metadata.JobKind{cluster.ReplicasPerSite: metadata.BuildReplicas, cluster.StripeFragments: metadata.BuildStripe} {
+		for targetCount, expectedKind := range map[int]metadata.JobKind{cluster.ReplicasPerSite: metadata.BuildReplicas, cluster.NarrowFragments: metadata.BuildStripe} {
 			assessed := assessDeletedVolume(func(input *planner.Input) {
 				disk := input.Disks[1]
 				disk.IsFlash = isOnFlash

@@ -43,6 +43,9 @@ func newRunningJob(assessed *assessment, placed *jobPlacement) *runningJob {
 	record := state.Job{
 		ID: cluster.NewRandomID[cluster.JobID](), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts,
 	}
+	if plan.Kind == metadata.BuildStripe && plan.Width != cluster.NarrowWidth {
+		record.Width = plan.Width
+	}
 	if assessed.HasTrash() {
 		record.TrashSinceUnix = max(assessed.GetTrashSinceUnix(), assessed.Volume.GarbageSinceUnix)
 	}
@@ -103,7 +106,7 @@ func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) protocol
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
 		Volume: job.volume, Salt: volume.Volume.Salt, ExpiresUnix: volume.Volume.ExpiresUnix, NeedleCount: record.NeedleCount, Generation: record.Generation,
 		StoredWriter: volume.Volume.StoredWriter, ReadQuorums: [2]int{volume.Volume.GetReadQuorum(cluster.SiteA), volume.Volume.GetReadQuorum(cluster.SiteB)},
-		Tombstones: metadata.EncodeBitmap(assessed.ListPurgeable()), Targets: record.Targets,
+		Tombstones: metadata.EncodeBitmap(assessed.ListPurgeable()), Targets: record.Targets, Width: record.Width,
 		Sources: sources, MayOmit: job.plan.MayOmit && (hasBothSites || len(sources) > 0),
 	}
 	if assessed.HasTrash() {

@@ -87,7 +87,7 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 	job := assessed.Job
 	readBytes := job.Placement.SizeBytes
 	if job.Kind != metadata.BuildReplicas {
-		readBytes *= cluster.DataFragments
+		readBytes *= int64(job.Width)
 	}
 	placed := &jobPlacement{diskBytes: map[cluster.DiskID]int64{}}
 	var replicas, fragments []state.Shard
@@ -107,10 +107,12 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 		}
 	}
 	if len(replicas) == 0 {
-		// A coordinator reads the first four fragments that exist.
+		// A coordinator reads the first fragments that exist.
 		slices.SortFunc(fragments, func(left, right state.Shard) int { return cmp.Compare(left.Fragment, right.Fragment) })
-		for _, stored := range fragments[:min(len(fragments), cluster.DataFragments)] {
-			placed.diskBytes[stored.Disk] += readBytes / cluster.DataFragments
+		for index, stored := range fragments {
+			if width := stored.Stripe.GetWidth(); index < width {
+				placed.diskBytes[stored.Disk] += readBytes / int64(width)
+			}
 		}
 		return placed
 	}

@@ -20,7 +20,7 @@ func TestJobsReadTheReplicaWhoseDiskHasLessWork(t *testing.T) {
 			Volume: &state.Volume{Shards: []state.Shard{{ID: 11, Disk: 1}, {ID: 12, Disk: 2}}},
 			Disks:  map[cluster.DiskID]planner.Disk{1: {Node: "one"}, 2: {Node: "two"}},
 		},
-		Decision: planner.Decision{Job: &planner.Job{Kind: metadata.BuildStripe, Placement: placement.Request{SizeBytes: 100}}},
+		Decision: planner.Decision{Job: &planner.Job{Kind: metadata.BuildStripe, Width: cluster.NarrowWidth, Placement: placement.Request{SizeBytes: 100}}},
 	}
 	load := newJobLoad()
 	var placements []*jobPlacement
@@ -45,7 +45,7 @@ func TestUrgentDemotionGetsTwiceTheSlots(t *testing.T) {
 			Input: planner.Input{
 				Volume: &state.Volume{Shards: []state.Shard{{ID: 11, Disk: 1}}}, Disks: map[cluster.DiskID]planner.Disk{1: {Node: "one"}},
 			},
-			Decision: planner.Decision{Job: &planner.Job{Kind: metadata.BuildStripe, Purpose: planner.Demote, Urgency: urgency}},
+			Decision: planner.Decision{Job: &planner.Job{Kind: metadata.BuildStripe, Width: cluster.NarrowWidth, Purpose: planner.Demote, Urgency: urgency}},
 		}
 		load, jobCount := newJobLoad(), 0
 		placeJob := func() *jobPlacement {

@@ -211,7 +211,7 @@ func (s *Scheduler) listParitySources(assessed *assessment) (holders []cluster.E
 	for _, stored := range slices.Concat(purge.Data, purge.Parity) {
 		holders = append(holders, s.options.Fleet.GetDisk(stored.Disk).Endpoint)
 	}
-	if len(holders) <= cluster.DataFragments {
+	if len(holders) <= purge.Parity[0].Stripe.GetWidth() {
 		remote, _ := s.describeRemotely(assessed.Volume.Volume)
 		for _, source := range remote.Sources {
 			holders = append(holders, source.Endpoint)

@@ -159,7 +159,7 @@ func (s *resyncSimulation) addTargetUsage(job *simulatedResync, sign int64) {
 // getDiskSeconds returns how long the job's busiest target takes for one pass over its shard.
 func (s *resyncSimulation) getDiskSeconds(job *simulatedResync) (seconds float64) {
 	for _, target := range job.targets {
-		jobCount := math.Ceil(float64(s.jobs.load.diskBytes[target.ID]) / float64(targetPasses*s.config.sampleFactor*fullVolumeBytes/cluster.DataFragments))
+		jobCount := math.Ceil(float64(s.jobs.load.diskBytes[target.ID]) / float64(targetPasses*s.config.sampleFactor*fullVolumeBytes/cluster.NarrowWidth))
 		seconds = max(seconds, jobCount*float64(job.plan.Placement.SizeBytes)/jobBytesPerSecond)
 	}
 	return seconds
@@ -229,7 +229,7 @@ func (s *resyncSimulation) storeUploads(step time.Duration) (hasSpace bool) {
 	uploadBytes, volumeBytes := s.config.dailyUploadBytes*step.Seconds()/day.Seconds(), fullVolumeBytes*s.config.sampleFactor
 	s.appendedBytes += cluster.ReplicasPerSite * uploadBytes
 	for s.owedUploadBytes += uploadBytes; s.owedUploadBytes >= float64(volumeBytes); s.owedUploadBytes -= float64(volumeBytes) {
-		request := placement.Request{Count: cluster.StripeFragments, SizeBytes: volumeBytes / cluster.DataFragments, Priority: space.Reclaim}
+		request := placement.Request{Count: cluster.NarrowFragments, SizeBytes: volumeBytes / cluster.NarrowWidth, Priority: space.Reclaim}
 		targets := s.chooseTargets(request)
 		for _, target := range targets {
 			s.addUsage(target.ID, request.SizeBytes, 0)

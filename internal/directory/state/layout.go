@@ -59,17 +59,20 @@ func (s Shard) IsCompleteTo(length cluster.Sequence) bool {
 // GetVolumeLength returns the length of the replica, or of the fragment's stripe.
 func (s Shard) GetVolumeLength() cluster.Sequence {
 	if s.Stripe != nil {
-		return s.Stripe.Bounds[cluster.DataFragments]
+		return s.Stripe.GetLength()
 	}
 	return s.End
 }
+
+// IsParity reports whether the shard is a parity fragment.
+func (s Shard) IsParity() bool { return s.Stripe != nil && int(s.Fragment) >= s.Stripe.GetWidth() }
 
 // GetRange returns the sequence numbers that the shard stores as records. The range of a parity fragment is empty.
 func (s Shard) GetRange() (start, end cluster.Sequence) {
 	switch {
 	case s.Stripe == nil:
 		return 0, s.End
-	case s.Fragment < cluster.DataFragments:
+	case !s.IsParity():
 		return s.Stripe.Bounds[s.Fragment], s.Stripe.Bounds[s.Fragment+1]
 	}
 	return 0, 0
@@ -94,7 +97,7 @@ func (v *Volume) FindStripe() *cluster.Stripe {
 		candidate := &v.Shards[index]
 		isComplete := candidate.IsCompleteTo(v.FinalLength)
 		if candidate.Stripe != nil {
-			isComplete = v.countFragments(candidate.Stripe.ID) >= cluster.DataFragments
+			isComplete = v.countFragments(candidate.Stripe.ID) >= candidate.Stripe.GetWidth()
 		}
 		if best == nil || isComplete && !bestIsComplete || isComplete == bestIsComplete && candidate.Generation > best.Generation {
 			best, bestIsComplete = candidate, isComplete
@@ -129,7 +132,7 @@ func (s Shard) IsInLayout(stripe *cluster.Stripe) bool {
 func (v *Volume) GetRoute() cluster.Route {
 	route := cluster.Route{Volume: v.Volume.ID, Stripe: v.FindStripe()}
 	if route.Stripe != nil {
-		route.Disks = make([]cluster.DiskID, cluster.StripeFragments)
+		route.Disks = make([]cluster.DiskID, route.Stripe.CountFragments())
 	}
 	for _, isComplete := range []bool{true, false} {
 		for _, stored := range v.Shards {
@@ -158,7 +161,7 @@ func (v *Volume) needsPendingWork() bool {
 		return len(v.Shards) > 0
 	}
 	if stripe := v.FindStripe(); stripe != nil {
-		return len(v.Shards) != cluster.StripeFragments || v.countFragments(stripe.ID) != cluster.StripeFragments
+		return len(v.Shards) != stripe.CountFragments() || v.countFragments(stripe.ID) != stripe.CountFragments()
 	}
 	return len(v.Shards) != cluster.ReplicasPerSite || v.Shards[0].Stripe != nil || v.Shards[1].Stripe != nil
 }

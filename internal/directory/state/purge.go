@@ -11,9 +11,9 @@ import (
 
 // sumPurgedData summarizes the needles that the data fragments of a stripe have purged.
 func (v *Volume) sumPurgedData(stripe *cluster.Stripe) (sum metadata.PurgeSummary) {
-	var latest [cluster.DataFragments]metadata.PurgeSummary
+	var latest [cluster.WideWidth]metadata.PurgeSummary
 	for _, stored := range v.Shards {
-		if stored.IsInLayout(stripe) && stored.Fragment < cluster.DataFragments && stored.Purged.Count > latest[stored.Fragment].Count {
+		if stored.IsInLayout(stripe) && !stored.IsParity() && stored.Purged.Count > latest[stored.Fragment].Count {
 			latest[stored.Fragment] = stored.Purged
 		}
 	}
@@ -25,7 +25,7 @@ func (v *Volume) sumPurgedData(stripe *cluster.Stripe) (sum metadata.PurgeSummar
 
 // IsStaleParity reports whether a shard may still encode a needle that its data fragment has purged. It decodes nothing in that range.
 func (v *Volume) IsStaleParity(stored Shard) bool {
-	if stored.Fragment < cluster.DataFragments {
+	if !stored.IsParity() {
 		return false
 	}
 	sum := v.sumPurgedData(stored.Stripe)
@@ -34,7 +34,7 @@ func (v *Volume) IsStaleParity(stored Shard) bool {
 	}
 	// A data fragment lags or is lost, so the sum proves nothing.
 	return stored.HasLostPurge || slices.ContainsFunc(v.Shards, func(other Shard) bool {
-		return other.IsInLayout(stored.Stripe) && other.Fragment >= cluster.DataFragments && stored.Purged.Lacks(other.Purged)
+		return other.IsInLayout(stored.Stripe) && other.IsParity() && stored.Purged.Lacks(other.Purged)
 	})
 }
 

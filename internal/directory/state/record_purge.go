@@ -44,8 +44,8 @@ func (c RecordPurge) MarkAbsentParity(volume *Volume) {
 		return slices.ContainsFunc(c.Shards, func(purged PurgedShard) bool { return purged.Shard == stored.GetKey() })
 	}
 	for index, parity := range volume.Shards {
-		if parity.Fragment >= cluster.DataFragments && !isPurged(parity) && slices.ContainsFunc(volume.Shards, func(data Shard) bool {
-			return data.IsInLayout(parity.Stripe) && data.Fragment < cluster.DataFragments && data.Purged.Count > 0 && isPurged(data)
+		if parity.IsParity() && !isPurged(parity) && slices.ContainsFunc(volume.Shards, func(data Shard) bool {
+			return data.IsInLayout(parity.Stripe) && !data.IsParity() && data.Purged.Count > 0 && isPurged(data)
 		}) {
 			volume.Shards[index].HasLostPurge = true
 		}

@@ -251,7 +251,12 @@ type Job struct {
 	StartedUnix int64 `cbor:"StartedUnix"`
 	// TrashSinceUnix, unless zero, is the time from which the job keeps deleted needles.
 	TrashSinceUnix int64 `cbor:"TrashSinceUnix,omitempty" since:"2"`
+	// Width is that of protocol.Job.
+	Width int `cbor:"Width,omitempty" since:"6"`
 }
+
+// GetWidth returns the width of the stripe that BuildStripe builds.
+func (j *Job) GetWidth() int { return cmp.Or(j.Width, cluster.NarrowWidth) }
 
 // FeedEntry has one of its fields set.
 type FeedEntry struct {
@@ -289,10 +294,7 @@ func (v *Volume) GetReport(stored Shard) metadata.ShardReport {
 		Volume: v.Volume.ID, Shard: stored.ID, Salt: v.Volume.Salt, WriteReplica: stored.WriteReplica, Generation: stored.Generation,
 	}
 	if stored.Stripe != nil {
-		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, stored.Fragment, *stored.Stripe
-		if stored.Fragment >= cluster.DataFragments {
-			info.Form = cluster.ParityFragment
-		}
+		info.Form, info.Fragment, info.Stripe = stored.Stripe.GetForm(stored.Fragment), stored.Fragment, *stored.Stripe
 	}
 	return metadata.ShardReport{
 		Info: info, Disk: stored.Disk, End: stored.End, SizeBytes: stored.SizeBytes,

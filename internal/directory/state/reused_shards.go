@@ -10,7 +10,7 @@ import (
 // fragments from reused disks.
 func (v *Volume) NeedsOtherSite() bool {
 	return !slices.ContainsFunc(v.Shards, func(stored Shard) bool {
-		return !stored.IsBlank() && (v.ReusedUnix == 0 || stored.Stripe == nil || v.countRecordedShards(stored.Stripe) >= cluster.DataFragments)
+		return !stored.IsBlank() && (v.ReusedUnix == 0 || stored.Stripe == nil || v.countRecordedShards(stored.Stripe) >= stored.Stripe.GetWidth())
 	})
 }
 

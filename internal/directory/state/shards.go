@@ -74,7 +74,7 @@ func (t *transaction) recordShard(report metadata.ShardReport) {
 // provisional length.
 func (v *Volume) RecordShard(report metadata.ShardReport) {
 	info := report.Info
-	if info.Fragment >= cluster.StripeFragments || newShard(report).GetVolumeLength() > cluster.MaxNeedleCount || v.Job.hasTarget(info.Shard) {
+	if int(info.Fragment) >= info.Stripe.CountFragments() || newShard(report).GetVolumeLength() > cluster.MaxNeedleCount || v.Job.hasTarget(info.Shard) {
 		return
 	}
 	switch stored := v.FindShard(ShardKey{Shard: info.Shard, Disk: report.Disk}); {

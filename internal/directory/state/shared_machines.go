@@ -10,7 +10,7 @@ import (
 // HasShardsOnOneMachine reports whether two shards that are not retired are on one machine. getMachine returns "" for
 // an unknown disk.
 func (v *Volume) HasShardsOnOneMachine(getMachine func(cluster.DiskID) string) bool {
-	machines := make([]string, 0, cluster.StripeFragments)
+	machines := make([]string, 0, cluster.WideFragments)
 	for _, stored := range v.Shards {
 		if stored.Retired {
 			continue

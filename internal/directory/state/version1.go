@@ -86,7 +86,7 @@ func (t *transaction) recordVersion1Shard(report metadata.ShardReport) {
 		return
 	}
 	volume := t.getVolume(info.Volume)
-	if volume == nil || info.Fragment >= cluster.StripeFragments || volume.Job.hasTarget(info.Shard) {
+	if volume == nil || info.Fragment >= cluster.NarrowFragments || volume.Job.hasTarget(info.Shard) {
 		return
 	}
 	t.updateVolume(volume, func(volume *Volume) {

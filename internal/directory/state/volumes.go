@@ -318,7 +318,8 @@ func (j *Job) isExpectedOutput(volume cluster.VolumeID, target metadata.JobTarge
 	if j.Kind == metadata.BuildReplicas {
 		return info.Form == cluster.Replica && report.End >= j.NeedleCount
 	}
-	return info.Form != cluster.Replica && info.Fragment == target.Fragment && info.Stripe.Bounds[cluster.DataFragments] >= j.NeedleCount
+	return info.Form != cluster.Replica && info.Fragment == target.Fragment && info.Stripe.GetLength() >= j.NeedleCount &&
+		(j.Kind != metadata.BuildStripe || info.Stripe.GetWidth() == j.GetWidth())
 }
 
 func (j *Job) hasTarget(id cluster.ShardID) bool {

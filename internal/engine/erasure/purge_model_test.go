@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/bits"
+	"slices"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -31,7 +32,7 @@ type purgeProtocol struct {
 
 // modelState has, for each fragment, a mask of the deletedSequences that its bytes lack, and of those that it reports so.
 type modelState struct {
-	blanked, reported [cluster.StripeFragments]uint8
+	blanked, reported [cluster.NarrowFragments]uint8
 	hasOldDisk        bool
 }
 
@@ -40,12 +41,12 @@ type modelState struct {
 type purgeModel struct {
 	purgeProtocol
 	records [][]byte
-	indexes [cluster.DataFragments]*index.Index
+	indexes [cluster.NarrowWidth]*index.Index
 }
 
 func newPurgeModel(t *testing.T, protocol purgeProtocol) *purgeModel {
 	m := &purgeModel{purgeProtocol: protocol}
-	for fragment, lengths := range [cluster.DataFragments][needlesPerRun]int{{1400, 900}, {400, 1900}, {900, 900}, {1900, 400}} {
+	for fragment, lengths := range [cluster.NarrowWidth][needlesPerRun]int{{1400, 900}, {400, 1900}, {900, 900}, {1900, 400}} {
 		builder := index.NewBuilder(cluster.Sequence(len(m.records)))
 		for _, length := range lengths {
 			record := needletest.BuildRecord(cluster.NeedleKey{Sequence: cluster.Sequence(len(m.records))}, modelSalt, needletest.GenerateContent(uint64(len(m.records)), length))
@@ -68,11 +69,11 @@ func expandMask(mask uint8) *roaring.Bitmap {
 }
 
 func (m *purgeModel) listSuccessors(state modelState) (successors []modelState) {
-	for fragment := range cluster.StripeFragments {
+	for fragment := range cluster.NarrowFragments {
 		for bit, sequence := range deletedSequences {
-			mask, first, second := uint8(1)<<bit, state.reported[cluster.DataFragments], state.reported[cluster.DataFragments+1]
+			mask, first, second := uint8(1)<<bit, state.reported[cluster.NarrowWidth], state.reported[cluster.NarrowWidth+1]
 			isOrdered := first&second&mask != 0 || m.awaitsOneParity && (first|second)&mask != 0 || m.ignoresOrder
-			if next := state; fragment >= cluster.DataFragments || int(sequence)/needlesPerRun == fragment && isOrdered {
+			if next := state; fragment >= cluster.NarrowWidth || int(sequence)/needlesPerRun == fragment && isOrdered {
 				if next.blanked[fragment] |= mask; m.lacksIntent {
 					successors = append(successors, next)
 				}
@@ -89,7 +90,8 @@ func (m *purgeModel) listSuccessors(state modelState) (successors []modelState) 
 }
 
 // encodeStripe returns the consistent stripe without the needles of mask.
-func (m *purgeModel) encodeStripe(mask uint8) (stripe Ranges, _ error) {
+func (m *purgeModel) encodeStripe(mask uint8) (Ranges, error) {
+	stripe := NewRanges(cluster.NarrowWidth)
 	for fragment := range stripe {
 		stripe[fragment] = make([]byte, m.indexes[0].GetAreaBytes())
 	}
@@ -104,15 +106,15 @@ func (m *purgeModel) encodeStripe(mask uint8) (stripe Ranges, _ error) {
 }
 
 func (m *purgeModel) checkState(state modelState) error {
-	var files Ranges
+	files := NewRanges(cluster.NarrowWidth)
 	var dataMask, staleFragments uint8
-	decoder, isErased := PurgedStripe{Salt: modelSalt, Indexes: m.indexes}, true
+	decoder, isErased := PurgedStripe{Salt: modelSalt, Indexes: m.indexes[:]}, true
 	for fragment := range files {
 		stripe, err := m.encodeStripe(state.blanked[fragment])
 		if err != nil {
 			return err
 		}
-		if files[fragment] = stripe[fragment]; fragment < cluster.DataFragments {
+		if files[fragment] = stripe[fragment]; fragment < cluster.NarrowWidth {
 			dataMask |= state.reported[fragment]
 			continue
 		}
@@ -121,11 +123,11 @@ func (m *purgeModel) checkState(state modelState) error {
 			staleFragments |= 1 << fragment
 		}
 		if !m.usesPlainDecoder {
-			decoder.Purged[fragment-cluster.DataFragments] = expandMask(state.reported[fragment])
+			decoder.Purged[fragment-cluster.NarrowWidth] = expandMask(state.reported[fragment])
 		}
 	}
-	for absent := range uint8(1 << cluster.StripeFragments) {
-		inputs := files
+	for absent := range uint8(1 << cluster.NarrowFragments) {
+		inputs := slices.Clone(files)
 		for fragment := range inputs {
 			if absent>>fragment&1 != 0 {
 				inputs[fragment] = nil

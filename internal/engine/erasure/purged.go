@@ -14,13 +14,13 @@ import (
 // PurgedStripe decodes a stripe in which a purge has replaced needles by blank records, or is doing so.
 //
 // A purge patches the parity fragments first, and then the data fragment. So every fragment that lags can be brought
-// up to date in memory, and any four fragments decode at each step. The exception is stale parity, which still encodes a
+// up to date in memory, and a decode needs no more inputs at any step. The exception is stale parity, which still encodes a
 // needle that its data fragment has lost. It gives wrong bytes in that range, which fail verification.
 type PurgedStripe struct {
 	Volume cluster.VolumeID
 	Salt   uint32
 	// Indexes is needed only if HasPurgedNeedles.
-	Indexes [cluster.DataFragments]*index.Index
+	Indexes []*index.Index
 	// Purged has the needles that each parity fragment encodes as blank records. An entry may be nil.
 	Purged [cluster.ParityFragments]*roaring.Bitmap
 }
@@ -38,7 +38,7 @@ func (s PurgedStripe) HasPurgedNeedles() bool {
 	return slices.ContainsFunc(s.Purged[:], func(purged *roaring.Bitmap) bool { return purged != nil && !purged.IsEmpty() })
 }
 
-// Decode is the package's Decode for exactly four ranges that start at offset. It does not change them. The output for a
+// Decode is the package's Decode for as many ranges as the width, which start at offset. It does not change them. The output for a
 // purged needle is undefined.
 func (s PurgedStripe) Decode(ranges Ranges, offset int64, fragment int, output []byte) error {
 	if !s.HasPurgedNeedles() {
@@ -48,6 +48,7 @@ func (s PurgedStripe) Decode(ranges Ranges, offset int64, fragment int, output [
 	if len(blanks) == 0 || slices.ContainsFunc(ranges[:], func(input []byte) bool { return input != nil && len(input) != len(output) }) {
 		return Decode(ranges, fragment, output)
 	}
+	ranges = slices.Clone(ranges)
 	for input := range ranges {
 		ranges[input] = slices.Clone(ranges[input])
 	}
@@ -82,11 +83,11 @@ func (s PurgedStripe) listBlankRanges(ranges Ranges, extent index.Extent, target
 			blank, isPurged := blankRange{fragment: fragment, start: int(start - extent.Offset)}, false
 			for parity, purged := range s.Purged {
 				switch {
-				case ranges[cluster.DataFragments+parity] == nil:
+				case ranges[ranges.getWidth()+parity] == nil:
 				case purged != nil && purged.Contains(uint32(sequence)):
 					isPurged = true
 				default:
-					blank.laggingParities = append(blank.laggingParities, cluster.DataFragments+parity)
+					blank.laggingParities = append(blank.laggingParities, ranges.getWidth()+parity)
 				}
 			}
 			if isPurged && start < end {
@@ -99,7 +100,8 @@ func (s PurgedStripe) listBlankRanges(ranges Ranges, extent index.Extent, target
 	return blanks
 }
 
-func (b blankRange) sliceRanges(ranges Ranges) (sliced Ranges) {
+func (b blankRange) sliceRanges(ranges Ranges) Ranges {
+	sliced := make(Ranges, len(ranges))
 	for fragment, input := range ranges {
 		if input != nil {
 			sliced[fragment] = input[b.start:][:len(b.bytes)]
@@ -112,7 +114,7 @@ func (b blankRange) sliceRanges(ranges Ranges) (sliced Ranges) {
 func (b blankRange) updateInputs(ranges Ranges) error {
 	sliced := b.sliceRanges(ranges)
 	if sliced[b.fragment] != nil && len(b.laggingParities) > 0 {
-		var deltas Ranges
+		deltas := make(Ranges, len(ranges))
 		for fragment := range deltas {
 			deltas[fragment] = make([]byte, len(b.bytes))
 		}

@@ -79,7 +79,7 @@ func (b *Builder) Write(data []byte) (int, error) {
 }
 
 // SetIndexes describes the bytes given to Write: it takes the shard's own index, or for a parity fragment those of
-// the four data fragments.
+// the data fragments.
 func (b *Builder) SetIndexes(indexes ...*index.Index) { b.indexes = indexes }
 
 // SetPurged names the needles of the stripe that the bytes given to Write have as blank records.
@@ -172,7 +172,7 @@ func (b *Builder) completeFile() error {
 func checkIndexes(super superblock, indexes []*index.Index) error {
 	expectedCount, firstFragment := 1, int(super.info.Fragment)
 	if super.isParity() {
-		expectedCount, firstFragment = cluster.DataFragments, 0
+		expectedCount, firstFragment = super.info.Stripe.GetWidth(), 0
 	}
 	if len(indexes) != expectedCount {
 		return fmt.Errorf("builder has %d indexes, expected %d", len(indexes), expectedCount)

@@ -163,7 +163,7 @@ func (d *Disk) createPartialFile(info cluster.ShardInfo, flags vfs.OpenFlags) (*
 	if err := validateInfo(info); err != nil {
 		return nil, nil, err
 	}
-	c := &Shard{disk: d, super: superblock{version: superblockVersion, info: info, layout: selectLayout(superblockVersion, info.WriteReplica)}, isPartial: true}
+	c := &Shard{disk: d, super: newSuperblock(info), isPartial: true}
 	if _, err := d.fileSystem.GetSize(d.getPath(c.getName(), DataSuffix)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf("create copy %s: %w", c.getName(), cmp.Or(err, fs.ErrExist))
 	}

@@ -22,12 +22,12 @@ const (
 var (
 	writeReplicaInfo = cluster.ShardInfo{Volume: testVolume, Shard: 1, Salt: testSalt, WriteReplica: true}
 	replicaInfo      = cluster.ShardInfo{Volume: testVolume, Shard: 2, Salt: testSalt, Generation: 1, MissingCount: 1}
-	testStripe       = cluster.Stripe{ID: 77, Bounds: [5]cluster.Sequence{0, 3, 9, 9, 12}}
+	testStripe       = cluster.Stripe{ID: 77, Bounds: cluster.StripeBounds{0, 3, 9, 9, 12}}
 )
 
 func getFragmentInfo(fragment uint8) cluster.ShardInfo {
 	info := cluster.ShardInfo{Volume: testVolume, Shard: 10 + cluster.ShardID(fragment), Salt: testSalt, Form: cluster.DataFragment, Generation: 2, Fragment: fragment, Stripe: testStripe}
-	if fragment >= cluster.DataFragments {
+	if fragment >= cluster.NarrowWidth {
 		info.Form = cluster.ParityFragment
 	}
 	return info
@@ -122,9 +122,9 @@ func buildShard(t testing.TB, disk *Disk, info cluster.ShardInfo, records [][]by
 
 func buildStripeIndexes(t testing.TB) (indexes StripeIndexes) {
 	records := buildCompactedRecords()
-	for fragment := range indexes {
+	for fragment := range testStripe.GetWidth() {
 		first, end := testStripe.Bounds[fragment], testStripe.Bounds[fragment+1]
-		indexes[fragment] = buildIndex(t, first, records[first:end])
+		indexes = append(indexes, buildIndex(t, first, records[first:end]))
 	}
 	return indexes
 }
@@ -136,7 +136,7 @@ func buildParity(t testing.TB, disk *Disk, parity []byte) (*Shard, error) {
 	}
 	_, _ = builder.Write(parity)
 	indexes := buildStripeIndexes(t)
-	builder.SetIndexes(indexes[:]...)
+	builder.SetIndexes(indexes...)
 	return builder.Commit()
 }
 

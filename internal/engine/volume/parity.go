@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/buffer"
@@ -18,13 +17,14 @@ import (
 const ParityBlockSize = 64 << 10
 
 // StripeIndexes holds the indexes of a stripe's data fragments.
-type StripeIndexes = [cluster.DataFragments]*index.Index
+type StripeIndexes = []*index.Index
 
 func (s superblock) getChecksumTableBytes() int64 {
 	return roundUp(s.areaBytes, ParityBlockSize) / ParityBlockSize * checksumSize
 }
 
 // LoadStripeIndexes returns the indexes that a parity fragment carries. The first call reads them from the disk.
+// The result is read-only.
 func (sh *Shard) LoadStripeIndexes() (StripeIndexes, error) {
 	if loaded := sh.stripeIndexes.Load(); loaded != nil {
 		return *loaded, nil
@@ -51,6 +51,7 @@ func (sh *Shard) readStripeIndexes() (indexes StripeIndexes, _ error) {
 
 func (sh *Shard) parseStripeIndexes(stored []byte) (indexes StripeIndexes, err error) {
 	rest := append([]byte(nil), stored...) // the indexes alias it
+	indexes = make(StripeIndexes, sh.super.info.Stripe.GetWidth())
 	for fragment := range indexes {
 		if len(rest) < 4 || int(endian.Uint32(rest)) > len(rest)-4 {
 			return indexes, fmt.Errorf("%w: trailer of %s ends within index %d", ErrCorrupt, sh.getName(), fragment)

@@ -13,7 +13,7 @@ import (
 //
 //	offset size
 //	  0     3   magic "HSV"
-//	  3     1   format version (2); in version 1, a write replica's records are packed
+//	  3     1   format version: 3 in a wide stripe, otherwise 2; in version 1, a write replica's records are packed
 //	  4     1   form
 //	  5     1   1 for a write replica, otherwise 0
 //	  6     1   fragment number
@@ -23,7 +23,7 @@ import (
 //	 24     4   salt
 //	 28     4   generation
 //	 32     8   stripe ID
-//	 40    20   stripe bounds
+//	 40    20   the first five stripe bounds
 //	 60     4   end sequence number      \
 //	 64     4   number of dropped needles | zero for a write replica
 //	 68     8   length of the record area |
@@ -31,13 +31,15 @@ import (
 //	 84     4   number of missing needles; zero in version 1
 //	 88     4   expiry of the volume in Unix seconds, or zero
 //	 92     8   process ID of the writer, or zero
-//	100    24   zero
+//	100    24   further stripe bounds, or zero
 //	124     4   CRC32C of bytes 0 to 123
 const (
 	superblockMagic   = "HSV"
-	superblockVersion = 2
-	superblockSize    = 128
-	checksumSize      = 4
+	superblockVersion = 3
+	// narrowSuperblockVersion is the last without further bounds, which builds of cluster version 5 read.
+	narrowSuperblockVersion = 2
+	superblockSize          = 128
+	checksumSize            = 4
 
 	// areaOffset is where the record area starts in the data file.
 	areaOffset = 4096
@@ -76,6 +78,21 @@ func (s superblock) getRecordSalt(record []byte) uint32 {
 	return salt
 }
 
+func newSuperblock(info cluster.ShardInfo) superblock {
+	version := byte(narrowSuperblockVersion)
+	if info.Stripe.GetWidth() > cluster.NarrowWidth {
+		version = superblockVersion
+	}
+	return superblock{version: version, info: info, layout: selectLayout(version, info.WriteReplica)}
+}
+
+func getBoundOffset(number int) int {
+	if number <= cluster.NarrowWidth {
+		return 40 + 4*number
+	}
+	return 100 + 4*(number-cluster.NarrowWidth-1)
+}
+
 func selectLayout(version byte, isWriteReplica bool) index.Layout {
 	if version > 1 && isWriteReplica {
 		return index.BlockAligned
@@ -99,10 +116,8 @@ func validateInfo(info cluster.ShardInfo) error {
 	switch info.Form {
 	case cluster.Replica:
 		isValid = true
-	case cluster.DataFragment:
-		isValid = !info.WriteReplica && info.Fragment < cluster.DataFragments
-	case cluster.ParityFragment:
-		isValid = !info.WriteReplica && info.Fragment >= cluster.DataFragments && info.Fragment < cluster.StripeFragments
+	case info.Stripe.GetForm(info.Fragment):
+		isValid = !info.WriteReplica && int(info.Fragment) < info.Stripe.CountFragments()
 	}
 	if !isValid {
 		return fmt.Errorf("copy %s has an invalid combination of form %d, fragment %d and WriteReplica %t", info.Shard, info.Form, info.Fragment, info.WriteReplica)
@@ -123,7 +138,7 @@ func (s superblock) encode() []byte {
 	endian.PutUint32(encoded[28:], s.info.Generation)
 	endian.PutUint64(encoded[32:], uint64(s.info.Stripe.ID))
 	for number, bound := range s.info.Stripe.Bounds {
-		endian.PutUint32(encoded[40+4*number:], uint32(bound))
+		endian.PutUint32(encoded[getBoundOffset(number):], uint32(bound))
 	}
 	endian.PutUint32(encoded[60:], uint32(s.end))
 	endian.PutUint32(encoded[64:], s.droppedCount)
@@ -163,7 +178,7 @@ func parseSuperblock(data []byte) (superblock, error) {
 		trailerBytes: int64(endian.Uint64(encoded[76:])),
 	}
 	for number := range s.info.Stripe.Bounds {
-		s.info.Stripe.Bounds[number] = cluster.Sequence(endian.Uint32(encoded[40+4*number:]))
+		s.info.Stripe.Bounds[number] = cluster.Sequence(endian.Uint32(encoded[getBoundOffset(number):]))
 	}
 	if err := validateInfo(s.info); err != nil {
 		return superblock{}, fmt.Errorf("%w: %w", ErrCorrupt, err)

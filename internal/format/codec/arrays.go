@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 // The CBOR library cuts or pads an array to fit a Go array, and has no option against that. So input for a type that
@@ -45,6 +47,9 @@ func checkArrayLengths(encoded []byte, root reflect.Type) error {
 
 // deriveShape returns nil for a type without arrays. The type must not be recursive.
 func deriveShape(original reflect.Type) *shape {
+	if reflect.PointerTo(original).Implements(reflect.TypeFor[cbor.Unmarshaler]()) { // it checks its own input
+		return nil
+	}
 	switch kind := original.Kind(); kind {
 	case reflect.Pointer:
 		return deriveShape(original.Elem())

@@ -22,6 +22,7 @@ type tuple struct {
 }
 
 type sample struct {
+	Pairs map[string]*[2]int `cbor:"Pairs,omitempty"`
 	Embedded
 	Count   int                        `cbor:"Count"`
 	Stripes map[string]*cluster.Stripe `cbor:"Stripes"`
@@ -36,10 +37,12 @@ func mustEncode(t testing.TB, value any) []byte {
 
 func TestArrayOfAnotherLengthIsRefused(t *testing.T) {
 	for expected, input := range map[string]object{
-		"11 elements, expected 5": {"Stripes": object{"a": object{"Bounds": make([]int, 11)}}},
-		"0 elements, expected 5":  {"Stripes": object{"a": object{"Bounds": []int{}}}},
-		"3 elements, expected 4":  {"Secret": []byte{1, 2, 3}},
-		"1 elements, expected 2":  {"tuples": []any{[]any{"name", [][]int{{1, 2}, {3}}}}},
+		"11 bounds, expected 5":  {"Stripes": object{"a": object{"Bounds": make([]int, 11)}}},
+		"0 bounds, expected 5":   {"Stripes": object{"a": object{"Bounds": []int{}}}},
+		"3 elements, expected 2": {"Pairs": object{"a": []int{1, 2, 3}}},
+		"0 elements, expected 2": {"Pairs": object{"a": []int{}}},
+		"3 elements, expected 4": {"Secret": []byte{1, 2, 3}},
+		"1 elements, expected 2": {"tuples": []any{[]any{"name", [][]int{{1, 2}, {3}}}}},
 	} {
 		require.ErrorContains(t, DecodeMessage(mustEncode(t, input), &sample{}), expected)
 		require.ErrorContains(t, DecodeCommand(mustEncode(t, input), &sample{}), expected)

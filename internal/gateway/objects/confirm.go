@@ -54,7 +54,7 @@ func (w *partWriter) updateStores(indexes []int) (hasChanged bool) {
 
 // listConfirmingHolders returns the holders of the replicas or of all fragments, or nil if location has too few.
 func listConfirmingHolders(location routes.Location) (endpoints []cluster.Endpoint) {
-	holders := location.Fragments[:]
+	holders := location.Fragments
 	if location.Stripe == nil {
 		holders = slices.DeleteFunc(slices.Clone(location.Holders), func(holder *metadata.NodeRecord) bool { return holder == nil })
 	}

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -15,8 +16,8 @@ type partConfirmation struct {
 }
 
 type stripeFragment struct {
-	stripe cluster.JobID
-	index  uint8
+	stripe       cluster.JobID
+	index, width int
 }
 
 // addResponse takes the answer of a store whose request had the part at partIndex.
@@ -28,7 +29,7 @@ func (c *partConfirmation) addResponse(site cluster.Site, response protocol.Conf
 	}
 	for _, fragment := range response.Fragments {
 		if fragment.PartIndex == partIndex {
-			c.fragments[site] = append(c.fragments[site], stripeFragment{fragment.Stripe, fragment.Fragment})
+			c.fragments[site] = append(c.fragments[site], stripeFragment{fragment.Stripe, int(fragment.Fragment), cmp.Or(fragment.Width, cluster.NarrowWidth)})
 		}
 	}
 }
@@ -36,8 +37,8 @@ func (c *partConfirmation) addResponse(site cluster.Site, response protocol.Conf
 // isConfirmedIn reports whether site has confirmed two replicas, or every fragment of one stripe.
 func (c *partConfirmation) isConfirmedIn(site cluster.Site) bool {
 	return c.replicaCounts[site] >= cluster.ReplicasPerSite || slices.ContainsFunc(c.fragments[site], func(fragment stripeFragment) bool {
-		for index := range uint8(cluster.StripeFragments) {
-			if !slices.Contains(c.fragments[site], stripeFragment{fragment.stripe, index}) {
+		for index := range fragment.width + cluster.ParityFragments {
+			if !slices.Contains(c.fragments[site], stripeFragment{fragment.stripe, index, fragment.width}) {
 				return false
 			}
 		}

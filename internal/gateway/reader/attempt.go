@@ -1,12 +1,14 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/routes"
@@ -214,7 +216,7 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 }
 
 func (r *Reader) newDecodeRequest(read protocol.ReadRequest, layout needle.Layout, location routes.Location) protocol.DecodeRequest {
-	request := protocol.DecodeRequest{Read: read, Layout: &layout}
+	request := protocol.NewDecodeRequest(read, &layout, *cmp.Or(location.Stripe, &cluster.Stripe{}))
 	for index, holder := range location.Fragments {
 		if holder != nil { // a holder that is marked down may have returned while its directory has no quorum
 			request.Holders[index] = holder.Node.Endpoint

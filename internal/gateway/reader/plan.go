@@ -50,6 +50,8 @@ type source struct {
 	// node is nil for a directory.
 	node *cluster.Node
 	cost time.Duration
+	// width is that of the stripe, for a decoder.
+	width int
 	// isFaulty means that the detector or a failed call indicates a fault of the source, as opposed to overload.
 	isFaulty bool
 	// hasRefused means that cost is the source's own prediction.
@@ -65,7 +67,7 @@ func (s source) isSameAs(other source) bool {
 // getWeight returns the resources that a call takes, in direct reads.
 func (s source) getWeight() int {
 	if s.kind.isDegraded() {
-		return cluster.DataFragments
+		return max(s.width, cluster.NarrowWidth)
 	}
 	return 1
 }
@@ -100,9 +102,11 @@ func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 			plan = append(plan, r.rateSource(kindHolder, &holder.Node, holder.Health))
 		}
 	}
-	for _, holder := range location.Fragments[cluster.DataFragments:] {
+	for _, holder := range location.ListParityHolders() {
 		if holder != nil {
-			plan = append(plan, r.rateSource(kindDecoder, &holder.Node, holder.Health))
+			decoder := r.rateSource(kindDecoder, &holder.Node, holder.Health)
+			decoder.width = location.Stripe.GetWidth()
+			plan = append(plan, decoder)
 		}
 	}
 	rand.Shuffle(len(plan), func(left, right int) { plan[left], plan[right] = plan[right], plan[left] })

@@ -143,7 +143,7 @@ func TestDecoderWithAShortQueueRelievesAHolderThatHasRefused(t *testing.T) {
 	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
 		site.first.predicted, site.decoder.predicted = degradedCost+seekTime, 2*seekTime
 		site.runReads(t, 1, 0)
-		require.Equal(t, hedgeBurst-cluster.DataFragments, site.takeAllTokens(), "the first decode succeeds")
+		require.Equal(t, hedgeBurst-cluster.NarrowWidth, site.takeAllTokens(), "the first decode succeeds")
 	})
 }
 

@@ -19,9 +19,9 @@ func ReadDeleted(ctx context.Context, client *rpc.Client, shard protocol.JobSour
 	query = query.widenToWhole()
 	var record buffer.Ref
 	if info := shard.Report.Info; info.Form == cluster.ParityFragment {
-		request := protocol.DecodeRequest{Read: query.newReadRequest(), Layout: &query.Layout}
+		request := protocol.NewDecodeRequest(query.newReadRequest(), &query.Layout, info.Stripe)
 		for _, other := range slices.Backward(shards) { // the best source of a fragment comes first
-			if other.Report.Info.Stripe.ID == info.Stripe.ID {
+			if other.Report.Info.Stripe == info.Stripe {
 				request.Holders[other.Report.Info.Fragment] = other.Endpoint
 			}
 		}

@@ -138,7 +138,7 @@ func (s *fakeSite) LocateNeedle(cluster.NeedleKey) routes.Location {
 	if !s.isStriped {
 		return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record, &s.second.record}}
 	}
-	return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record}, Fragments: [6]*metadata.NodeRecord{0: &s.first.record, 4: &s.decoder.record}}
+	return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record}, Stripe: &cluster.Stripe{}, Fragments: []*metadata.NodeRecord{0: &s.first.record, 4: &s.decoder.record, 5: nil}}
 }
 
 func (s *fakeSite) LookupNeedle(key cluster.NeedleKey) (routes.Location, error) {
@@ -225,7 +225,7 @@ func TestLoadMovesOnlyABudgetOfReadsToDegradedPaths(t *testing.T) {
 				const readCount = 4000
 				site.runReads(t, readCount, time.Millisecond)
 				require.Positive(t, site.countDegradedReads())
-				require.LessOrEqual(t, site.countDegradedReads(), int64(hedgeBurst+readCount/10)/cluster.DataFragments)
+				require.LessOrEqual(t, site.countDegradedReads(), int64(hedgeBurst+readCount/10)/cluster.NarrowWidth)
 			})
 		}
 	}

@@ -106,7 +106,7 @@ func (m *Monitor) probeVolumes(ctx context.Context, volumes []cluster.VolumeID) 
 }
 
 func isReadable(location routes.Location, probe func(*metadata.NodeRecord) bool) bool {
-	return slices.ContainsFunc(location.Holders, probe) || countConcurrently(location.Fragments[:], probe) >= cluster.DataFragments
+	return slices.ContainsFunc(location.Holders, probe) || location.Stripe != nil && countConcurrently(location.Fragments, probe) >= location.Stripe.GetWidth()
 }
 
 func (m *Monitor) probeHolder(ctx context.Context, holder *metadata.NodeRecord, key cluster.NeedleKey, round *probeRound) bool {

@@ -14,7 +14,9 @@ import (
 
 const (
 	frameHeaderSize = 8
-	stripeFlag      = 0x80
+	// A route's ninth byte has stripeFlag, a stripe's data fragments beyond the fourth from widthShift on, and the disk count.
+	stripeFlag = 0x80
+	widthShift = 4
 )
 
 var (
@@ -31,11 +33,11 @@ func appendFrame(frames []byte, page protocol.FollowRoutesResponse) []byte {
 	head, _ := cbor.Marshal(page) // the type holds nothing that can fail to encode
 	frames = append(frames, head...)
 	for _, route := range routes {
-		disks := route.Disks[:min(len(route.Disks), cluster.StripeFragments)]
+		disks := listRouteDisks(route)
 		frames = append(endian.AppendUint64(frames, uint64(route.Volume)), byte(len(disks)))
 		if route.Stripe != nil {
-			frames[len(frames)-1] |= stripeFlag
-			for _, bound := range route.Stripe.Bounds {
+			frames[len(frames)-1] |= stripeFlag | byte(route.Stripe.GetWidth()-cluster.NarrowWidth)<<widthShift
+			for _, bound := range route.Stripe.ListBounds() {
 				frames = endian.AppendUint32(frames, uint32(bound))
 			}
 		}
@@ -54,19 +56,21 @@ func decodeFrameBody(body []byte) (page protocol.FollowRoutesResponse, err error
 	if body, err = cbor.UnmarshalFirst(body, &page); err != nil {
 		return page, fmt.Errorf("%w: %w", errDamagedFrame, err)
 	}
-	const prefixSize, boundsSize = 9, 4 * (cluster.DataFragments + 1)
+	const prefixSize = 9
 	page.Routes = make([]cluster.Route, 0, len(body)/(prefixSize+8*cluster.ReplicasPerSite))
 	disks := make([]cluster.DiskID, 0, len(body)/8)
 	for len(body) >= prefixSize {
 		route := cluster.Route{Volume: cluster.VolumeID(endian.Uint64(body))}
-		isStripe, diskCount := body[8]&stripeFlag != 0, int(body[8]&^stripeFlag)
+		isStripe, diskCount := body[8]&stripeFlag != 0, int(body[8]%(1<<widthShift))
+		width := cluster.NarrowWidth + int(body[8]&^stripeFlag>>widthShift)
 		body = body[prefixSize:]
 		if isStripe {
-			if len(body) < boundsSize {
+			boundsSize := 4 * (width + 1)
+			if len(body) < boundsSize || width > cluster.WideWidth {
 				return page, errDamagedFrame
 			}
 			route.Stripe = &cluster.Stripe{}
-			for index := range route.Stripe.Bounds {
+			for index := range width + 1 {
 				route.Stripe.Bounds[index] = cluster.Sequence(endian.Uint32(body[4*index:]))
 			}
 			body = body[boundsSize:]

@@ -12,7 +12,12 @@ type Location struct {
 	Holders []*metadata.NodeRecord
 	// Stripe is set for an erasure-coded volume, and Fragments then has each fragment's holder or nil.
 	Stripe    *cluster.Stripe
-	Fragments [cluster.StripeFragments]*metadata.NodeRecord
+	Fragments []*metadata.NodeRecord
+}
+
+// ListParityHolders returns the last elements of Fragments.
+func (l Location) ListParityHolders() []*metadata.NodeRecord {
+	return l.Fragments[max(len(l.Fragments)-cluster.ParityFragments, 0):]
 }
 
 // LookupInSite is LookupNeedle for either site.
@@ -25,7 +30,10 @@ func (m *Map) LookupInSite(site cluster.Site, needle cluster.NeedleKey) (Locatio
 
 func (t *table) locateNeedle(route cluster.Route, sequence cluster.Sequence) Location {
 	location := Location{Stripe: route.Stripe}
-	for index, disk := range route.Disks[:min(len(route.Disks), cluster.StripeFragments)] {
+	if route.Stripe != nil {
+		location.Fragments = make([]*metadata.NodeRecord, route.Stripe.CountFragments())
+	}
+	for index, disk := range listRouteDisks(route) {
 		owner := t.diskOwners[disk]
 		if route.Stripe != nil {
 			location.Fragments[index] = owner

@@ -249,8 +249,8 @@ func (m *Map) applyPage(page protocol.FollowRoutesResponse) {
 func (m *Map) savePage(page protocol.FollowRoutesResponse) {
 	keyCount := len(m.keyring.listKeys())
 	hasNewKeys := keyCount > m.savedKeys
-	// Encoded sizes of a replicated route, of what a stripe adds, and roughly of a node.
-	liveBytes := 25*m.table.routeCount + 52*len(m.table.wide) + 400*(len(m.table.nodes)+len(m.table.departedDisks))
+	// Encoded sizes of a replicated route, of what a stripe adds for each word, and roughly of a node.
+	liveBytes := 25*m.table.routeCount + 5*m.table.countWords() + 400*(len(m.table.nodes)+len(m.table.departedDisks))
 	var err error
 	switch {
 	case m.file.needsRewrite(int64(liveBytes)):

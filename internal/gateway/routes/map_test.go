@@ -54,8 +54,11 @@ func TestMapMatchesAModelAcrossRestarts(t *testing.T) {
 		for version := range rapid.Uint64Range(1, 40).Draw(t, "changes") {
 			route := cluster.Route{Volume: rapid.SampledFrom([]cluster.VolumeID{0, 1, 1023, 1024, 1 << 60}).Draw(t, "volume")}
 			if rapid.Bool().Draw(t, "isStriped") {
-				route.Stripe = &cluster.Stripe{Bounds: [5]cluster.Sequence{0, 1, 2, 3, cluster.Sequence(4 + version)}}
-				route.Disks = rapid.SliceOfN(rapid.SampledFrom([]cluster.DiskID{0, 1, 2}), 6, 6).Draw(t, "fragments")
+				route.Stripe = &cluster.Stripe{Bounds: cluster.StripeBounds{0, 1, 2, 3, cluster.Sequence(4 + version)}}
+				if rapid.Bool().Draw(t, "isWide") {
+					route.Stripe.Bounds = cluster.StripeBounds{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, cluster.Sequence(10 + version)}
+				}
+				route.Disks = rapid.SliceOfN(rapid.SampledFrom([]cluster.DiskID{0, 1, 2}), route.Stripe.CountFragments(), route.Stripe.CountFragments()).Draw(t, "fragments")
 			} else {
 				route.Disks = append(route.Disks, rapid.SliceOfN(rapid.SampledFrom([]cluster.DiskID{1, 2, 3}), 0, 4).Draw(t, "replicas")...)
 			}
@@ -75,7 +78,10 @@ func TestMapMatchesAModelAcrossRestarts(t *testing.T) {
 				require.Equal(t, expected, m.table.getRoute(volume))
 			}
 		}
-		require.LessOrEqual(t, len(m.table.wide), 5, "wide entries are reused")
+		for width, words := range m.table.words {
+			diskCount, boundCount := countLongEntryWords(width)
+			require.LessOrEqual(t, len(words), 5*(diskCount+boundCount), "long entries are reused")
+		}
 	})
 }
 
@@ -91,7 +97,7 @@ func TestLocateNeedleFollowsDisks(t *testing.T) {
 		return names
 	}
 	m.applyPage(protocol.FollowRoutesResponse{Routes: []cluster.Route{{
-		Volume: 1, Disks: []cluster.DiskID{1, 0, 2, 0, 0, 0}, Stripe: &cluster.Stripe{Bounds: [5]cluster.Sequence{0, 10, 20, 30, 40}},
+		Volume: 1, Disks: []cluster.DiskID{1, 0, 2, 0, 0, 0}, Stripe: &cluster.Stripe{Bounds: cluster.StripeBounds{0, 10, 20, 30, 40}},
 	}}})
 	setNode("old", cluster.Healthy, 1, 2)
 	setNode("new", cluster.Healthy, 2)
@@ -167,7 +173,7 @@ func TestKeysSurvivePowerLossAndFileStaysBounded(t *testing.T) {
 
 var examplePage = protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Incarnation: 1, Version: 2}, Routes: []cluster.Route{
 	{Volume: 3, Disks: []cluster.DiskID{4}},
-	{Volume: 5, Disks: []cluster.DiskID{6}, Stripe: &cluster.Stripe{Bounds: [5]cluster.Sequence{0, 7, 8, 9, 10}}},
+	{Volume: 5, Disks: []cluster.DiskID{6}, Stripe: &cluster.Stripe{Bounds: cluster.StripeBounds{0, 7, 8, 9, 10}}},
 }}
 
 func TestFormatIsPinned(t *testing.T) {
@@ -225,7 +231,7 @@ func BenchmarkOpen(b *testing.B) {
 	for volume := range cluster.VolumeID(volumeCount) {
 		route := cluster.Route{Volume: volume, Disks: make([]cluster.DiskID, cluster.ReplicasPerSite)}
 		if volume%10 == 0 {
-			route.Disks, route.Stripe = make([]cluster.DiskID, cluster.StripeFragments), &cluster.Stripe{}
+			route.Disks, route.Stripe = make([]cluster.DiskID, cluster.NarrowFragments), &cluster.Stripe{}
 		}
 		for index := range route.Disks {
 			route.Disks[index] = cluster.DiskID(1 + (7919*int(volume)+index)%diskCount)

@@ -12,26 +12,42 @@ import (
 // diskIndex is a position in table.diskIDs. Zero means no disk.
 type diskIndex uint32
 
-// wideMarker in an entry's first element makes its second an index into table.wide.
-const wideMarker diskIndex = math.MaxUint32
+// An entry's first element is at least firstMarker if its second is the offset of a long entry in table.words. It then
+// is firstMarker plus the stripe's width, or plus zero for more than two replicas.
+const firstMarker diskIndex = math.MaxUint32 - cluster.WideWidth
 
 // entry is the route of a volume with up to two replicas.
 type entry [cluster.ReplicasPerSite]diskIndex
 
-// wideEntry is the route of a stripe, or of more than two replicas.
-type wideEntry struct {
-	disks    [cluster.StripeFragments]diskIndex
-	bounds   [cluster.DataFragments + 1]cluster.Sequence
-	isStripe bool
+// countLongEntryWords returns the parts of a long entry, which has the disks and then the bounds.
+func countLongEntryWords(width int) (diskCount, boundCount int) {
+	if width == 0 {
+		return cluster.NarrowFragments, 0
+	}
+	return width + cluster.ParityFragments, width + 1
 }
 
-// table is the site's volume map. It takes 8 bytes per replicated volume and 56 per stripe, in memory that the
-// garbage collector does not scan, and nothing for a volume without shards. It is not safe for concurrent use.
+func getRouteWidth(route cluster.Route) int {
+	if route.Stripe == nil {
+		return 0
+	}
+	return route.Stripe.GetWidth()
+}
+
+// listRouteDisks omits the disks for which no entry has room.
+func listRouteDisks(route cluster.Route) []cluster.DiskID {
+	diskCount, _ := countLongEntryWords(getRouteWidth(route))
+	return route.Disks[:min(len(route.Disks), diskCount)]
+}
+
+// table is the site's volume map. It takes 8 bytes per replicated volume, 52 per narrow stripe and 100 per wide one, in memory
+// that the garbage collector does not scan, and nothing for a volume without shards. It is not safe for concurrent use.
 type table struct {
-	pages      map[cluster.VolumeID]*page // by volume ID >> pageBits
-	wide       []wideEntry
-	freeWide   []diskIndex
-	routeCount int
+	pages map[cluster.VolumeID]*page // by volume ID >> pageBits
+	// words has the long entries, and freeOffsets the unused ones. Both are indexed by width.
+	words       [cluster.WideWidth + 1][]uint32
+	freeOffsets [cluster.WideWidth + 1][]diskIndex
+	routeCount  int
 
 	diskIDs     []cluster.DiskID
 	diskIndexes map[cluster.DiskID]diskIndex
@@ -99,19 +115,16 @@ func (t *table) setRoute(route cluster.Route) {
 	if previous != (entry{}) {
 		t.routeCount--
 	}
-	if previous[0] == wideMarker {
-		t.freeWide = append(t.freeWide, previous[1])
+	if previous[0] >= firstMarker {
+		t.freeOffsets[previous[0]-firstMarker] = append(t.freeOffsets[previous[0]-firstMarker], previous[1])
 	}
-	var wide wideEntry
-	for index, disk := range route.Disks[:min(len(route.Disks), len(wide.disks))] {
-		wide.disks[index] = t.internDisk(disk)
-	}
-	if route.Stripe != nil {
-		wide.isStripe, wide.bounds = true, route.Stripe.Bounds
-	}
-	added := entry(wide.disks[:])
-	if wide.isStripe || len(route.Disks) > len(added) {
-		added = entry{wideMarker, t.addWide(wide)}
+	var added entry
+	if route.Stripe != nil || len(route.Disks) > len(added) {
+		added = t.addLongEntry(route)
+	} else {
+		for index, disk := range route.Disks {
+			added[index] = t.internDisk(disk)
+		}
 	}
 	if added != (entry{}) {
 		t.routeCount++
@@ -119,27 +132,48 @@ func (t *table) setRoute(route cluster.Route) {
 	t.setEntry(route.Volume, added)
 }
 
-func (t *table) addWide(wide wideEntry) diskIndex {
-	last := len(t.freeWide) - 1
-	if last < 0 {
-		t.wide = append(t.wide, wide)
-		return diskIndex(len(t.wide) - 1)
+func (t *table) addLongEntry(route cluster.Route) entry {
+	width := getRouteWidth(route)
+	diskCount, boundCount := countLongEntryWords(width)
+	offset := diskIndex(len(t.words[width]))
+	if last := len(t.freeOffsets[width]) - 1; last >= 0 {
+		offset, t.freeOffsets[width] = t.freeOffsets[width][last], t.freeOffsets[width][:last]
+	} else {
+		t.words[width] = append(t.words[width], make([]uint32, diskCount+boundCount)...)
 	}
-	index := t.freeWide[last]
-	t.freeWide, t.wide[index] = t.freeWide[:last], wide
-	return index
+	words := t.words[width][offset:]
+	clear(words[:diskCount])
+	for index, disk := range listRouteDisks(route) {
+		words[index] = uint32(t.internDisk(disk))
+	}
+	for index := range boundCount {
+		words[diskCount+index] = uint32(route.Stripe.Bounds[index])
+	}
+	return entry{firstMarker + diskIndex(width), offset}
+}
+
+// countWords includes the unused long entries.
+func (t *table) countWords() (count int) {
+	for _, words := range t.words {
+		count += len(words)
+	}
+	return count
 }
 
 // getRoute returns a route without disks for an unknown volume. Stripe IDs are not kept.
 func (t *table) getRoute(volume cluster.VolumeID) cluster.Route {
 	route := cluster.Route{Volume: volume}
 	slot := t.getEntry(volume)
-	disks := slot[:]
-	if slot[0] == wideMarker {
-		wide := &t.wide[slot[1]]
-		disks = wide.disks[:]
-		if wide.isStripe {
-			route.Stripe = &cluster.Stripe{Bounds: wide.bounds}
+	disks := []uint32{uint32(slot[0]), uint32(slot[1])}
+	if slot[0] >= firstMarker {
+		width := int(slot[0] - firstMarker)
+		diskCount, boundCount := countLongEntryWords(width)
+		words := t.words[width][slot[1]:]
+		if disks = words[:diskCount]; width > 0 {
+			route.Stripe = &cluster.Stripe{}
+		}
+		for index := range boundCount {
+			route.Stripe.Bounds[index] = cluster.Sequence(words[diskCount+index])
 		}
 	}
 	for _, disk := range disks {

@@ -49,8 +49,8 @@ type model struct {
 func getNodeAddress(config node.ProcessConfig) string { return config.DirectoryMembers[0] }
 
 func (m model) validate() error {
-	if m.NodeCount < cluster.StripeFragments || min(m.DisksPerNode, m.FullInterval) < 1 || m.VolumeCount < m.NodeCount*m.DisksPerNode {
-		return fmt.Errorf("model is %+v, expected at least %d nodes, one disk per node and one volume per disk", m, cluster.StripeFragments)
+	if m.NodeCount < cluster.NarrowFragments || min(m.DisksPerNode, m.FullInterval) < 1 || m.VolumeCount < m.NodeCount*m.DisksPerNode {
+		return fmt.Errorf("model is %+v, expected at least %d nodes, one disk per node and one volume per disk", m, cluster.NarrowFragments)
 	}
 	return nil
 }
@@ -86,7 +86,7 @@ func (m model) countObjects() int {
 
 func (m model) getShape(volumeIndex int) (needleCount cluster.Sequence, shardCount int) {
 	if m.isFull(volumeIndex) {
-		return fullNeedleCount, cluster.StripeFragments
+		return fullNeedleCount, cluster.NarrowFragments
 	}
 	return smallNeedleCount, cluster.ReplicasPerSite
 }
@@ -128,8 +128,8 @@ func (m model) countRacks() int { return max(m.NodeCount/nodesPerRack, 1) }
 func (m model) placeShard(site cluster.Site, volumeIndex, shardIndex int) int {
 	hash := hashValues(streamPlacement, int(site), volumeIndex)
 	rackCount := m.countRacks()
-	rackStride := 1 + int(hash>>40)%max(rackCount/cluster.StripeFragments, 1)
-	stride := rackStride + rackCount*(int(hash>>56)%(m.NodeCount/rackCount/cluster.StripeFragments))
+	rackStride := 1 + int(hash>>40)%max(rackCount/cluster.NarrowFragments, 1)
+	stride := rackStride + rackCount*(int(hash>>56)%(m.NodeCount/rackCount/cluster.NarrowFragments))
 	nodeIndex := (int(uint32(hash)) + shardIndex*stride) % m.NodeCount
 	return nodeIndex*m.DisksPerNode + int(hash>>32+uint64(shardIndex))%m.DisksPerNode
 }
@@ -157,13 +157,13 @@ func (m model) buildShard(site cluster.Site, ref shardRef) state.Shard {
 		End: smallNeedleCount, SizeBytes: smallNeedleCount * meanNeedleBytes,
 	}
 	if m.isFull(volumeIndex) {
-		const quarter = fullNeedleCount / cluster.DataFragments
+		const quarter = fullNeedleCount / cluster.NarrowWidth
 		stored.Stripe = &cluster.Stripe{ID: cluster.JobID(hashValues(streamVolume, volumeIndex))}
-		for index := range stored.Stripe.Bounds {
+		for index := range cluster.NarrowWidth + 1 {
 			stored.Stripe.Bounds[index] = cluster.Sequence(index * quarter)
 		}
 		stored.Fragment, stored.SizeBytes = ref.shardIndex, quarter*meanNeedleBytes
-		stored.End = stored.Stripe.Bounds[min(shardIndex+1, cluster.DataFragments)]
+		stored.End = stored.Stripe.Bounds[min(shardIndex+1, cluster.NarrowWidth)]
 	}
 	return stored
 }
@@ -198,7 +198,7 @@ func (m model) buildStoredVolume(site cluster.Site, volumeIndex int, nodes *[2][
 	for shardIndex := range shardCount {
 		stored := m.buildShard(site, shardRef{uint32(volumeIndex), uint8(shardIndex)})
 		var start cluster.Sequence
-		if stored.Stripe != nil && shardIndex < cluster.DataFragments {
+		if stored.Stripe != nil && shardIndex < cluster.NarrowWidth {
 			start = stored.Stripe.Bounds[shardIndex]
 		}
 		stored.DroppedCount = uint32(tombstones.CardinalityInRange(uint64(start), uint64(stored.End)))

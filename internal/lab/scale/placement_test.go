@@ -13,12 +13,12 @@ func TestShardsUseAsManyNodesAndRacksAsPossible(t *testing.T) {
 		m := model{NodeCount: nodeCount, DisksPerNode: 1}
 		for volumeIndex := range 1000 {
 			nodes, racks := map[string]bool{}, map[string]bool{}
-			for shardIndex := range cluster.StripeFragments {
+			for shardIndex := range cluster.NarrowFragments {
 				node := m.buildNode(cluster.SiteA, m.placeShard(cluster.SiteA, volumeIndex, shardIndex), preloadedProcess)
 				nodes[node.Name], racks[node.Rack] = true, true
 			}
-			require.Len(t, nodes, cluster.StripeFragments)
-			require.Len(t, racks, min(m.countRacks(), cluster.StripeFragments))
+			require.Len(t, nodes, cluster.NarrowFragments)
+			require.Len(t, racks, min(m.countRacks(), cluster.NarrowFragments))
 		}
 	}
 }

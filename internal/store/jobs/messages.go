@@ -24,7 +24,7 @@ type BuildRequest struct {
 	Process     cluster.ProcessID    `cbor:"Process"`
 	Disk        cluster.DiskID       `cbor:"Disk"`
 	Info        cluster.ShardInfo    `cbor:"Info"`
-	// Indexes holds the shard's encoded index, or for parity those of the four data fragments.
+	// Indexes holds the shard's encoded index, or for parity those of the data fragments.
 	Indexes [][]byte `cbor:"Indexes"`
 	// Purged has the needles of the stripe that are blank records.
 	Purged metadata.NeedleSet `cbor:"Purged,omitzero"`

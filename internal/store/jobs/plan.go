@@ -24,8 +24,8 @@ type plan struct {
 	// stripe and generation go into every target's superblock. stripe is zero for replicas.
 	stripe     cluster.Stripe
 	generation uint32
-	// indexes describes the data fragments that the job needs; the others are nil. Replicas use the first.
-	indexes [cluster.DataFragments]*index.Index
+	// indexes describes the data fragments that the job needs; the others are nil. Replicas have one.
+	indexes []*index.Index
 	// missingCount goes into every target's superblock, and suspectedTail into the job's result.
 	missingCount  uint32
 	suspectedTail metadata.NeedleSet
@@ -39,10 +39,7 @@ func (p *plan) getInfo(target metadata.JobTarget) cluster.ShardInfo {
 		StoredWriter: p.job.StoredWriter,
 	}
 	if p.job.Kind != metadata.BuildReplicas {
-		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, target.Fragment, p.stripe
-		if target.Fragment >= cluster.DataFragments {
-			info.Form = cluster.ParityFragment
-		}
+		info.Form, info.Fragment, info.Stripe = p.stripe.GetForm(target.Fragment), target.Fragment, p.stripe
 	}
 	return info
 }
@@ -50,7 +47,7 @@ func (p *plan) getInfo(target metadata.JobTarget) cluster.ShardInfo {
 // getIndexes returns the indexes that a shard keeps.
 func (p *plan) getIndexes(info cluster.ShardInfo) []*index.Index {
 	if info.Form == cluster.ParityFragment {
-		return p.indexes[:]
+		return p.indexes
 	}
 	return p.indexes[info.Fragment:][:1]
 }
@@ -64,16 +61,19 @@ func getAreaBytes(indexes []*index.Index) (areaBytes int64) {
 }
 
 func validateJob(job protocol.Job, site cluster.Site) error {
-	if job.Kind > metadata.RebuildFragments || job.NeedleCount > cluster.MaxNeedleCount || len(job.Targets) == 0 || len(job.Targets) > cluster.StripeFragments ||
-		job.Kind == metadata.BuildStripe && len(job.Targets) < cluster.DataFragments {
-		return errcode.Errorf(errcode.Invalid, "job %s has kind %d, %d needles and %d targets", job.ID, job.Kind, job.NeedleCount, len(job.Targets))
+	width := job.GetWidth()
+	isValidStripe := (width == cluster.NarrowWidth || width > cluster.NarrowWidth && width <= cluster.WideWidth && job.NeedleCount > 0) &&
+		len(job.Targets) >= width && len(job.Targets) <= width+cluster.ParityFragments
+	if job.Kind > metadata.RebuildFragments || job.NeedleCount > cluster.MaxNeedleCount || len(job.Targets) == 0 || len(job.Targets) > cluster.WideFragments ||
+		job.Kind == metadata.BuildStripe && !isValidStripe {
+		return errcode.Errorf(errcode.Invalid, "job %s has kind %d, width %d, %d needles and %d targets", job.ID, job.Kind, width, job.NeedleCount, len(job.Targets))
 	}
 	for position, target := range job.Targets {
 		isRepeated := slices.ContainsFunc(job.Targets[:position], func(other metadata.JobTarget) bool {
 			return other.Shard == target.Shard || job.Kind != metadata.BuildReplicas && other.Fragment == target.Fragment
 		})
 		leavesGap := job.Kind == metadata.BuildStripe && int(target.Fragment) >= len(job.Targets)
-		if isRepeated || leavesGap || target.Shard == 0 || target.Fragment >= cluster.StripeFragments || target.Endpoint.Site != site {
+		if isRepeated || leavesGap || target.Shard == 0 || target.Fragment >= cluster.WideFragments || target.Endpoint.Site != site {
 			return errcode.Errorf(errcode.Invalid, "job %s has an invalid or repeated target: copy %s, fragment %d, site %s",
 				job.ID, target.Shard, target.Fragment, target.Endpoint.Site)
 		}
@@ -92,8 +92,8 @@ func makePlan(ctx context.Context, job protocol.Job, sources *source.Set, scanne
 	}
 	bounds := []cluster.Sequence{0, job.NeedleCount}
 	if job.Kind == metadata.BuildStripe {
-		planned.stripe = cluster.Stripe{ID: job.ID, Bounds: erasure.PlanBounds(lengths)}
-		bounds = planned.stripe.Bounds[:]
+		planned.stripe = cluster.Stripe{ID: job.ID, Bounds: erasure.PlanBounds(lengths, job.GetWidth())}
+		bounds = planned.stripe.ListBounds()
 	}
 	for fragment := range len(bounds) - 1 {
 		builder := index.NewBuilder(bounds[fragment])
@@ -102,7 +102,7 @@ func makePlan(ctx context.Context, job protocol.Job, sources *source.Set, scanne
 				return nil, fmt.Errorf("plan fragment %d: %w", fragment, err)
 			}
 		}
-		planned.indexes[fragment] = builder.Finish()
+		planned.indexes = append(planned.indexes, builder.Finish())
 	}
 	return planned, nil
 }
@@ -154,10 +154,13 @@ func planRebuild(ctx context.Context, job protocol.Job, sources *source.Set) (*p
 		return nil, errcode.Errorf(errcode.Invalid, "job %s has no fragment of stripe %s among %d sources", job.ID, job.Stripe, len(job.Sources))
 	}
 	survivor := job.Sources[position].Report.Info
-	planned := &plan{job: job, stripe: survivor.Stripe, generation: survivor.Generation}
+	planned := &plan{job: job, stripe: survivor.Stripe, generation: survivor.Generation, indexes: make([]*index.Index, survivor.Stripe.GetWidth())}
+	if slices.ContainsFunc(job.Targets, func(target metadata.JobTarget) bool { return int(target.Fragment) >= planned.stripe.CountFragments() }) {
+		return nil, errcode.Errorf(errcode.Invalid, "job %s has a target beyond the %d fragments of stripe %s", job.ID, planned.stripe.CountFragments(), job.Stripe)
+	}
 	for fragment := range planned.indexes {
 		if slices.ContainsFunc(job.Targets, func(target metadata.JobTarget) bool {
-			return int(target.Fragment) == fragment || target.Fragment >= cluster.DataFragments
+			return int(target.Fragment) == fragment || int(target.Fragment) >= len(planned.indexes)
 		}) {
 			var err error
 			if planned.indexes[fragment], planned.missingCount, err = sources.LoadStripeIndex(ctx, planned.stripe, fragment); err != nil {

@@ -31,8 +31,8 @@ func produceOutputs(ctx context.Context, planned *plan, sources *source.Set, out
 	})
 }
 
-// copyParity feeds destination from an existing shard of the same fragment, which takes a quarter of the reads
-// that encoding does. It returns the offset at which that stopped working, if it ever did.
+// copyParity feeds destination from an existing shard of the same fragment, which takes one read where
+// encoding takes one of each data fragment. It returns the offset at which that stopped working, if it ever did.
 func copyParity(ctx context.Context, sources *source.Set, destination *output) (offset int64) {
 	for offset < destination.areaBytes {
 		extent := index.Extent{Offset: offset, Length: min(outputDepth*source.WindowBytes, destination.areaBytes-offset)}

@@ -141,7 +141,7 @@ func (p shardPurge) purgeBatch(ctx context.Context, batch purgeBatch) (err error
 		}
 		memoryBytes = max(memoryBytes, batch.byteCount+p.holders.EstimateWindowMemory(indexes))
 	}
-	grant, err := p.getResources(p.request.Priority).memory.Acquire(ctx, int(min(memoryBytes, MinMemory)), 0)
+	grant, err := p.getResources(p.request.Priority).memory.Acquire(ctx, int(min(memoryBytes, getMaxMemory(p.shard.GetInfo().Stripe.GetWidth()))), 0)
 	if err != nil {
 		return err
 	}

@@ -5,12 +5,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/latency/memory"
 	"github.com/mipic/haystore/internal/store/source"
 )
 
-// MinMemory admits the largest job: one that encodes a whole stripe of the largest needles.
+// MinMemory admits a job that encodes a whole narrow stripe of the largest needles.
 const MinMemory = 99 << 20
+
+// getMaxMemory is MinMemory for any width.
+func getMaxMemory(width int) int64 { return MinMemory * int64(width) / cluster.NarrowWidth }
 
 // jobResources bounds the jobs of one priority class. Their memory has no reserve, since no request waits for a job.
 type jobResources struct {

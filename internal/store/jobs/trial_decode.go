@@ -17,7 +17,11 @@ import (
 	"github.com/mipic/haystore/internal/sys/panics"
 )
 
-const sampleBytes = 32 << 10
+const (
+	sampleBytes = 32 << 10
+	// maxSampleReads bounds the ranges in memory. It admits all samples of a narrow stripe at once.
+	maxSampleReads = (cluster.NarrowWidth + 1) * cluster.NarrowFragments
+)
 
 // DecodeSamples is the trial decode of a new stripe. Each target has already read its whole file back and verified
 // it, so what remains to prove is that the files fit together. The samples are the start of the stripe and the end
@@ -32,6 +36,7 @@ func DecodeSamples(ctx context.Context, opener *source.Opener, job protocol.Job,
 	sources := opener.OpenSet(options)
 
 	var samples errgroup.Group
+	samples.SetLimit(maxSampleReads / stripe.CountFragments())
 	for _, extent := range listSamples(indexes) {
 		samples.Go(func() (err error) {
 			defer panics.Recover("job", &err)
@@ -67,9 +72,10 @@ func listSamples(indexes volume.StripeIndexes) []index.Extent {
 func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Stripe, fragmentCount int, extent index.Extent) error {
 	var (
 		pieces source.Window
-		stored erasure.Ranges
 		reads  errgroup.Group
 	)
+	width := stripe.GetWidth()
+	stored := erasure.NewRanges(width)
 	for fragment := range fragmentCount {
 		reads.Go(func() (err error) {
 			defer panics.Recover("job", &err)
@@ -81,11 +87,11 @@ func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Strip
 	err := reads.Wait()
 	defer pieces.Release()
 	decoded := make([]byte, extent.Length)
-	parityCount := fragmentCount - cluster.DataFragments
-	for fragment := 0; fragment < cluster.DataFragments && parityCount > 0 && err == nil; fragment++ {
-		inputs := stored
+	parityCount := fragmentCount - width
+	for fragment := 0; fragment < width && parityCount > 0 && err == nil; fragment++ {
+		inputs := slices.Clone(stored)
 		for offset := range parityCount {
-			inputs[(fragment+offset)%cluster.DataFragments] = nil
+			inputs[(fragment+offset)%width] = nil
 		}
 		if err = erasure.Decode(inputs, fragment, decoded); err == nil && !bytes.Equal(decoded, stored[fragment]) {
 			err = fmt.Errorf("fragment %d differs from its decoding", fragment)

@@ -26,12 +26,11 @@ import (
 
 const (
 	decodeTimeout = 5 * time.Second
-	// A degraded read holds at most five ranges and its output, and counts as at least minDecodeBytes of each, so
-	// that the memory budget also bounds the number of reads.
-	decodeBufferCount = cluster.StripeFragments
-	minDecodeBytes    = 32 << 10
+	// A degraded read holds a buffer for each fragment of its stripe, including its output. It counts as at least
+	// minDecodeBytes of each, so that the memory budget also bounds the number of reads.
+	minDecodeBytes = 32 << 10
 	// windowInputBytes holds the ranges from which one window is decoded.
-	windowInputBytes = (decodeBufferCount - 1) * maxWindowBytes
+	windowInputBytes = (cluster.NarrowFragments - 1) * maxWindowBytes
 	// MinMemory admits a read of the largest record.
 	MinMemory = units.Bytes(memory.MaxRecordBytes + windowInputBytes)
 	// maxReportedNeedles bounds the reports that one corrupt range causes.
@@ -131,9 +130,15 @@ func (d *degradedRead) locateRange() (err error) {
 	return nil
 }
 
+func (d *degradedRead) getWidth() int { return len(d.indexes) }
+
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
-	windows := listWindows(needle.Span{Offset: d.request.Read.Offset, Length: d.request.Read.Length}, units.Bytes(d.memory.GetStatus().Limit))
-	memoryBytes := decodeBufferCount * max(int(d.extent.Length), minDecodeBytes)
+	bufferCount := d.getWidth() + cluster.ParityFragments
+	if len(d.request.Holders) != bufferCount || len(d.request.IsImpaired) != bufferCount { // the route of another stripe
+		return buffer.Ref{}, errcode.ErrNotHeld
+	}
+	windows := listWindows(needle.Span{Offset: d.request.Read.Offset, Length: d.request.Read.Length}, bufferCount, units.Bytes(d.memory.GetStatus().Limit))
+	memoryBytes := bufferCount * max(int(d.extent.Length), minDecodeBytes)
 	if len(windows) > 1 {
 		memoryBytes = int(d.extent.Length) + windowInputBytes
 	}
@@ -189,11 +194,11 @@ func (d *degradedRead) decodeExtent(ctx context.Context, output []byte) (lateFra
 	gathered.diskLatency = d.parity.Disk.Scheduler.PredictLatency(0)
 	defer d.endFragmentFetch(gathered)
 
-	err = gathered.awaitRanges(ctx, cluster.DataFragments)
+	err = gathered.awaitRanges(ctx, d.getWidth())
 	if err == nil {
 		if err = d.decodeVerified(gathered, output); errors.Is(err, needle.ErrCorrupt) {
-			// With a fifth range, some choice of four excludes a single corrupt one.
-			if gathered.awaitRanges(ctx, cluster.DataFragments+1) == nil {
+			// With one more range, some choice excludes a single corrupt one.
+			if gathered.awaitRanges(ctx, d.getWidth()+1) == nil {
 				err = d.decodeVerified(gathered, output)
 			}
 		}
@@ -208,7 +213,7 @@ func (d *degradedRead) decodeExtent(ctx context.Context, output []byte) (lateFra
 func (d *degradedRead) loadPeerPurged(ctx context.Context, arrived []int) bool {
 	info := d.parity.GetInfo()
 	for _, fragment := range arrived {
-		if fragment >= cluster.DataFragments && fragment != int(info.Fragment) {
+		if fragment >= d.getWidth() && fragment != int(info.Fragment) {
 			d.peerPurged = d.Sources.OpenSet(source.Options{
 				Volume: info.Volume, Salt: info.Salt, Holders: d.request.Holders[fragment:][:1],
 				IsUsable: func(other cluster.ShardInfo) bool { return int(other.Fragment) == fragment },
@@ -224,7 +229,7 @@ func (d *degradedRead) newDecoder() erasure.PurgedStripe {
 	for parity := range decoder.Purged {
 		decoder.Purged[parity] = cmp.Or(d.peerPurged, purged)
 	}
-	decoder.Purged[info.Fragment-cluster.DataFragments] = purged
+	decoder.Purged[int(info.Fragment)-d.getWidth()] = purged
 	return decoder
 }
 
@@ -246,7 +251,7 @@ func (d *degradedRead) listFragments() []spare {
 
 // isPastEnd reports whether the range lies wholly in a data fragment's zero extension.
 func (d *degradedRead) isPastEnd(fragment int) bool {
-	return fragment < cluster.DataFragments && d.extent.Offset >= d.indexes[fragment].GetAreaBytes()
+	return fragment < d.getWidth() && d.extent.Offset >= d.indexes[fragment].GetAreaBytes()
 }
 
 func (d *degradedRead) readRange(ctx context.Context, fragment int, maxWait time.Duration) (data buffer.Ref, err error) {
@@ -268,14 +273,14 @@ func (d *degradedRead) readRange(ctx context.Context, fragment int, maxWait time
 	return data, err
 }
 
-// decodeVerified decodes from each choice of four of the gathered ranges until the result verifies.
+// decodeVerified decodes from each choice of the gathered ranges until the result verifies.
 func (d *degradedRead) decodeVerified(gathered *fragmentFetch, output []byte) (err error) {
-	for attempt, combination := range erasure.ListCombinations(gathered.arrived) {
+	for attempt, combination := range erasure.ListCombinations(gathered.arrived, d.getWidth()) {
 		if err = cmp.Or(d.newDecoder().Decode(gathered.selectRanges(combination), d.extent.Offset, d.lost, output), d.verifyRange(output)); err != nil {
 			continue
 		}
 		for _, fragment := range gathered.arrived {
-			if attempt > 0 && !slices.Contains(combination[:], fragment) {
+			if attempt > 0 && !slices.Contains(combination, fragment) {
 				d.reportBadFragment(fragment)
 			}
 		}
@@ -312,7 +317,7 @@ func (d *degradedRead) reportBadFragment(fragment int) {
 	if fragment == int(d.parity.GetInfo().Fragment) {
 		holder = d.Store.GetNode().Endpoint
 	}
-	if fragment >= cluster.DataFragments {
+	if fragment >= d.getWidth() {
 		d.Sources.ReportBadNeedle(holder, key)
 		return
 	}
@@ -333,7 +338,7 @@ func (d *degradedRead) endFragmentFetch(gathered *fragmentFetch) {
 	gathered.pieces.Release()
 	if gathered.isHedged {
 		d.metrics.decodeHedges.Inc()
-	} else if len(gathered.arrived) >= cluster.DataFragments {
+	} else if len(gathered.arrived) >= d.getWidth() {
 		d.hedges.RecordLatency(time.Since(gathered.start))
 	}
 }

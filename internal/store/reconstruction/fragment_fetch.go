@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/erasure"
 	"github.com/mipic/haystore/internal/latency/hedge"
@@ -137,7 +136,8 @@ func (f *fragmentFetch) recordArrival(result arrival) {
 	f.arrived, f.pieces[result.fragment] = append(f.arrived, result.fragment), result.data
 }
 
-func (f *fragmentFetch) selectRanges(combination [cluster.DataFragments]int) (ranges erasure.Ranges) {
+func (f *fragmentFetch) selectRanges(combination []int) erasure.Ranges {
+	ranges := erasure.NewRanges(len(combination))
 	for _, fragment := range combination {
 		ranges[fragment] = f.pieces[fragment].Bytes
 	}

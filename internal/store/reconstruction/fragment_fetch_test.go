@@ -39,7 +39,7 @@ func (f *fakeDisks) fetchRanges(t *testing.T, maxWait time.Duration) (time.Durat
 		return buffer.Ref{}, nil
 	})
 	fetch.diskLatency = f.diskLatency
-	err := fetch.awaitRanges(t.Context(), cluster.DataFragments)
+	err := fetch.awaitRanges(t.Context(), cluster.NarrowWidth)
 	return time.Since(fetch.start), err
 }
 
@@ -55,7 +55,7 @@ func TestFetchReadsFromTheFourShortestQueues(t *testing.T) {
 			latency, err := disks.fetchRanges(t, time.Second)
 			require.NoError(t, err)
 			require.Equal(t, expected*time.Millisecond, latency)
-			require.EqualValues(t, cluster.DataFragments, disks.readCount.Load())
+			require.EqualValues(t, cluster.NarrowWidth, disks.readCount.Load())
 		})
 	}
 }
@@ -83,7 +83,7 @@ func TestPausedHolderIsHedgedWithinTheBudgetAndLaterWithoutIt(t *testing.T) {
 }
 
 func TestFirstDecodesOnHardDisksReadNoFifthRange(t *testing.T) {
-	for lastLatency, expectedCount := range map[time.Duration]int64{30: cluster.DataFragments, 100: cluster.DataFragments + 1} {
+	for lastLatency, expectedCount := range map[time.Duration]int64{30: cluster.NarrowWidth, 100: cluster.NarrowWidth + 1} {
 		synctest.Test(t, func(t *testing.T) {
 			disks := &fakeDisks{predicted: make([]time.Duration, 5), actual: []time.Duration{13, 13, 13, lastLatency, 13}, diskLatency: 13 * time.Millisecond}
 			disks.hedges = hedge.Policy{MinDelay: 10 * time.Millisecond, Burst: hedgeBurst}

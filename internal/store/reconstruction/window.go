@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// windowChunkCount is that of a narrow stripe. A wider one has more inputs, and so shorter windows.
 	windowChunkCount = 32
 	// minTailBytes keeps the last chunk and the media type in one window.
 	minTailBytes = 2 * needle.ChunkSize
@@ -13,14 +14,16 @@ const (
 	maxWindowBytes = (windowChunkCount+1)*needle.ChunkSize + minTailBytes
 )
 
-// listWindows returns the spans in which read, a span of a record, is decoded. It splits only a read whose buffers
+// listWindows returns the spans in which read, a span of a record, is decoded. It splits only a read whose bufferCount buffers
 // exceed memory. Windows end after a chunk's sum and overlap by it, so that each can be verified alone.
-func listWindows(read needle.Span, memory units.Bytes) (windows []needle.Span) {
-	if read.Length <= maxWindowBytes || units.Bytes(decodeBufferCount*read.Length) <= memory {
+func listWindows(read needle.Span, bufferCount int, memory units.Bytes) (windows []needle.Span) {
+	windowBytes := windowInputBytes / (bufferCount - 1)
+	if read.Length <= windowBytes || units.Bytes(bufferCount*read.Length) <= memory {
 		return []needle.Span{read}
 	}
 	start, largest := read.Offset, needle.Layout{ContentLength: needle.MaxContentLength}
-	for chunk := windowChunkCount; chunk < largest.CountChunks(); chunk += windowChunkCount {
+	chunkCount := (windowBytes-minTailBytes)/needle.ChunkSize - 1
+	for chunk := chunkCount; chunk < largest.CountChunks(); chunk += chunkCount {
 		if end := largest.LocateChunk(chunk).Offset; end-needle.SumSize > start && end+minTailBytes <= read.End() {
 			windows, start = append(windows, needle.Span{Offset: start, Length: end - start}), end-needle.SumSize
 		}

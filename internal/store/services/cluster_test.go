@@ -40,6 +40,8 @@ const (
 
 // testCluster is real stores on simulated disks, which hold one volume, and a fake directory for each site.
 type testCluster struct {
+	// width is that of new stripes. Zero means cluster.NarrowWidth.
+	width   int
 	clock   clock.Clock
 	t       *testing.T
 	rpc     *rpctest.Cluster

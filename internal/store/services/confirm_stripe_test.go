@@ -20,9 +20,9 @@ func TestEveryFragmentConfirmsOnlyLiveUnfencedParts(t *testing.T) {
 		response, err := rpc.Call(t.Context(), c.gateway, holder.endpoint, protocol.ConfirmParts, protocol.PartList{Parts: []cluster.NeedleKey{deleted, fenced, live, absent}})
 		require.NoError(t, err)
 		info := holder.getShard().GetInfo()
-		expected := []protocol.ConfirmingFragment{{PartIndex: 2, Stripe: info.Stripe.ID, Fragment: info.Fragment}}
+		expected := []protocol.ConfirmingFragment{{PartIndex: 2, Stripe: info.Stripe.ID, Fragment: info.Fragment, Width: cluster.NarrowWidth}}
 		if int(info.Fragment) != info.Stripe.FindFragment(absent.Sequence) {
-			expected = append(expected, protocol.ConfirmingFragment{PartIndex: 3, Stripe: info.Stripe.ID, Fragment: info.Fragment})
+			expected = append(expected, protocol.ConfirmingFragment{PartIndex: 3, Stripe: info.Stripe.ID, Fragment: info.Fragment, Width: cluster.NarrowWidth})
 		}
 		require.Equal(t, expected, response.Fragments)
 		require.Equal(t, make([]cluster.ShardID, 4), response.Shards, "an earlier gateway would count a fragment as a replica")

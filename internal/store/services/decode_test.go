@@ -25,6 +25,8 @@ func (c *testCluster) newDecodeRequest(holders []*testNode, sequence int) protoc
 	require.NoError(c.t, err)
 	span := header.Layout.LocateContent(needle.Span{Length: header.Layout.ContentLength})
 	request := protocol.DecodeRequest{Read: protocol.ReadRequest{Needle: getKey(sequence), Offset: span.Offset, Length: span.Length}, Layout: &header.Layout}
+	fragmentCount := max(len(holders), cluster.NarrowFragments)
+	request.Holders, request.IsImpaired = make([]cluster.Endpoint, fragmentCount), make([]bool, fragmentCount)
 	for fragment, holder := range holders {
 		if holder != nil {
 			request.Holders[fragment] = holder.endpoint

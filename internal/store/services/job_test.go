@@ -85,7 +85,7 @@ func TestPartialStripeIsMeasuredDecodedAndCompleted(t *testing.T) {
 			require.EqualValues(t, c.sumRecordBytes(), measured.TotalBytes)
 			require.EqualValues(t, c.sumRecordBytes()-c.sumRecordBytes(0, 1), measured.GarbageBytes)
 
-			holders := c.addNodes(siteA, cluster.StripeFragments)
+			holders := c.addNodes(siteA, cluster.NarrowFragments)
 			require.NoError(t, c.runJob(c.newJob(metadata.BuildStripe, holders[:fragmentCount]...)))
 			for _, holder := range oldHolders[1:] {
 				c.destroyNode(holder)

@@ -60,19 +60,19 @@ func TestStoreWithLowMemoryReadsNoBatchAhead(t *testing.T) {
 }
 
 func TestConversionOfTheLargestNeedlesIsChargedAndFitsTheLeastMemory(t *testing.T) {
-	const reservedBytes = (1 + cluster.StripeFragments) * int64(reconstruction.MinMemory)
+	const reservedBytes = (1 + cluster.NarrowFragments) * int64(reconstruction.MinMemory)
 	c := newTestCluster(t)
 	c.budget = memory.NewBudget(reservedBytes+jobs.MinMemory, nil)
-	for range cluster.DataFragments {
+	for range cluster.NarrowWidth {
 		c.addRecord(needle.MaxContentLength)
 	}
 	hung, resume := c.addReplica(siteA).hangDisk(vfs.OpRead)
-	job, result := c.newJob(metadata.BuildStripe, c.addNodes(siteA, cluster.StripeFragments)...), make(chan error, 1)
+	job, result := c.newJob(metadata.BuildStripe, c.addNodes(siteA, cluster.NarrowFragments)...), make(chan error, 1)
 	go func() { result <- c.runJob(job) }()
 	<-hung
 	jobBytes := c.budget.GetStatus().Used - reservedBytes
 	resume()
 	require.NoError(t, <-result)
-	require.True(t, jobBytes > cluster.DataFragments*needle.MaxContentLength && jobBytes <= jobs.MinMemory, "the job was charged %d bytes", jobBytes)
+	require.True(t, jobBytes > cluster.NarrowWidth*needle.MaxContentLength && jobBytes <= jobs.MinMemory, "the job was charged %d bytes", jobBytes)
 	require.Equal(t, reservedBytes, c.budget.GetStatus().Used)
 }

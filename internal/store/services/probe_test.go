@@ -14,7 +14,7 @@ import (
 func TestProbeFailsForANeedleThatNoIndexHas(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(20, 5000)
-	parity, replica := c.addStripe(siteA)[cluster.DataFragments], c.addReplica(siteA)
+	parity, replica := c.addStripe(siteA)[cluster.NarrowWidth], c.addReplica(siteA)
 	for sequence, expected := range map[int]errcode.Code{19: errcode.OK, 20: errcode.NotHeld} {
 		probe := protocol.ReadRequest{Needle: getKey(sequence)}
 		_, _, err := rpc.CallRead(t.Context(), c.gateway, replica.endpoint, protocol.ReadNeedle, probe)

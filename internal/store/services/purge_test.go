@@ -98,14 +98,14 @@ func (c *testCluster) requireErased(holders ...*testNode) {
 			}
 		}
 	}
-	if len(holders) == cluster.StripeFragments {
-		var encoded erasure.Ranges
+	if width := holders[0].getShard().GetInfo().Stripe.GetWidth(); len(holders) == width+cluster.ParityFragments {
+		encoded := erasure.NewRanges(width)
 		for fragment, holder := range holders {
-			encoded[fragment] = make([]byte, len(holders[cluster.DataFragments].readArea()))
+			encoded[fragment] = make([]byte, len(holders[width].readArea()))
 			copy(encoded[fragment], holder.readArea())
 		}
 		require.NoError(c.t, erasure.Encode(encoded))
-		for fragment := cluster.DataFragments; fragment < cluster.StripeFragments; fragment++ {
+		for fragment := width; fragment < len(holders); fragment++ {
 			require.True(c.t, bytes.Equal(encoded[fragment], holders[fragment].readArea()), "parity %d differs", fragment)
 		}
 	}
@@ -121,7 +121,7 @@ func (c *testCluster) requireRedundancy(holders []*testNode, staleParity *testNo
 			survivors := slices.Clone(holders)
 			survivors[first], survivors[second] = nil, nil
 			mayFail := staleParity != nil && slices.Contains(survivors, staleParity)
-			for _, parity := range survivors[cluster.DataFragments:] {
+			for _, parity := range survivors[stripe.GetWidth():] {
 				if parity == nil {
 					continue
 				}
@@ -202,7 +202,7 @@ func TestSecondParityHolderCausesNoDiskReadOfADataFragment(t *testing.T) {
 	c := newPurgeCluster(t)
 	holders := c.addStripe(siteA)
 	var readCount atomic.Int64
-	for _, holder := range holders[:cluster.DataFragments] {
+	for _, holder := range holders[:cluster.NarrowWidth] {
 		holder.services.Sources.SharedReadTimeout = time.Hour
 		holder.setHook(func(operation vfs.Operation) error {
 			if operation.Kind == vfs.OpRead {
@@ -226,7 +226,7 @@ func TestConcurrentPurgesOfBothParityHoldersLeaveACodeword(t *testing.T) {
 		holder.services.Sources.SharedReadTimeout = time.Hour // so later purges get ranges from before earlier ones
 	}
 	var purges sync.WaitGroup
-	for index, holder := range holders[cluster.DataFragments:] {
+	for index, holder := range holders[cluster.NarrowWidth:] {
 		purges.Go(func() {
 			for step := range purgedNeedles {
 				assert.NoError(t, holder.purgeShard(holders, purgedNeedles[(step+index)%len(purgedNeedles)]))
@@ -273,7 +273,7 @@ func TestOldDiskReportsItsNeedlesAndIsPurgedAgain(t *testing.T) {
 			holders[fragment] = c.startNode(siteA, oldDisk)
 			require.True(t, holders[fragment].reportsPurgedNeedles())
 			require.True(t, holders[fragment].getShard().GetReport().Purged.Lacks(purged))
-			if fragment < cluster.DataFragments {
+			if fragment < cluster.NarrowWidth {
 				c.requireRedundancy(holders, nil)
 				c.purgeHolders(holders)
 			} else {
@@ -360,7 +360,7 @@ func TestPurgeDuringAScrubIsNoDamage(t *testing.T) {
 			if length == vfs.DirectAlignment { // the superblock
 				return transfer(0, length)
 			}
-			purgeOffset := fragment / cluster.DataFragments * (length - 2*vfs.DirectAlignment)
+			purgeOffset := fragment / cluster.NarrowWidth * (length - 2*vfs.DirectAlignment)
 			require.NoError(t, transfer(0, purgeOffset))
 			require.NoError(t, holder.purgeShard(holders, purgedNeedles...))
 			return transfer(purgeOffset, length)
@@ -383,7 +383,7 @@ func TestScanFindsBlankRecords(t *testing.T) {
 			require.Equal(t, expected, shard.GetState())
 		}
 	}
-	holders = holders[:cluster.StripeFragments]
+	holders = holders[:cluster.NarrowFragments]
 	c.requireRedundancy(holders, nil)
 	require.True(t, holders[4].reportsPurgedNeedles(), "parity has no other record of its purges")
 	c.purgeHolders(holders)
@@ -425,7 +425,7 @@ func TestParityReportsADuplicateThatItStillEncodes(t *testing.T) {
 	request := protocol.FindStoredNeedlesRequest{
 		Volume: testVolume, Garbage: newNeedleSet([]int{0}), Contents: []protocol.ContentKey{{RecordLength: int64(len(c.records[0])), Checksum: header.ObjectChecksum}},
 	}
-	parity := holders[cluster.DataFragments]
+	parity := holders[cluster.NarrowWidth]
 	findContents := func() []protocol.ContentKey {
 		stored, err := rpc.Call(t.Context(), parity.caller, parity.endpoint, protocol.FindStoredNeedles, request)
 		require.NoError(t, err)

@@ -23,7 +23,7 @@ func (c *testCluster) grantLinkBytes(context.Context, protocol.Empty) (protocol.
 
 // requireResync builds a stripe in site a, and checks that exactly the live records have crossed the link, within grants.
 func (c *testCluster) requireResync(deleted ...int) {
-	targets := c.addNodes(siteA, cluster.StripeFragments)
+	targets := c.addNodes(siteA, cluster.NarrowFragments)
 	_, err := rpc.Call(c.t.Context(), c.caller, targets[0].endpoint, protocol.RunResyncJob, c.newJob(metadata.BuildStripe, targets...))
 	require.NoError(c.t, err)
 	for _, target := range targets {
@@ -57,7 +57,7 @@ func TestResyncDecodesAStripeWhosePurgeIsUnfinished(t *testing.T) {
 	}
 	holders := c.addStripe(siteB)
 	c.deleteNeedles(8)
-	for _, parity := range holders[cluster.DataFragments:] {
+	for _, parity := range holders[cluster.NarrowWidth:] {
 		require.NoError(t, parity.purgeShard(holders, 8))
 	}
 	c.destroyNode(holders[0])

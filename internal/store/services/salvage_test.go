@@ -68,7 +68,7 @@ func TestJobBuildsNoEmptyShardWhileEverySourceIsSilent(t *testing.T) {
 func TestRebuiltFragmentStillReportsItsMissingNeedles(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(12, 5000)
-	replica, holders := c.addReplica(cluster.SiteA), c.addNodes(cluster.SiteA, cluster.StripeFragments)
+	replica, holders := c.addReplica(cluster.SiteA), c.addNodes(cluster.SiteA, cluster.NarrowFragments)
 	replica.corruptNeedle(0)
 	require.NoError(t, c.runJob(c.newOmittingJob(metadata.BuildStripe, holders...)))
 	c.destroyNode(replica)
@@ -97,7 +97,7 @@ func TestFailedDecodeMarksCorruptParityAsDamaged(t *testing.T) {
 			c.generateRecords(12, 5000)
 			holders, target := c.addStripe(cluster.SiteA), c.addNodes(cluster.SiteA, 1)[0]
 			holders[0].corruptNeedle(0)
-			parityHolders := holders[cluster.DataFragments:]
+			parityHolders := holders[cluster.NarrowWidth:]
 			for _, holder := range parityHolders {
 				holder.flipAreaByte(48)
 				if !isFoundByJob {
@@ -115,7 +115,7 @@ func TestFailedDecodeMarksCorruptParityAsDamaged(t *testing.T) {
 			for _, holder := range parityHolders {
 				waittest.WaitUntil(t, "the parity fragment is damaged", holder.getShard().IsDamaged)
 			}
-			for _, holder := range holders[1:cluster.DataFragments] {
+			for _, holder := range holders[1:cluster.NarrowWidth] {
 				require.False(t, holder.getShard().IsDamaged())
 			}
 		})

@@ -54,7 +54,7 @@ func New(options Options) *Services {
 		directories = append(directories, options.PeerDirectory)
 	}
 	sources := source.NewOpener(local, options.Client, options.LinkBudget, config.SourceTimeout.Get(), registerer)
-	sources.HasLowMemory = config.DecodeMemory < cluster.StripeFragments*needle.MaxContentLength
+	sources.HasLowMemory = config.DecodeMemory < cluster.NarrowFragments*needle.MaxContentLength
 	return &Services{
 		Sources: sources,
 		Jobs: jobs.NewRunner(jobs.Options{

@@ -61,7 +61,7 @@ func (c *testCluster) addReplica(site cluster.Site) *testNode {
 
 // addStripe converts the volume, and returns the only holders that remain in the site, in order of fragment.
 func (c *testCluster) addStripe(site cluster.Site) []*testNode {
-	replica, holders := c.addReplica(site), c.addNodes(site, cluster.StripeFragments)
+	replica, holders := c.addReplica(site), c.addNodes(site, max(c.width, cluster.NarrowWidth)+cluster.ParityFragments)
 	require.NoError(c.t, c.runJob(c.newJob(metadata.BuildStripe, holders...)))
 	c.destroyNode(replica)
 	return holders
@@ -71,7 +71,7 @@ func (c *testCluster) addStripe(site cluster.Site) []*testNode {
 func (c *testCluster) newJob(kind metadata.JobKind, targets ...*testNode) protocol.Job {
 	job := protocol.Job{
 		ID: cluster.NewRandomID[cluster.JobID](), Kind: kind, Priority: metadata.PriorityRewrite,
-		Volume: testVolume, Salt: testSalt, NeedleCount: cluster.Sequence(len(c.records)),
+		Volume: testVolume, Salt: testSalt, NeedleCount: cluster.Sequence(len(c.records)), Width: c.width,
 	}
 	for _, holder := range c.listHolders() {
 		for _, shard := range holder.store.ListShards(testVolume) {

@@ -10,8 +10,8 @@ import (
 func (s *Set) UseLowMemory() { s.options.HasLowMemory = true }
 
 // EstimateWindowMemory returns the bytes that ProduceWindows holds for indexes if it has to decode two areas.
-func (s *Set) EstimateWindowMemory(indexes [cluster.DataFragments]*index.Index) (byteCount int64) {
-	const decodeInputCount = (cluster.StripeFragments - cluster.DataFragments) * cluster.DataFragments
+func (s *Set) EstimateWindowMemory(indexes []*index.Index) (byteCount int64) {
+	width := max(len(indexes), cluster.NarrowWidth)
 	var batchCount, maxAreaBytes int64 = remoteBatchConcurrency + 1, 0
 	if s.options.HasLowMemory {
 		batchCount = 1
@@ -27,5 +27,6 @@ func (s *Set) EstimateWindowMemory(indexes [cluster.DataFragments]*index.Index) 
 		byteCount += min(batchCount*batchBytes, area.GetAreaBytes())
 		maxAreaBytes = max(maxAreaBytes, area.GetAreaBytes())
 	}
-	return byteCount + decodeInputCount*min(int64(s.options.getMaxRequestBytes()), maxAreaBytes) + cluster.StripeFragments*min(WindowBytes, maxAreaBytes)
+	return byteCount + int64(cluster.ParityFragments*width)*min(int64(s.options.getDecodeWindowBytes(width)), maxAreaBytes) +
+		int64(width+cluster.ParityFragments)*min(WindowBytes, maxAreaBytes)
 }

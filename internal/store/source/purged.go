@@ -19,7 +19,7 @@ func (s *Set) ListPurgedNeedles(ctx context.Context, stripe cluster.Stripe) *roa
 		if shard.report.Purged.Count == 0 {
 			continue
 		}
-		if table, err := shard.loadTable(ctx, int(shard.report.Info.Fragment)%cluster.DataFragments); err == nil {
+		if table, err := shard.loadTable(ctx, int(shard.report.Info.Fragment)%stripe.GetWidth()); err == nil {
 			purged.Or(table.purged)
 		}
 	}
@@ -69,15 +69,15 @@ func (r reader) loadDecoder(ctx context.Context) (decoder erasure.PurgedStripe, 
 	for _, input := range r.inputs {
 		if info := input.report.Info; info.Form == cluster.ParityFragment && input.report.Purged.Count > 0 {
 			table, _ := input.loadTable(ctx, r.fragment) // without it, only an unfinished purge fails the verification
-			decoder.Purged[info.Fragment-cluster.DataFragments] = table.purged
+			decoder.Purged[int(info.Fragment)-len(r.inputs)] = table.purged
 		}
 	}
-	for fragment := 0; fragment < cluster.DataFragments && decoder.HasPurgedNeedles(); fragment++ {
+	for fragment := 0; fragment < len(r.inputs) && decoder.HasPurgedNeedles(); fragment++ {
 		table, err := last.loadTable(ctx, fragment)
 		if err != nil {
 			return decoder, err
 		}
-		decoder.Indexes[fragment] = table.index
+		decoder.Indexes = append(decoder.Indexes, table.index)
 	}
 	return decoder, nil
 }

@@ -14,12 +14,12 @@ import (
 )
 
 // reader is one way to obtain the record area of a replica or data fragment: from the file itself, or by decoding
-// one choice of four other fragments. Its bytes are unverified.
+// one choice of other fragments. Its bytes are unverified.
 type reader struct {
 	// The area covers the sequence numbers from first up to, and excluding, end.
 	first, end cluster.Sequence
 	fragment   int
-	// inputs has one shard, or the four to decode from. The last one has the area's index.
+	// inputs has one shard, or those to decode from. The last one has the area's index.
 	inputs []*heldShard
 }
 
@@ -32,17 +32,17 @@ func newDirectReader(shard *heldShard) reader {
 
 // listDecodingReaders returns every way to decode each data fragment of one stripe. fragments has nil for those
 // that are unavailable.
-func listDecodingReaders(stripe cluster.Stripe, fragments [cluster.StripeFragments]*heldShard) []reader {
+func listDecodingReaders(stripe cluster.Stripe, fragments [cluster.WideFragments]*heldShard) []reader {
 	var readers []reader
-	for target := range cluster.DataFragments {
+	for target := range stripe.GetWidth() {
 		var available []int
 		for fragment, shard := range fragments {
 			if shard != nil && fragment != target {
 				available = append(available, fragment)
 			}
 		}
-		// Only three other data fragments exist, so each combination ends with a parity fragment.
-		for _, combination := range erasure.ListCombinations(available) {
+		// The other data fragments are too few, so each combination ends with a parity fragment.
+		for _, combination := range erasure.ListCombinations(available, stripe.GetWidth()) {
 			decoder := reader{first: stripe.Bounds[target], end: stripe.Bounds[target+1], fragment: target}
 			for _, fragment := range combination {
 				decoder.inputs = append(decoder.inputs, fragments[fragment])
@@ -70,7 +70,7 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 		return r.decodeAcrossLink(ctx, offset, length)
 	}
 	decoded := buffer.Get(length)
-	for window := range slices.Chunk(decoded.Bytes, r.inputs[0].holder.options.getMaxRequestBytes()) {
+	for window := range slices.Chunk(decoded.Bytes, r.inputs[0].holder.options.getDecodeWindowBytes(len(r.inputs))) {
 		if err := r.decodeWindow(ctx, offset, window); err != nil {
 			decoded.Release()
 			return buffer.Ref{}, err
@@ -93,11 +93,8 @@ func (r reader) decodeWindow(ctx context.Context, offset int64, window []byte) e
 	if err := r.findFailure(); err != nil {
 		return err
 	}
-	var (
-		ranges erasure.Ranges
-		pieces [cluster.DataFragments]buffer.Ref
-		reads  errgroup.Group
-	)
+	var reads errgroup.Group
+	ranges, pieces := erasure.NewRanges(len(r.inputs)), make([]buffer.Ref, len(r.inputs))
 	for position, input := range r.inputs {
 		reads.Go(func() (err error) {
 			defer panics.Recover("job", &err)
@@ -108,7 +105,7 @@ func (r reader) decodeWindow(ctx context.Context, offset int64, window []byte) e
 	}
 	decoder, err := r.loadDecoder(ctx)
 	err = cmp.Or(reads.Wait(), err)
-	defer buffer.ReleaseAll(pieces[:])
+	defer buffer.ReleaseAll(pieces)
 	if err != nil {
 		return err
 	}

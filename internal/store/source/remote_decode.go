@@ -10,29 +10,32 @@ import (
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
-// decodeRange returns an unverified range of a data fragment, decoded from four others in the called site. It crosses the
-// link once, where its inputs would cross it four times.
+// decodeRange returns an unverified range of a data fragment, decoded from others in the called site. It crosses the
+// link once, where its inputs would each cross it.
 var decodeRange = protocol.NewNodeMethod[decodeRequest, protocol.Empty]("DecodeCopyRange", protocol.AllowRemoteNode|protocol.BulkData|protocol.Budgeted)
 
 type decodeRequest struct {
 	// Inputs is sorted by fragment.
-	Inputs   [cluster.DataFragments]protocol.JobSource `cbor:"Inputs"`
-	Fragment uint8                                     `cbor:"Fragment"`
-	Offset   int64                                     `cbor:"Offset"`
-	Length   int                                       `cbor:"Length"`
-	Priority metadata.JobPriority                      `cbor:"Priority"`
+	Inputs   []protocol.JobSource `cbor:"Inputs"`
+	Fragment uint8                `cbor:"Fragment"`
+	Offset   int64                `cbor:"Offset"`
+	Length   int                  `cbor:"Length"`
+	Priority metadata.JobPriority `cbor:"Priority"`
 }
 
 func (r decodeRequest) isValid(site cluster.Site) bool {
-	previous := -1
+	previous, width := -1, len(r.Inputs)
 	for _, input := range r.Inputs {
 		fragment := input.Report.Info.Fragment
-		if int(fragment) <= previous || fragment >= cluster.StripeFragments || fragment == r.Fragment || input.Endpoint.Site != site {
+		if input.Report.Info.Stripe.GetWidth() != width || input.Report.Info.Form != input.Report.Info.Stripe.GetForm(fragment) {
+			return false
+		}
+		if int(fragment) <= previous || int(fragment) >= width+cluster.ParityFragments || fragment == r.Fragment || input.Endpoint.Site != site {
 			return false
 		}
 		previous = int(fragment)
 	}
-	return r.Fragment < cluster.DataFragments && r.Offset >= 0 && r.Length > 0 && r.Length <= remotePieceBytes
+	return int(r.Fragment) < width && r.Offset >= 0 && r.Length > 0 && r.Length <= remotePieceBytes
 }
 
 // decodeAcrossLink calls the holder of the last input, whose parity fragment has the stripe's indexes.
@@ -40,8 +43,8 @@ func (r reader) decodeAcrossLink(ctx context.Context, offset int64, length int) 
 	h := r.inputs[len(r.inputs)-1].holder
 	return h.readAcrossLink(ctx, offset, length, func(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
 		request := decodeRequest{Fragment: uint8(r.fragment), Offset: offset, Length: length, Priority: h.options.Priority}
-		for index, input := range r.inputs {
-			request.Inputs[index] = protocol.JobSource{Endpoint: input.holder.endpoint, Report: input.report}
+		for _, input := range r.inputs {
+			request.Inputs = append(request.Inputs, protocol.JobSource{Endpoint: input.holder.endpoint, Report: input.report})
 		}
 		// The timeout outlasts that of a silent input, for which the holder must not be blamed.
 		_, decoded, err := callHolder(ctx, h, 2*h.options.Timeout, decodeRange, nil, request)

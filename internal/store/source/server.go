@@ -60,7 +60,7 @@ func (s shardServer) ReadIndex(_ context.Context, request IndexRequest) (respons
 	switch {
 	case shard == nil:
 		return response, buffer.Ref{}, errcode.ErrNotHeld
-	case request.Fragment < 0 || request.Fragment >= cluster.DataFragments:
+	case request.Fragment < 0 || request.Fragment >= shard.GetInfo().Stripe.GetWidth():
 		return response, buffer.Ref{}, errcode.Errorf(errcode.Invalid, "fragment is %d, expected a data fragment", request.Fragment)
 	}
 	if response.Purged = metadata.NewNeedleSet(shard.ListPurgedNeedles().Clone()); shard.GetInfo().Form != cluster.ParityFragment {

@@ -5,7 +5,7 @@
 //
 //  1. a replica or data fragment in this store,
 //  2. one elsewhere in the site,
-//  3. each choice of four fragments of a stripe in the site,
+//  3. each choice of fragments of a stripe in the site,
 //  4. the same in the other site.
 //
 // A needle that cannot be obtained is an error, except in VisitIntactNeedles. The error has errcode.Corrupt if
@@ -124,7 +124,7 @@ func (s *Set) loadTier(ctx context.Context, distance Distance) tier {
 }
 
 func (s *Set) isUsable(info cluster.ShardInfo) bool {
-	isWellFormed := info.Fragment < cluster.StripeFragments && (info.Form == cluster.ParityFragment) == (info.Fragment >= cluster.DataFragments)
+	isWellFormed := int(info.Fragment) < info.Stripe.CountFragments() && (info.Form == cluster.ParityFragment) == (int(info.Fragment) >= info.Stripe.GetWidth())
 	return isWellFormed && (s.options.IsUsable == nil || s.options.IsUsable(info))
 }
 
@@ -136,7 +136,7 @@ func listReaders(shards, stripeShards []*heldShard) []reader {
 			readers = append(readers, newDirectReader(shard))
 		}
 	}
-	stripes := map[cluster.Stripe][cluster.StripeFragments]*heldShard{}
+	stripes := map[cluster.Stripe][cluster.WideFragments]*heldShard{}
 	for _, shard := range stripeShards {
 		if info := shard.report.Info; info.Form != cluster.Replica {
 			fragments := stripes[info.Stripe]

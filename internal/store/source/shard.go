@@ -37,7 +37,7 @@ type heldShard struct {
 	holder *holder
 	report metadata.ShardReport
 	// tables is indexed by data fragment. A replica uses the first.
-	tables [cluster.DataFragments]lazy[extentTable]
+	tables [cluster.WideWidth]lazy[extentTable]
 }
 
 func (h *heldShard) loadTable(ctx context.Context, fragment int) (extentTable, error) {
@@ -57,7 +57,7 @@ func (h *heldShard) loadTable(ctx context.Context, fragment int) (extentTable, e
 	})
 }
 
-// lowMemoryRequestBytes keeps the four inputs of a decode at half the size of the largest record.
+// lowMemoryRequestBytes keeps the inputs of a narrow decode at half the size of the largest record.
 const lowMemoryRequestBytes = 2 << 20
 
 func (o *Options) getMaxRequestBytes() int {
@@ -65,6 +65,11 @@ func (o *Options) getMaxRequestBytes() int {
 		return lowMemoryRequestBytes
 	}
 	return iosched.MaxRequestBytes
+}
+
+// getDecodeWindowBytes gives the inputs of a decode about the same memory at every width.
+func (o *Options) getDecodeWindowBytes(width int) int {
+	return max(o.getMaxRequestBytes()*cluster.NarrowWidth/width/WindowBytes, 1) * WindowBytes
 }
 
 // readRange returns length bytes of the record area, in as many calls as the holder's pace requires.

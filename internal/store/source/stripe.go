@@ -43,7 +43,7 @@ func (s *Set) LoadStripeIndex(ctx context.Context, stripe cluster.Stripe, fragme
 // exactly the blank records of UseBlankRecords.
 func (s *Set) ReadFragment(ctx context.Context, stripe cluster.Stripe, fragment int, extent index.Extent) (buffer.Ref, error) {
 	for shard := range s.iterateFragments(ctx, stripe) {
-		if int(shard.report.Info.Fragment) == fragment && (fragment < cluster.DataFragments || shard.report.Purged == s.blankSummary) {
+		if int(shard.report.Info.Fragment) == fragment && (fragment < stripe.GetWidth() || shard.report.Purged == s.blankSummary) {
 			if data, err := shard.readRange(ctx, extent.Offset, int(extent.Length), false); err == nil {
 				return data, nil
 			}

@@ -13,7 +13,7 @@ import (
 const WindowBytes = 1 << 20
 
 // Window holds the same range of each record area. An area that is not produced has an empty reference.
-type Window [cluster.StripeFragments]buffer.Ref
+type Window [cluster.WideFragments]buffer.Ref
 
 // Release releases every area's range.
 func (w Window) Release() {
@@ -23,12 +23,12 @@ func (w Window) Release() {
 }
 
 // ProduceWindows assembles a range of the areas that indexes describes from verified records, and lends each
-// window to consume. A nil index is skipped. If there is none, the windows include parity.
+// window to consume. A nil index is skipped. If there is none, and indexes is that of a stripe, the windows include parity.
 func ProduceWindows(
-	ctx context.Context, sources *Set, indexes [cluster.DataFragments]*index.Index, extent index.Extent,
+	ctx context.Context, sources *Set, indexes []*index.Index, extent index.Extent,
 	consume func(offset int64, produced Window) error,
 ) error {
-	var areas [cluster.DataFragments]*AreaReader
+	areas := make([]*AreaReader, len(indexes))
 	for fragment, planned := range indexes {
 		if planned != nil {
 			areas[fragment] = sources.OpenArea(ctx, planned, extent)
@@ -51,9 +51,8 @@ func ProduceWindows(
 }
 
 // fillWindow returns a window that must be released even after an error.
-func fillWindow(areas [cluster.DataFragments]*AreaReader, length int) (produced Window, err error) {
-	var ranges erasure.Ranges
-	hasAllData := true
+func fillWindow(areas []*AreaReader, length int) (produced Window, err error) {
+	ranges, hasAllData := erasure.NewRanges(len(areas)), len(areas) >= cluster.NarrowWidth
 	for fragment, area := range areas {
 		if area == nil {
 			hasAllData = false
@@ -68,7 +67,7 @@ func fillWindow(areas [cluster.DataFragments]*AreaReader, length int) (produced 
 	if !hasAllData {
 		return produced, nil
 	}
-	for fragment := cluster.DataFragments; fragment < cluster.StripeFragments; fragment++ {
+	for fragment := len(areas); fragment < len(ranges); fragment++ {
 		produced[fragment] = buffer.Get(length)
 		ranges[fragment] = produced[fragment].Bytes
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 // NewSample returns a value with every exported field set. Integers have their largest value, which shows their width.
@@ -40,6 +42,10 @@ func fillValue(value reflect.Value) {
 	case kind == reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
 		fillValue(value.Index(0))
+	case value.Type() == reflect.TypeFor[cluster.StripeBounds](): // the width that every cluster version has
+		for index := range cluster.NarrowWidth + 1 {
+			fillValue(value.Index(index))
+		}
 	case kind == reflect.Array:
 		for index := range value.Len() {
 			fillValue(value.Index(index))

@@ -191,8 +191,8 @@ func MeasureGarbage(shard metadata.ShardReport, garbage *roaring.Bitmap) metadat
 // NewJobOutput returns the shards that a job builds. countDropped counts the tombstones in a range.
 func NewJobOutput(job protocol.Job, countDropped func(start, end cluster.Sequence) uint32) (shards []metadata.ShardReport) {
 	stripe := cluster.Stripe{ID: job.ID}
-	for index := range stripe.Bounds {
-		stripe.Bounds[index] = job.NeedleCount * cluster.Sequence(index) / cluster.DataFragments
+	for index := range job.GetWidth() + 1 {
+		stripe.Bounds[index] = job.NeedleCount * cluster.Sequence(index) / cluster.Sequence(job.GetWidth())
 	}
 	if job.Kind == metadata.RebuildFragments {
 		stripe = job.Sources[0].Report.Info.Stripe
@@ -203,8 +203,8 @@ func NewJobOutput(job protocol.Job, countDropped func(start, end cluster.Sequenc
 		sizeBytes := int64(uint32(end)-countDropped(start, end)) * needleBytes
 		if job.Kind != metadata.BuildReplicas {
 			info.Form, info.Fragment, info.Stripe = cluster.ParityFragment, target.Fragment, stripe
-			sizeBytes /= cluster.DataFragments
-			if target.Fragment < cluster.DataFragments {
+			sizeBytes /= int64(stripe.GetWidth())
+			if int(target.Fragment) < stripe.GetWidth() {
 				info.Form, start, end = cluster.DataFragment, stripe.Bounds[target.Fragment], stripe.Bounds[target.Fragment+1]
 			}
 		}
