@@ -24,6 +24,8 @@ const (
 	OperationRead Operation = iota
 	OperationUpload
 	OperationDelete
+	// OperationList is a GET of an S3 bucket, or of the list of buckets.
+	OperationList
 	OperationOther
 	OperationCount
 )

@@ -53,7 +53,7 @@ func TestS3API(t *testing.T) {
 		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"deleted-content", checkS3DeletedContent},
 		{"taken-down-bucket", checkS3TakenDownBucket}, {"takedown-batch", checkS3TakedownBatch}, {"takedown-uploads", checkS3TakedownOfOpenUploads},
 		{"takedown-updates", checkS3TakedownBesideUpdates},
-		{"large-copy", checkS3LargeCopy}, {"cut", checkS3LinkCut}, {"takedown", checkS3Takedown},
+		{"large-copy", checkS3LargeCopy}, {"cut", checkS3LinkCut}, {"takedown", checkS3Takedown}, {"diagnostics", checkS3Diagnostics},
 	})
 }
 

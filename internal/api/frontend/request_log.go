@@ -47,7 +47,7 @@ func AttributeRequest(request *fasthttp.RequestCtx, grant auth.Grant) {
 }
 
 // logRequest logs a request that failed or was slow, and with Config.AccessLog every request about an object. It names
-// the needle, which grants no access, and never the path.
+// the needle and the bucket, which grant no access, and never the path.
 func (s *Server) logRequest(request *fasthttp.RequestCtx, api API, op gateway.Operation, latency time.Duration, err error) {
 	stages, status := httpserver.GetConn(request).Trace.DrainStages(), request.Response.StatusCode()
 	level, message := slog.LevelDebug, "request"
@@ -71,6 +71,9 @@ func (s *Server) logRequest(request *fasthttp.RequestCtx, api API, op gateway.Op
 	conn := httpserver.GetConn(request)
 	if attributes = append(attributes, "tenant", s.Tenants.GetTenantName(conn.Tenant)); conn.TokenName != "" {
 		attributes = append(attributes, "token", conn.TokenName)
+	}
+	if conn.BucketName != "" {
+		attributes = append(attributes, "bucket", conn.BucketName)
 	}
 	if stages != "" {
 		attributes = append(attributes, "stages", stages)

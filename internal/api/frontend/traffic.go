@@ -17,7 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-var operationNames = [gateway.OperationCount]string{"read", "upload", "delete", "other"}
+var operationNames = [gateway.OperationCount]string{"read", "upload", "delete", "list", "other"}
 
 var classNames = [...]string{"image", "clip"}
 
@@ -184,7 +184,7 @@ func (t *traffic) drainReport() (report protocol.TrafficReport) {
 		p99[op] = interpolateLatency(recent[bucketCounters:latencyCounter], 0.99*float64(responseCount))
 	}
 	report.Interval = now.Sub(t.reportedAt)
-	report.Reads, report.Uploads, report.Deletes = counts[gateway.OperationRead], counts[gateway.OperationUpload], counts[gateway.OperationDelete]
+	report.Reads, report.Uploads, report.Deletes = counts[gateway.OperationRead]+counts[gateway.OperationList], counts[gateway.OperationUpload], counts[gateway.OperationDelete]
 	report.ReadP99, report.UploadP99 = p99[gateway.OperationRead], p99[gateway.OperationUpload]
 	t.reported, t.reportedAt = totals, now
 	return report

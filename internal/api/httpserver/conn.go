@@ -36,9 +36,10 @@ type Conn struct {
 	// API and IsResumableUpload are for Options.HandleMalformed, which gets no header if the first byte of a body does not arrive.
 	API               any
 	IsResumableUpload bool
-	// Tenant and TokenName attribute the current request in metrics and logs.
-	Tenant    cluster.TenantID
-	TokenName string
+	// Tenant, TokenName and BucketName attribute the current request in metrics and logs.
+	Tenant     cluster.TenantID
+	TokenName  string
+	BucketName string
 	// AccessKey names the key whose revocation ends the current response's body.
 	AccessKey string
 
@@ -104,7 +105,7 @@ func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn)
 // SetReadDeadline is called by fasthttp before each request, and so ends the state of the previous one.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
 	c.readDeadline, c.checkUpload, c.uploadErr, c.API, c.IsResumableUpload = deadline, nil, nil, nil, false
-	c.Tenant, c.TokenName, c.AccessKey = cluster.DefaultTenant, "", ""
+	c.Tenant, c.TokenName, c.BucketName, c.AccessKey = cluster.DefaultTenant, "", "", ""
 	c.Ticket = admission.Ticket{}
 	c.Trace.IsBatch.Store(false)
 	c.Trace.SetQueueBudget(0)

@@ -75,8 +75,10 @@ func (a *API) SelectAPI(http *fasthttp.RequestCtx) frontend.API {
 }
 
 // GetOperation implements frontend.API.
-func (*API) GetOperation(http *fasthttp.RequestCtx) gateway.Operation {
+func (a *API) GetOperation(http *fasthttp.RequestCtx) gateway.Operation {
 	switch {
+	case http.IsGet() && !a.hasKey(http):
+		return gateway.OperationList
 	case http.IsGet(), http.IsHead():
 		return gateway.OperationRead
 	case http.IsDelete(), http.IsPost() && http.QueryArgs().Has("delete"):
@@ -85,6 +87,13 @@ func (*API) GetOperation(http *fasthttp.RequestCtx) gateway.Operation {
 		return gateway.OperationUpload
 	}
 	return gateway.OperationOther
+}
+
+// hasKey reports whether the request's path names more than a bucket.
+func (a *API) hasKey(http *fasthttp.RequestCtx) bool {
+	path, _ := splitTarget(string(http.Request.Header.RequestURI()))
+	_, key, _ := strings.Cut(path[1:], "/")
+	return key != "" || path != "/" && findHostedBucket(a.domains, http.Request.Header.Host()) != ""
 }
 
 // AdmitBody implements frontend.API.

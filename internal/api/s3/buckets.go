@@ -61,7 +61,7 @@ func (r *request) authorizeBucket(bucket names.Bucket, isPublic func() bool) (er
 	if r.settings, err = decodeSettings(bucket.Settings); err != nil {
 		return fmt.Errorf("decode the settings of bucket %s: %w", bucket.Name, err)
 	}
-	r.bucket = bucket
+	r.bucket, r.conn.BucketName = bucket, bucket.Name
 	if !r.isBucketTenant() {
 		if !isPublic() {
 			return errAccessDenied

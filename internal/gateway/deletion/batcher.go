@@ -101,6 +101,7 @@ func (b *Batcher) CommitDiscards(ctx context.Context, needles ...cluster.NeedleK
 // DeleteRequestedNeedles is CommitDiscards for a client's delete, which does not depend on the process's memory.
 // request enters the delete history.
 func (b *Batcher) DeleteRequestedNeedles(ctx context.Context, request metadata.DeleteRequest, needles ...cluster.NeedleKey) error {
+	defer requesttrace.RecordStage(ctx, time.Now(), func() string { return "commit of tombstones in both directories" })
 	if requesttrace.IsBatch(ctx) {
 		waitCtx, cancel := context.WithTimeout(ctx, commitTimeout)
 		defer cancel()

@@ -1,11 +1,14 @@
 package names
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
@@ -18,6 +21,13 @@ const (
 	maxBucketCacheBytes = 16 << 20
 	bucketEntryBytes    = 512
 )
+
+// waitForBucketLeases returns once no gateway uses a bucket that it has read before the call.
+func waitForBucketLeases(ctx context.Context) error {
+	defer requesttrace.RecordStage(ctx, time.Now(), func() string { return "wait for the leases of cached buckets" })
+	wakeup.Sleep(ctx, bucketLeaseWait)
+	return context.Cause(ctx)
+}
 
 // bucketEntry is the result of one read of a bucket that exists.
 type bucketEntry struct {

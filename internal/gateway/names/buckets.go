@@ -13,7 +13,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 func encodeBucket(bucket Bucket) protocol.TableRow {
@@ -136,8 +135,7 @@ func (c *Client) UpdateBucketSettings(ctx context.Context, bucket Bucket, update
 	if err := c.replaceBucketSettings(ctx, bucket, update); err != nil {
 		return err
 	}
-	wakeup.Sleep(ctx, bucketLeaseWait)
-	return context.Cause(ctx)
+	return waitForBucketLeases(ctx)
 }
 
 func (c *Client) replaceBucketSettings(ctx context.Context, bucket Bucket, update func(settings []byte) ([]byte, error)) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -162,6 +163,25 @@ func isRangeNotHeld(err error) bool {
 // boundedResponse names the range that has answered.
 type boundedResponse interface{ GetBounds() protocol.RangeBounds }
 
+// attemptLog describes a call for the log of slow requests. endpoint is the member that has last been called or has answered.
+type attemptLog struct {
+	methodName string
+	count      int
+	endpoint   cluster.Endpoint
+	lastErr    error
+}
+
+func (a *attemptLog) describe() string {
+	text := fmt.Sprintf("name table %s at %s in site %s", a.methodName, a.endpoint.Address, a.endpoint.Site)
+	if a.count > 1 {
+		text += fmt.Sprintf(" with %d attempts", a.count)
+	}
+	if a.lastErr != nil {
+		text += fmt.Sprintf(" (%v)", a.lastErr)
+	}
+	return text
+}
+
 // callGroup calls members until one gives an answer that another could not improve, or ctx ends. isOnlyAttempt means
 // that no other member can have executed the request.
 func callGroup[Request any, Response boundedResponse](ctx context.Context, plan callPlan, method protocol.Method[Request, Response], request Request) (none Response, isOnlyAttempt bool, _ error) {
@@ -177,7 +197,8 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 	defer cancel()
 	outcomes := make(chan outcome)
 	var pending []cluster.Endpoint
-	calledAt := time.Now()
+	calledAt, attempts := time.Now(), attemptLog{methodName: method.Name}
+	defer requesttrace.RecordStage(ctx, calledAt, attempts.describe)
 	startAttempt := func(rotation *memberRotation) bool {
 		if rotation.turn >= len(rotation.members.ListMembers()) || time.Since(calledAt) >= maxHedgeDelay {
 			rotation.groups.StartRefresh(ctx, plan.key)
@@ -187,6 +208,7 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 			return false
 		}
 		pending = append(pending, endpoint)
+		attempts.count, attempts.endpoint = attempts.count+1, endpoint
 		go func() {
 			startedAt := time.Now()
 			result := outcome{groups: rotation.groups, endpoint: endpoint, recordSuccess: func() {
@@ -240,6 +262,7 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 		case result := <-outcomes:
 			pending = slices.DeleteFunc(pending, func(endpoint cluster.Endpoint) bool { return endpoint == result.endpoint })
 			code := errcode.GetCode(result.err)
+			attempts.endpoint, attempts.lastErr = result.endpoint, cmp.Or(result.err, attempts.lastErr)
 			if code == errcode.NamesLost { // the other site may have them
 				if lossErrBySite[result.endpoint.Site] = result.err; plan.fallback == nil || lossErrBySite[result.endpoint.Site.GetPeer()] != nil {
 					return result.response, false, result.err

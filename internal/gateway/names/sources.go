@@ -9,7 +9,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // Source is the S3 bucket that a bucket is migrated from. The table only stores it; package migration reads from it.
@@ -232,9 +231,7 @@ func (c *Client) startGeneration(ctx context.Context, bucket Bucket, edit func(n
 		if isReplaced, err := c.commitBucketWrite(ctx, write); err != nil {
 			return err
 		} else if isReplaced {
-			err = c.FenceEarlierGenerations(ctx, next)
-			wakeup.Sleep(ctx, bucketLeaseWait)
-			return cmp.Or(err, context.Cause(ctx))
+			return cmp.Or(c.FenceEarlierGenerations(ctx, next), waitForBucketLeases(ctx))
 		}
 	}
 }

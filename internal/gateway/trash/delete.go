@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -12,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/restorelog"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -56,7 +58,7 @@ func (s *Service) DeleteObjects(ctx context.Context, request DeleteRequest) (res
 	var err error = remotesite.ErrLinkDown
 	if !s.Link.IsLinkDown() && len(ids) > 0 {
 		err = s.commitDeletes(ctx, request.Grant.Name, ids)
-		if logErr := s.logDeletes(request, ids, err); logErr != nil {
+		if logErr := s.logDeletes(ctx, request, ids, err); logErr != nil {
 			err = logErr
 		}
 	}
@@ -84,13 +86,14 @@ func (s *Service) commitDeletes(ctx context.Context, tokenName string, ids []obj
 }
 
 // logDeletes logs a failed delete too, because it may have been committed.
-func (s *Service) logDeletes(request DeleteRequest, ids []objectid.ID, commitErr error) error {
+func (s *Service) logDeletes(ctx context.Context, request DeleteRequest, ids []objectid.ID, commitErr error) error {
 	entry := restorelog.Entry{Time: s.Log.GetTime(), TokenName: request.Grant.Name, Client: request.Client, RequestID: request.RequestID, Status: http.StatusNoContent}
 	if errcode.GetCode(commitErr) == errcode.Overloaded {
 		entry.Status = http.StatusTooManyRequests
 	} else if commitErr != nil {
 		entry.Status = http.StatusServiceUnavailable
 	}
+	defer requesttrace.RecordStage(ctx, time.Now(), func() string { return "write of the delete log" })
 	err := s.Log.RecordDeletes(entry, ids)
 	s.Logger.Info("delete", "token", entry.TokenName, "client", entry.Client, "request_id", entry.RequestID,
 		"status", entry.Status, "count", len(ids), "first_needle", ids[0].Needle.String())
