@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,7 +20,10 @@ func TestTakedownSucceedsOnlyOnceBothSitesHaveIt(t *testing.T) {
 	startNodes := func(names string) string {
 		var urls []string
 		for name := range strings.FieldsSeq(names) {
-			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if name == "deleted" && r.URL.Path == "/healthz" {
+					time.Sleep(150 * time.Millisecond) // the next node is probed too, and answers first
+				}
 				if name == "no_gateway" || name == "unavailable" {
 					http.Error(w, fmt.Sprintf(`{"code": %q, "message": %[1]q}`, name), http.StatusServiceUnavailable)
 				} else {

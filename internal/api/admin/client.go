@@ -62,7 +62,7 @@ func NewClient(description *clusterfile.Cluster) *Client {
 func send[T any](ctx context.Context, c *Client, groups []*nodeGroup, r request) (result T, err error) {
 	var failures error
 	for _, group := range groups {
-		if err = c.sendToGroup(ctx, group, r, &result); !IsTransient(err) {
+		if err = c.sendToGroup(ctx, group, r, &result, 0); !IsTransient(err) {
 			return result, err
 		}
 		failures = errors.Join(failures, err)

@@ -108,8 +108,9 @@ func (c *Client) probeNode(ctx context.Context, url string) error {
 }
 
 // sendToGroup sends r to one live node of group, and decodes the response into result. It skips the nodes that lack a
-// gateway if r needs one, and those that would pass r to a replaced site.
-func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, result any) error {
+// gateway if r needs one, and those that would pass r to a replaced site. It also skips up to retryCount nodes that
+// answer with another transient error.
+func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, result any, retryCount int) error {
 	if r.path != statusPath { // GetStatus compares the generations of its answers
 		ctx = context.WithValue(ctx, generationsKey{}, c.findGenerations(ctx))
 	}
@@ -120,9 +121,14 @@ func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, r
 		}
 		urls := candidates.urls
 		err = c.sendToNode(ctx, urls[index], r, result)
-		if response, isResponse := errors.AsType[*Error](err); isResponse && (response.Code == codeNoGateway || response.Code == codeOldGeneration) && len(urls) > 1 {
+		if response, isResponse := errors.AsType[*Error](err); isResponse && len(urls) > 1 {
 			candidates = &nodeGroup{urls: slices.Concat(urls[index+1:], urls[:index])}
-			continue
+			if response.Code == codeNoGateway || response.Code == codeOldGeneration {
+				continue
+			}
+			if retryCount--; retryCount >= 0 && IsTransient(err) {
+				continue
+			}
 		}
 		if index = slices.Index(group.urls, urls[index]); IsTransient(err) {
 			index++ // this node may be the one that is cut off

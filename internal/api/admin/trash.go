@@ -179,17 +179,14 @@ func mergePendingDetails(first, second string) string {
 
 // takeDownInGroup tries another node if one answers with a transient error, as it does when cut off from its directory.
 func (c *Client) takeDownInGroup(ctx context.Context, group *nodeGroup, ids []string) ([]protocol.ObjectOutcome, error) {
-	for attemptCount := 1; ; attemptCount++ {
-		outcomes, err := send[[]protocol.ObjectOutcome](ctx, c, []*nodeGroup{group}, request{http.MethodPost, "/takedowns", auditTimeout, idList{ids}})
-		switch _, isResponse := errors.AsType[*Error](err); {
-		case err == nil && len(outcomes) != len(ids):
-			return nil, fmt.Errorf("the response has %d outcomes for %d IDs", len(outcomes), len(ids))
-		case err == nil:
-			return outcomes, nil
-		case !isResponse || !IsTransient(err) || attemptCount >= min(len(group.urls), maxTakedownAttempts):
-			return nil, err
-		}
+	var outcomes []protocol.ObjectOutcome
+	if err := c.sendToGroup(ctx, group, request{http.MethodPost, "/takedowns", auditTimeout, idList{ids}}, &outcomes, maxTakedownAttempts-1); err != nil {
+		return nil, err
 	}
+	if len(outcomes) != len(ids) {
+		return nil, fmt.Errorf("the response has %d outcomes for %d IDs", len(outcomes), len(ids))
+	}
+	return outcomes, nil
 }
 
 // CheckPurge says whether the objects' bytes have left every disk.
@@ -211,7 +208,7 @@ func (c *Client) ConfirmInUse(ctx context.Context, ids []string) ([]protocol.Obj
 // not sent.
 func (c *Client) RecoverObjects(ctx context.Context, ids []string) (outcomes []protocol.ObjectOutcome, failures error) {
 	for _, group := range c.groups {
-		err := c.sendToGroup(ctx, group, request{http.MethodPost, "/recoveries", recoverTimeout, idList{ids}}, &outcomes)
+		err := c.sendToGroup(ctx, group, request{http.MethodPost, "/recoveries", recoverTimeout, idList{ids}}, &outcomes, 0)
 		// A node answers with an error code only before it has stored anything. A proxy's response has no code.
 		switch response, isResponse := errors.AsType[*Error](err); {
 		case !IsTransient(err):
