@@ -337,11 +337,16 @@ func TestHedgesCarryReadsPastADarkSite(t *testing.T) {
 
 func TestHedgesAreBudgeted(t *testing.T) {
 	const readCount = 100
-	runClientInVirtualTime(t, 3, 0, client.Options{DisableDirectReads: true}, func(t *testing.T, store *client.Client, cluster *fakegateway.Cluster) {
+	// With few gateways, their limits would hold hedges back.
+	runClientInVirtualTime(t, 30, 0, client.Options{DisableDirectReads: true}, func(t *testing.T, store *client.Client, cluster *fakegateway.Cluster) {
 		id := putContent(t, store, []byte("content"))
-		var requestCount atomic.Int64
+		var requestCount, probeCount atomic.Int64
 		cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-			requestCount.Add(1)
+			if isProbe(r) {
+				probeCount.Add(1)
+			} else {
+				requestCount.Add(1)
+			}
 			time.Sleep(time.Second)
 			next.ServeHTTP(w, r)
 		})
@@ -357,6 +362,7 @@ func TestHedgesAreBudgeted(t *testing.T) {
 		}
 		require.Greater(t, requestCount.Load(), int64(readCount))
 		require.LessOrEqual(t, requestCount.Load(), int64(readCount+20+readCount/20))
+		require.LessOrEqual(t, probeCount.Load(), int64(len(cluster.Gateways)), "the reads share their probes")
 	})
 }
 

@@ -31,7 +31,12 @@ func startNode(t *testing.T, register func(cluster.Site, *rpc.Server)) (url stri
 }
 
 func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register func(cluster.Site, *rpc.Server)) (url string) {
-	server := httptest.NewServer(newNodeHandler(testCluster, register))
+	newServer := httptest.NewUnstartedServer
+	if testCluster.Network != nil {
+		newServer = testCluster.Network.NewHTTPServer
+	}
+	server := newServer(newNodeHandler(testCluster, register))
+	server.Start()
 	t.Cleanup(server.Close)
 	return server.URL
 }
@@ -49,6 +54,12 @@ func newNodeHandler(testCluster *rpctest.Cluster, register func(cluster.Site, *r
 		Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Logger: slog.New(slog.DiscardHandler),
 	})
 	return mux
+}
+
+// connectInMemory lets client reach the nodes of a cluster from rpctest.NewMemoryCluster.
+func connectInMemory(t *testing.T, testCluster *rpctest.Cluster, client *Client) *Client {
+	client.http.Transport = testCluster.Network.NewHTTPTransport(t)
+	return client
 }
 
 func newTestClient(urls ...string) *Client {

@@ -170,7 +170,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		client, registry := network.NewClient(site, cluster.NodeRole), prometheus.NewRegistry()
 		config := gateway.DefaultConfig()
 		// Hedges would make call counts depend on timing. The tests of hedging shorten this.
-		config.Reader.MinHedgeDelay = units.Duration(time.Second)
+		config.Reader.MinHedgeDelay = units.Duration(testTimeout)
 		fileSystem := vfs.NewMemory()
 		require.NoError(t, fileSystem.CreateDirectory("/gateway"))
 		return gateway.Options{

@@ -357,17 +357,39 @@ func TestSlotOfASignedPathOutlastsTheSlowestBody(t *testing.T) {
 func TestSignedPathWhoseSlotExpiresDuringTheBodyTakesNoOtherObject(t *testing.T) {
 	f := newIdempotencyFixture(t)
 	path := f.signLocalPath()
+	const promisedBallot = 1 << 50
+	var mutex sync.Mutex
+	var isAcknowledged bool
+	var rejectionCount atomic.Int32
+	firstBallots := map[uint64]bool{}
+	f.setRegisterFault(func(request protocol.RegisterRequest, serve func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case request.Ballot == 0:
+		case !isAcknowledged:
+			firstBallots[request.Ballot] = true
+		case firstBallots[request.Ballot]: // the first upload did not wait for this call, which could refill a reset table
+			return errInjectedHolderFailure
+		case request.Ballot < promisedBallot:
+			defer rejectionCount.Add(1)
+		}
+		return serve()
+	})
 	f.parseCreated(f.sendRequest(http.MethodPost, path, strings.NewReader("12")), []byte("12"))
+	mutex.Lock()
+	isAcknowledged = true
+	mutex.Unlock()
 	signed, _ := f.verifyUploadURL(path[strings.Index(path, "?")+1:], metadata.Tenant{Name: cluster.DefaultTenantName})
 	for _, store := range f.stores {
 		// The holders reject the next upload's first prepare, so it reads the slot again after its body.
-		_, err := store.registers.Load().ServeRequest(t.Context(), protocol.RegisterRequest{Key: objects.DeriveRegisterKey("upload URL", signed.GetSignedText()), Ballot: 1 << 50, Epoch: 1, Lifetime: time.Hour})
+		_, err := store.registers.Load().ServeRequest(t.Context(), protocol.RegisterRequest{Key: objects.DeriveRegisterKey("upload URL", signed.GetSignedText()), Ballot: promisedBallot, Epoch: 1, Lifetime: time.Hour})
 		require.NoError(t, err)
 	}
 	f.fakeWriter.pause.setClosed(true)
 	status := make(chan int)
 	go func() { status <- f.sendRequest(http.MethodPost, path, strings.NewReader("34")).status }()
-	waittest.WaitUntil(t, "the second upload appends", func() bool { return f.fakeWriter.appendCount.Load() == 2 })
+	waittest.WaitUntil(t, "the second upload has prepared and appends", func() bool { return rejectionCount.Load() >= 3 && f.fakeWriter.appendCount.Load() == 2 })
 	f.resetRegisters()
 	f.fakeWriter.pause.setClosed(false)
 	require.Equal(t, http.StatusServiceUnavailable, <-status)

@@ -25,13 +25,20 @@ type fakePeer struct {
 	node      cluster.Node
 	pingCount atomic.Int32
 	isFailing atomic.Bool
-	// stall delays the replies while it is locked.
-	stall sync.RWMutex
+	resumed   atomic.Pointer[chan struct{}]
+}
+
+// stallReplies delays the replies until resume is called.
+func (p *fakePeer) stallReplies() (resume func()) {
+	resumed := make(chan struct{})
+	p.resumed.Store(&resumed)
+	return sync.OnceFunc(func() { close(resumed) })
 }
 
 func (p *fakePeer) servePing(context.Context, protocol.Empty) (protocol.Empty, error) {
-	p.stall.RLock()
-	defer p.stall.RUnlock()
+	if resumed := p.resumed.Load(); resumed != nil {
+		<-*resumed
+	}
 	if p.pingCount.Add(1); p.isFailing.Load() {
 		return protocol.Empty{}, errcode.Errorf(errcode.Unavailable, "injected failure")
 	}
@@ -50,8 +57,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	t.Parallel()
-	return newFixtureInCluster(t, rpctest.NewCluster(t))
+	return newFixtureInCluster(t, rpctest.NewMemoryCluster(t))
 }
 
 func newFixtureInCluster(t *testing.T, servers *rpctest.Cluster) *fixture {
@@ -115,90 +121,99 @@ func listNames(peers []cluster.Node) (names []string) {
 }
 
 func TestIdleMonitorConnectsButSendsNoProbes(t *testing.T) {
-	f := newFixture(t)
-	f.startMonitor()
-	f.waitForProber(f.first)
-	pingCount := f.first.pingCount.Load()
-	time.Sleep(silenceTimeout + 2*pollInterval)
-	f.PollIfOverdue()
-	require.False(t, f.IsLinkDown())
-	require.Equal(t, pingCount, f.first.pingCount.Load())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startMonitor()
+		f.waitForProber(f.first)
+		pingCount := f.first.pingCount.Load()
+		time.Sleep(silenceTimeout + 2*pollInterval)
+		f.PollIfOverdue()
+		require.False(t, f.IsLinkDown())
+		require.Equal(t, pingCount, f.first.pingCount.Load())
 
-	require.NoError(t, f.CheckLink())
-	waittest.WaitUntil(t, "a probe arrives", func() bool { return f.first.pingCount.Load() > pingCount })
+		require.NoError(t, f.CheckLink())
+		waittest.WaitUntil(t, "a probe arrives", func() bool { return f.first.pingCount.Load() > pingCount })
+	})
 }
 
 func TestFailedPeerCausesNoOutage(t *testing.T) {
-	f := newFixture(t)
-	f.first.isFailing.Store(true)
-	f.startMonitor()
-	f.waitForProber(f.second)
-	f.BeginRequest()
-	down := f.WatchLink()
-	waittest.WaitUntil(t, "the other peer has answered for longer than silenceTimeout", func() bool {
-		return f.second.pingCount.Load() > int32(silenceTimeout/pollInterval)+4
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.first.isFailing.Store(true)
+		f.startMonitor()
+		f.waitForProber(f.second)
+		f.BeginRequest()
+		down := f.WatchLink()
+		waittest.WaitUntil(t, "the other peer has answered for longer than silenceTimeout", func() bool {
+			return f.second.pingCount.Load() > int32(silenceTimeout/pollInterval)+4
+		})
+		select {
+		case <-down:
+			t.Fatal("the link went down although one peer answers")
+		default:
+		}
 	})
-	select {
-	case <-down:
-		t.Fatal("the link went down although one peer answers")
-	default:
-	}
 }
 
 func TestReserveReplacesPeersThatAllStall(t *testing.T) {
-	f := newFixture(t)
-	var sample []cluster.Node
-	for index := range 2 * peerCount {
-		sample = append(sample, cluster.Node{Name: fmt.Sprint(index), Endpoint: []*fakePeer{f.first, f.second}[index/peerCount].node.Endpoint})
-	}
-	f.sample.Store(&sample)
-	f.startMonitor()
-	f.BeginRequest()
-	down := f.WatchLink()
-	waittest.WaitUntil(t, "the peers are probed", func() bool { return f.first.pingCount.Load() > 10*peerCount })
-	f.first.stall.Lock()
-	defer f.first.stall.Unlock()
-	waittest.WaitUntil(t, "the reserve has answered for longer than silenceTimeout", func() bool {
-		return f.second.pingCount.Load() > 2*peerCount*int32(silenceTimeout/pollInterval)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		var sample []cluster.Node
+		for index := range 2 * peerCount {
+			sample = append(sample, cluster.Node{Name: fmt.Sprint(index), Endpoint: []*fakePeer{f.first, f.second}[index/peerCount].node.Endpoint})
+		}
+		f.sample.Store(&sample)
+		f.startMonitor()
+		f.BeginRequest()
+		down := f.WatchLink()
+		waittest.WaitUntil(t, "the peers are probed", func() bool { return f.first.pingCount.Load() > 10*peerCount })
+		defer f.first.stallReplies()()
+		waittest.WaitUntil(t, "the reserve has answered for longer than silenceTimeout", func() bool {
+			return f.second.pingCount.Load() > 2*peerCount*int32(silenceTimeout/pollInterval)
+		})
+		require.NoError(t, f.CheckLink())
+		require.Equal(t, down, f.WatchLink(), "there was no outage")
 	})
-	require.NoError(t, f.CheckLink())
-	require.Equal(t, down, f.WatchLink(), "there was no outage")
 }
 
 func TestDeadNodesAreAnOutageButNoLinkFailure(t *testing.T) {
-	f := newFixture(t)
-	f.first.isFailing.Store(true)
-	f.second.isFailing.Store(true)
-	f.startMonitor()
-	down := f.WatchLink()
-	waittest.WaitUntil(t, "the outage is put down to the nodes", func() bool { return errors.Is(f.CheckLink(), ErrNoPeers) })
-	<-down
-	require.False(t, f.IsLinkDown())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.first.isFailing.Store(true)
+		f.second.isFailing.Store(true)
+		f.startMonitor()
+		down := f.WatchLink()
+		waittest.WaitUntil(t, "the outage is put down to the nodes", func() bool { return errors.Is(f.CheckLink(), ErrNoPeers) })
+		<-down
+		require.False(t, f.IsLinkDown())
 
-	// No request arrives any more, as when a load balancer has withdrawn the gateway.
-	f.remainingPolls.Store(0)
-	f.second.isFailing.Store(false)
-	f.waitUntilLinkIsUp()
-	require.NotEqual(t, down, f.WatchLink(), "the next outage needs a new channel")
+		// No request arrives any more, as when a load balancer has withdrawn the gateway.
+		f.remainingPolls.Store(0)
+		f.second.isFailing.Store(false)
+		f.waitUntilLinkIsUp()
+		require.NotEqual(t, down, f.WatchLink(), "the next outage needs a new channel")
+	})
 }
 
 func TestMonitorWithoutPeersReportsAnOutageUntilItHasSome(t *testing.T) {
-	f := newFixture(t)
-	sample := f.sample.Swap(nil)
-	f.startMonitor()
-	require.NoError(t, f.CheckLink())
-	waittest.WaitUntil(t, "the link is down", f.IsLinkDown)
-	f.sample.Store(sample)
-	f.waitUntilLinkIsUp()
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		sample := f.sample.Swap(nil)
+		f.startMonitor()
+		require.NoError(t, f.CheckLink())
+		waittest.WaitUntil(t, "the link is down", f.IsLinkDown)
+		f.sample.Store(sample)
+		f.waitUntilLinkIsUp()
+	})
 }
 
 // A saturated process may not schedule Run for seconds.
 func TestRequestsReachTheHealthStatusWithoutRun(t *testing.T) {
-	f := newFixture(t)
+	t.Parallel()
+	f := newFixtureInCluster(t, rpctest.NewCluster(t)) // polls read real sockets
 	f.connectFirstPeer()
 	f.lastPollAt.Store(0)
-	f.first.stall.Lock()
-	resume := sync.OnceFunc(f.first.stall.Unlock)
+	resume := f.first.stallReplies()
 	defer resume()
 	f.WatchLink()
 	waittest.WaitUntil(t, "the link is down", func() bool { f.PollIfOverdue(); return f.IsLinkDown() })
@@ -207,49 +222,55 @@ func TestRequestsReachTheHealthStatusWithoutRun(t *testing.T) {
 }
 
 func TestSlowPeerKeepsItsConnectionAndEveryReplyCounts(t *testing.T) {
-	const probeCount = 10
-	f := newFixture(t)
-	p := f.connectFirstPeer()
-	stream, now := p.stream, f.getTimestamp()
-	f.first.stall.Lock()
-	for range probeCount {
-		now += pollInterval
-		p.pollPeer(now)
-	}
-	f.first.stall.Unlock()
-	waittest.WaitUntil(t, "the last probe is answered", func() bool {
-		require.NoError(t, p.collectRepliesLocked())
-		return f.lastAnsweredAt.Load() == int64(now)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		const probeCount = 10
+		f := newFixture(t)
+		p := f.connectFirstPeer()
+		stream, now := p.stream, f.getTimestamp()
+		resume := f.first.stallReplies()
+		for range probeCount {
+			now += pollInterval
+			p.pollPeer(now)
+		}
+		resume()
+		waittest.WaitUntil(t, "the last probe is answered", func() bool {
+			require.NoError(t, p.collectRepliesLocked())
+			return f.lastAnsweredAt.Load() == int64(now)
+		})
+		require.Same(t, stream, p.stream)
 	})
-	require.Same(t, stream, p.stream)
 }
 
 // After a long cut, TCP may not retransmit on the old connection for many seconds.
 func TestSilentConnectionIsReplaced(t *testing.T) {
-	f := newFixture(t)
-	p := f.connectFirstPeer()
-	stream := p.stream
-	f.first.stall.Lock()
-	p.pollPeer(0)
-	p.pollPeer(peerTimeout + 1)
-	f.first.stall.Unlock()
-	require.NotSame(t, stream, f.waitForProber(f.first).stream)
-	require.Len(t, f.resample, 1)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		p := f.connectFirstPeer()
+		stream := p.stream
+		resume := f.first.stallReplies()
+		p.pollPeer(0)
+		p.pollPeer(peerTimeout + 1)
+		resume()
+		require.NotSame(t, stream, f.waitForProber(f.first).stream)
+		require.Len(t, f.resample, 1)
+	})
 }
 
 func TestPreviousPeerIsProbedUntilItsSuccessorIsConnected(t *testing.T) {
-	f := newFixture(t)
-	previous := f.connectFirstPeer()
-	f.second.stall.Lock()
-	f.setPeer(f.second)
-	f.stopUnlistedProbers()
-	f.second.stall.Unlock()
-	require.Equal(t, []string{"second"}, listNames(f.ListPeers()))
-	require.Same(t, previous, f.waitForProber(f.first))
-	successor := f.waitForProber(f.second)
-	f.stopUnlistedProbers()
-	require.Equal(t, []*prober{successor}, *f.probers.Load())
-	waittest.WaitUntil(t, "the previous connection is closed", func() bool { return !previous.isConnected() })
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		previous := f.connectFirstPeer()
+		resume := f.second.stallReplies()
+		f.setPeer(f.second)
+		f.stopUnlistedProbers()
+		resume()
+		require.Equal(t, []string{"second"}, listNames(f.ListPeers()))
+		require.Same(t, previous, f.waitForProber(f.first))
+		successor := f.waitForProber(f.second)
+		f.stopUnlistedProbers()
+		require.Equal(t, []*prober{successor}, *f.probers.Load())
+		waittest.WaitUntil(t, "the previous connection is closed", func() bool { return !previous.isConnected() })
+	})
 }
 
 func TestOnlyARecentRequestEndsAnOutage(t *testing.T) {

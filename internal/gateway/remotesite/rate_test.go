@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 func startInMemory(t *testing.T) *fixture {
-	f := newFixtureInCluster(t, rpctest.NewMemoryCluster(t))
+	f := newFixture(t)
 	f.startMonitor()
 	time.Sleep(time.Minute)
 	return f

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -29,7 +30,7 @@ var testKey = cluster.Key{Secret: [32]byte{1}}
 
 // newOptions returns options with an empty disk, and a directory whose handlers register adds.
 func newOptions(t testing.TB, register func(*rpc.Server)) Options {
-	network := rpctest.NewCluster(t)
+	network := rpctest.NewMemoryCluster(t)
 	endpoint, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, register)
 	directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{endpoint.Address})
 	return Options{FS: vfs.NewMemory(), DataDirectory: "/data", Directory: directory, PeerDirectory: directory, Logger: slog.New(slog.DiscardHandler)}
@@ -201,25 +202,27 @@ func FuzzDecodeFrameBody(f *testing.F) {
 
 // A GetKeys call that was in flight when a request arrived may predate the request's key.
 func TestUnknownKeyNeedsAFetchThatBeganAfterTheRequest(t *testing.T) {
-	var callCount atomic.Int32
-	firstCall, resume := make(chan struct{}), make(chan struct{})
-	m := Open(newOptions(t, func(server *rpc.Server) {
-		rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (protocol.GetKeysResponse, error) {
-			if callCount.Add(1) > 1 {
-				return protocol.GetKeysResponse{Keys: []cluster.Key{testKey}}, nil
-			}
-			close(firstCall)
-			<-resume
-			return protocol.GetKeysResponse{}, nil
-		})
-	}))
-	m.joinKeyFetch()
-	<-firstCall
-	time.AfterFunc(50*time.Millisecond, func() { close(resume) })
-	_, err := m.FindKey(cluster.NewVolumeID(testKey.GetIncarnation(), 1))
-	require.NoError(t, err)
-	_, err = m.FindKey(cluster.NewVolumeID(testKey.GetIncarnation()+1, 1))
-	require.ErrorIs(t, err, ErrUnknownKey)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		var callCount atomic.Int32
+		firstCall, resume := make(chan struct{}), make(chan struct{})
+		m := Open(newOptions(t, func(server *rpc.Server) {
+			rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (protocol.GetKeysResponse, error) {
+				if callCount.Add(1) > 1 {
+					return protocol.GetKeysResponse{Keys: []cluster.Key{testKey}}, nil
+				}
+				close(firstCall)
+				<-resume
+				return protocol.GetKeysResponse{}, nil
+			})
+		}))
+		m.joinKeyFetch()
+		<-firstCall
+		time.AfterFunc(50*time.Millisecond, func() { close(resume) })
+		_, err := m.FindKey(cluster.NewVolumeID(testKey.GetIncarnation(), 1))
+		require.NoError(t, err)
+		_, err = m.FindKey(cluster.NewVolumeID(testKey.GetIncarnation()+1, 1))
+		require.ErrorIs(t, err, ErrUnknownKey)
+	})
 }
 
 // BenchmarkOpen reports the load time and memory of 10 million volumes on 18,000 disks, a tenth of them striped.
@@ -251,16 +254,18 @@ func BenchmarkOpen(b *testing.B) {
 }
 
 func TestLinkCutEndsTheWaitForAKey(t *testing.T) {
-	linkDown := make(chan struct{})
-	cutLink := sync.OnceFunc(func() { close(linkDown) })
-	m := Open(newOptions(t, func(server *rpc.Server) {
-		rpc.Handle(server, protocol.GetKeys, func(ctx context.Context, _ protocol.Empty) (protocol.GetKeysResponse, error) {
-			cutLink()
-			<-ctx.Done()
-			return protocol.GetKeysResponse{}, ctx.Err()
-		})
-	}))
-	_, err := m.FindKeyUnless(cluster.NewVolumeID(testKey.GetIncarnation(), 1), linkDown)
-	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
-	require.Equal(t, errcode.LinkDown, errcode.GetCode(m.RefreshKeys(linkDown)))
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		linkDown := make(chan struct{})
+		cutLink := sync.OnceFunc(func() { close(linkDown) })
+		m := Open(newOptions(t, func(server *rpc.Server) {
+			rpc.Handle(server, protocol.GetKeys, func(ctx context.Context, _ protocol.Empty) (protocol.GetKeysResponse, error) {
+				cutLink()
+				<-ctx.Done()
+				return protocol.GetKeysResponse{}, ctx.Err()
+			})
+		}))
+		_, err := m.FindKeyUnless(cluster.NewVolumeID(testKey.GetIncarnation(), 1), linkDown)
+		require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
+		require.Equal(t, errcode.LinkDown, errcode.GetCode(m.RefreshKeys(linkDown)))
+	})
 }

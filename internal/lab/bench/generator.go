@@ -232,7 +232,7 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 	var inFlightCount atomic.Int64
 	arrivals := rand.New(rand.NewPCG(g.random.Uint64(), 0))
 	var operations []operation
-	for arrival := time.Now(); ; {
+	for arrival := recorder.start.Add(-g.config.Warmup); ; {
 		arrival = arrival.Add(time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)))
 		if arrival.After(recorder.end) {
 			return nil

@@ -39,6 +39,13 @@ func TestLookupOutlivesItsDialAndServesLaterOnes(t *testing.T) {
 	require.NoError(t, dialHost(t.Context()))
 	require.NoError(t, dialHost(t.Context()), "the name server is silent again")
 
-	outcomes <- &net.DNSError{IsNotFound: true}
-	waittest.WaitUntil(t, "the removed name is forgotten", func() bool { _, isKnown := resolver.addresses.Load("store"); return !isKnown })
+	waittest.WaitUntil(t, "the removed name is forgotten", func() bool {
+		select {
+		case outcomes <- &net.DNSError{IsNotFound: true}:
+		default:
+			_ = dialHost(cancelled) // starts a lookup, since the earlier dials may all have joined the first
+		}
+		_, isKnown := resolver.addresses.Load("store")
+		return !isKnown
+	})
 }

@@ -3,12 +3,10 @@ package fakegateway
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"hash/crc32"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -21,7 +19,6 @@ import (
 	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
@@ -63,13 +60,7 @@ func Start(t testing.TB, gatewayCount int) *Cluster {
 // StartInMemory is Start for tests in virtual time. Only the returned transport reaches the gateways.
 func StartInMemory(t testing.TB, gatewayCount int) (*Cluster, *http.Transport) {
 	network := &rpctest.Network{}
-	transport := &http.Transport{ExpectContinueTimeout: time.Second, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-		return network.Dial(ctx, rpc.DialTarget{Address: address})
-	}}
-	t.Cleanup(transport.CloseIdleConnections)
-	return startServers(t, gatewayCount, func(handler http.Handler) *httptest.Server {
-		return &httptest.Server{Listener: network.Listen("gateway:0"), Config: &http.Server{Handler: handler}}
-	}), transport
+	return startServers(t, gatewayCount, network.NewHTTPServer), network.NewHTTPTransport(t)
 }
 
 func startServers(t testing.TB, gatewayCount int, newServer func(http.Handler) *httptest.Server) *Cluster {

@@ -31,7 +31,8 @@ func TestPoolFollowsTheRateOfCalls(t *testing.T) {
 		endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, registerSleep)
 		client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 		for _, phase := range []struct{ rate, expectedOpenCount int }{{2, 1}, {20, 2}, {4, 2}, {2, 1}} {
-			callRepeatedly(t, client, endpoint, 180*phase.rate, time.Second/time.Duration(phase.rate))
+			// The microsecond keeps the calls from coinciding with the sweeps, which skip a connection in use.
+			callRepeatedly(t, client, endpoint, 180*phase.rate, time.Second/time.Duration(phase.rate)+time.Microsecond)
 			require.EqualValues(t, phase.expectedOpenCount, testCluster.Network.OpenCount.Load(), "%d calls per second", phase.rate)
 		}
 		require.EqualValues(t, 2, testCluster.Network.DialCount.Load())
