@@ -116,6 +116,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [peak-yielding](decisions/store/peak-yielding.md) | When does background work wait for the end of a peak? |
 | [flash-tier](decisions/store/flash-tier.md) | How do volumes move from flash to hard disks? |
 | [purge-in-place](decisions/store/purge-in-place.md) | How do deleted bytes leave a stripe without a rewrite, and without a moment of less redundancy? |
+| [wide-stripes](decisions/store/wide-stripes.md) | Which code do cold volumes get, from what age, and in which sites? |
 
 ## Decisions: directory
 

@@ -42,7 +42,7 @@ func newAdminCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&flags.onlySite, "only-site", "", "act in this `site` (a or b) only, and look for names there")
 	command.AddCommand(
 		newOperationCommand(flags, protocol.OperationSeal, "Close open volumes to appends"),
-		newOperationCommand(flags, protocol.OperationConvert, "Convert sealed volumes from replicas to 4+2 stripes"),
+		newOperationCommand(flags, protocol.OperationConvert, "Convert sealed volumes from replicas to stripes"),
 		newOperationCommand(flags, protocol.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
 		newOperationCommand(flags, protocol.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
 		newRecoverObjectsCommand(flags), newTakedownCommand(flags), newEraseCommand(flags), newErasureStatusCommand(flags), newConfirmInUseCommand(flags),

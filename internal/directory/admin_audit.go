@@ -59,7 +59,7 @@ func (l *leader) fillAuditStatus(ctx context.Context, status *protocol.SiteStatu
 	}
 	status.Warnings = append(status.Warnings, l.ListUnexplainedFiles(audit)...)
 	known := status.Volumes
-	counts := protocol.VolumeCounts{Unsealed: known.Unsealed, Replicated: known.Replicated, Striped: known.Striped, Empty: known.Empty}
+	counts := protocol.VolumeCounts{Unsealed: known.Unsealed, Replicated: known.Replicated, Striped: known.Striped, Empty: known.Empty, Wide: known.Wide}
 	err = audit.VisitUnderReplicated(ctx, 0, func(underReplication protocol.UnderReplicatedVolume) bool {
 		counts.AddUnderReplication(underReplication)
 		if underReplication.IsUnreadable() && len(status.UnreadableVolumes) < maxPageVolumes {

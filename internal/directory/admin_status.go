@@ -81,7 +81,7 @@ func (l *leader) describeSite(request protocol.SiteStatusRequest) protocol.SiteS
 		},
 		Volumes: protocol.VolumeCounts{
 			Unsealed: meta.VolumeCounts[state.Unsealed], Replicated: meta.VolumeCounts[state.Replicated],
-			Striped: meta.VolumeCounts[state.Striped], Empty: meta.VolumeCounts[state.Empty],
+			Striped: meta.VolumeCounts[state.Striped], Empty: meta.VolumeCounts[state.Empty], Wide: meta.WideCount,
 		},
 	}
 	status.UploadProblem = l.getUploadProblem()

@@ -47,6 +47,9 @@ type Config struct {
 	FlashFreeShare float64 `toml:"flash_free_share"`
 	// ConvertAfter is the time from sealing to the conversion of a volume's replicas into a stripe.
 	ConvertAfter units.Duration `toml:"convert_after"`
+	// WideStripesAfter is the time from sealing at which a stripe becomes 10+2, in a site with enough machines and racks.
+	// Zero widens none.
+	WideStripesAfter units.Duration `toml:"wide_stripes_after"`
 	// ConvertMaxReadRate is the number of reads per second on one replica above which a volume stays replicated.
 	ConvertMaxReadRate float64 `toml:"convert_max_read_rate"`
 	// ConvertMinSize is the size below which a volume stays replicated.
@@ -79,6 +82,7 @@ func DefaultConfig() Config {
 		RemovalDelay:        units.Duration(3 * time.Second),
 		FlashFreeShare:      0.25,
 		ConvertAfter:        units.Duration(7 * 24 * time.Hour),
+		WideStripesAfter:    units.Duration(180 * 24 * time.Hour),
 		ConvertMaxReadRate:  20,
 		ConvertMinSize:      64 * units.MiB,
 		CompactGarbageShare: 0.2,
@@ -101,6 +105,7 @@ func (c Config) Validate() error {
 		validation.CheckMinimum("delete_history_size", c.DeleteHistorySize, units.KiB),
 		validation.CheckPositive("max_open_duration", c.MaxOpenDuration),
 		validation.CheckRange("flash_free_share", c.FlashFreeShare, 0, 1),
+		validation.CheckMinimum("wide_stripes_after", c.WideStripesAfter, 0),
 		validation.CheckMinimum("convert_max_read_rate", c.ConvertMaxReadRate, 0),
 		validation.Check(c.CompactGarbageShare > 0 && c.CompactGarbageShare <= 1, "compact_garbage_share", c.CompactGarbageShare, "more than 0 and at most 1"),
 		validation.CheckPositive("erase_deadline", c.EraseDeadline),

@@ -161,6 +161,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		Clock: d.options.Clock, Site: options.Endpoint.Site,
 		Policy: planner.Policy{
 			ConvertAfter: config.ConvertAfter.Get(), ConvertMaxReadRate: config.ConvertMaxReadRate, ConvertMinBytes: int64(config.ConvertMinSize),
+			WideStripesAfter:    config.WideStripesAfter.Get(),
 			CompactGarbageShare: config.CompactGarbageShare, EraseDeadline: config.EraseDeadline.Get(), TrashRetention: config.TrashRetention.Get(),
 		},
 		SealDelay: config.SealDelay.Get(), RemovalDelay: config.RemovalDelay.Get(), MaxOpenDuration: config.MaxOpenDuration.Get(),

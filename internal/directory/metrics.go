@@ -91,6 +91,7 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 		for class, count := range meta.VolumeCounts {
 			sink.sendGauge("volumes", "Volumes by stage.", float64(count), "stage", state.Class(class).String())
 		}
+		sink.sendGauge("wide_volumes", "Striped volumes whose stripe is 10+2.", float64(meta.WideCount))
 		sink.sendGauge("oldest_unerased_delete_age_seconds", "Age of the oldest delete whose bytes are still in this site.", l.GetOldestGarbageAge(time.Now()).Seconds())
 		sink.sendGauge("part_collection_blocked_seconds", "Longest time for which the search for one writer's abandoned parts has failed.", l.collector.GetBlockedDuration().Seconds())
 		step, outage := d.getClockGauges()

@@ -124,6 +124,8 @@ type VolumeCounts struct {
 	Replicated int64 `cbor:"Replicated"`
 	Striped    int64 `cbor:"Striped"`
 	Empty      int64 `cbor:"Empty"`
+	// Wide is the part of Striped that has wide stripes.
+	Wide int64 `cbor:"Wide,omitempty"`
 	// Degraded volumes survive one more loss, AtRisk ones do not, and Unreadable ones need the other site.
 	Degraded   int64 `cbor:"Degraded"`
 	AtRisk     int64 `cbor:"AtRisk"`

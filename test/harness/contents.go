@@ -73,7 +73,7 @@ func (c *Cluster) checkContents() error {
 		for _, site := range c.Sites {
 			files, isLive := index[siteContent{site.Name, prefix}], position < len(live)
 			isRedundant := slices.ContainsFunc(files, func(file shardFile) bool {
-				return len(shards[siteVolume{site.Name, file.name.Volume}]) == cluster.NarrowFragments ||
+				return slices.Contains([]int{cluster.NarrowFragments, cluster.WideFragments}, len(shards[siteVolume{site.Name, file.name.Volume}])) ||
 					slices.ContainsFunc(files, func(other shardFile) bool { return other.name.Volume == file.name.Volume && other.node != file.node })
 			})
 			if isLive && !isRedundant {

@@ -139,7 +139,7 @@ func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, er
 			}
 			verified[fingerprint] = true
 		}
-		if len(files) == cluster.NarrowFragments {
+		if len(files) >= cluster.NarrowFragments {
 			stripeCount++
 		}
 	}
@@ -181,7 +181,7 @@ func verifyShards(ctx context.Context, files []shardFile, liveNeedles []cluster.
 		}
 		infos, nodes = append(infos, info), append(nodes, file.node)
 	}
-	expectedCount := cluster.NarrowFragments
+	expectedCount := infos[0].Stripe.CountFragments()
 	if infos[0].Form == cluster.Replica {
 		expectedCount = cluster.ReplicasPerSite
 	}

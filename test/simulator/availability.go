@@ -51,7 +51,7 @@ func (s *simulation) monitorAvailability() {
 	for ; ; time.Sleep(5 * time.Second) {
 		gateways := s.listMachines(func(m *machine) bool { return m.isNode() && m.isWritable() })
 		if s.activeCount > 0 && s.isSettled() && len(gateways) > 0 {
-			s.probeRead(pickElement(gateways))
+			s.probeRead(pickElement(gateways), s.isSettled)
 			s.probeUpload(pickElement(gateways))
 			s.probeNames()
 		}
@@ -59,7 +59,7 @@ func (s *simulation) monitorAvailability() {
 }
 
 // probeRead prefers an object of the focus.
-func (s *simulation) probeRead(gateway *machine) {
+func (s *simulation) probeRead(gateway *machine, isRequired func() bool) {
 	live := s.listLiveUploads()
 	live = pickElements(live, len(live))
 	index := max(slices.IndexFunc(live, func(upload history.Event) bool { return strings.HasPrefix(upload.ID, s.focus.String()) }), 0)
@@ -67,7 +67,7 @@ func (s *simulation) probeRead(gateway *machine) {
 		return
 	}
 	upload := live[index]
-	s.requireSuccess(func() (history.Event, bool) {
+	s.requireSuccessWhile(isRequired, func() (history.Event, bool) {
 		id, shards := s.findShards(upload.ID)
 		reachable := filterShards(shards, func(h shard) bool { return h.machine != nil && !h.machine.isImpaired() })
 		if id.IsManifest || !isRecoverable(reachable, id.Needle.Sequence) {
@@ -99,10 +99,14 @@ func (s *simulation) probeUpload(gateway *machine) {
 
 // requireSuccess repeats a request until it succeeds, or a fault does something.
 func (s *simulation) requireSuccess(send func() (request history.Event, isAcceptable bool)) {
+	s.requireSuccessWhile(s.isSettled, send)
+}
+
+func (s *simulation) requireSuccessWhile(isRequired func() bool, send func() (request history.Event, isAcceptable bool)) {
 	var request history.Event
 	if !waitUntil(probeTimeout, time.Second, func() (isAcceptable bool) {
 		request, isAcceptable = send()
-		return isAcceptable || !s.isSettled()
+		return isAcceptable || !isRequired()
 	}) {
 		s.failf("unavailable for %s: %s", probeTimeout, request)
 	}

@@ -30,6 +30,11 @@ var seededBugs = map[string][]overlay.Mutation{
 	"purge-skips-flash-cache":   {replaceText("internal/store/purge.go", "return needles.Contains(", "return !BUG && needles.Contains(")},
 	"removal-skips-flash-cache": {replaceText("internal/store/flash_cache.go", "return d.findCacheableShard(key) == nil", "return !BUG && d.findCacheableShard(key) == nil")},
 
+	"wide-stripe-counts-six-fragments": {replaceText("internal/directory/audit/assess.go", "NominalCount: stripe.CountFragments()",
+		"NominalCount: map[bool]int{false: stripe.CountFragments(), true: cluster.NarrowFragments}[BUG]")},
+	"wide-stripe-has-no-decoder": {replaceText("internal/gateway/routes/location.go", "	return l.Fragments[max(",
+		"if BUG && len(l.Fragments) > 0 { return l.Fragments[cluster.NarrowWidth:cluster.NarrowFragments] }; return l.Fragments[max(")},
+
 	"adopt-for-another-address": {replaceText("internal/transport/rpc/duplex.go", "	s.client.peers.adoptMultiplexed(", "if BUG { caller.address = s.address }; s.client.peers.adoptMultiplexed(")},
 	"shared-call-ids-collide":   {replaceText("internal/transport/rpc/multiplexed.go", "	m.lifetime, m.fail = ", "if BUG { m.lastCallID = 0 }; m.lifetime, m.fail = ")},
 

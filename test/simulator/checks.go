@@ -122,7 +122,7 @@ func (s *simulation) requireConvergence() {
 		s.waitForCondition("a scrub has finished", s.scrubAllDisks)
 	}
 	s.waitForCondition("the cluster has converged", func() error {
-		for _, check := range []func() error{s.checkHealth, s.checkBacklog, func() error { return s.checkRedundant(false) }, func() error { return s.checkSurplus(true) }, s.checkPurge, s.checkParity} {
+		for _, check := range []func() error{s.checkHealth, s.checkBacklog, func() error { return s.checkRedundant(false) }, func() error { return s.checkSurplus(true) }, s.checkPurge, s.checkParity, s.checkWideStripes} {
 			if err := check(); err != nil {
 				return err
 			}

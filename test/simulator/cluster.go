@@ -37,6 +37,7 @@ type layout struct {
 	syncTime                              time.Duration
 	volumeSize, recordCacheSize           units.Bytes
 	convertAfter, eraseDeadline           time.Duration
+	wideStripesAfter                      time.Duration
 	purgedCacheMaxAge                     time.Duration
 }
 
@@ -204,6 +205,7 @@ func (s *simulation) getDirectoryConfig(m *machine) node.DirectoryConfig {
 	if slices.Contains(s.kinds, flashCacheKind) {
 		settings.FlashFreeShare = 1
 	}
+	settings.WideStripesAfter = units.Duration(s.layout.wideStripesAfter)
 	settings.TrashRetention = units.Duration(s.layout.getTrashRetention())
 	settings.ConvertAfter, settings.EraseDeadline = units.Duration(s.layout.convertAfter), units.Duration(s.layout.eraseDeadline)
 	return config

@@ -24,6 +24,7 @@ var faultKinds = map[string]func(*fault){
 	"clock-step": applyToMachines(stepClocks),
 	"dark-site":  darkenSite,
 
+	wideStripesKind:     hitRacks,
 	expiryClockStepKind: stepClocksTogether,
 
 	"slow-disk":        applyToMachines(slowDisk),
@@ -151,7 +152,7 @@ func drawKinds(list string) []string {
 	}
 	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
 		return kind == laggingReplicaKind || kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind ||
-			kind == tableServersKind || kind == splitsKind
+			kind == tableServersKind || kind == splitsKind || kind == wideStripesKind
 	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))

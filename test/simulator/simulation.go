@@ -64,6 +64,7 @@ func newSimulation(o options) *simulation {
 	s.layout, s.kinds = drawLayout(), drawKinds(o.kinds)
 	s.layout.writeReplicaCounts = chooseWriteReplicaCounts(o)
 	s.applyFlashCacheLayout()
+	s.applyWideStripesLayout()
 	s.load = drawLoad(s.kinds)
 	if o.isVerbose {
 		s.log = os.Stderr

@@ -117,6 +117,7 @@ type Volumes struct {
 	Replicated     int64 `json:"replicated"`
 	Striped        int64 `json:"striped"`
 	Empty          int64 `json:"empty"`
+	Wide           int64 `json:"wide"`
 	Degraded       int64 `json:"degraded"`
 	AtRisk         int64 `json:"at_risk"`
 	Unreadable     int64 `json:"unreadable"`

@@ -73,7 +73,11 @@ var siteRows = []struct {
 	{"version", describeVersions},
 	{"space", describeSpace},
 	{"volumes", func(s Site) string {
-		return fmt.Sprintf("%d open, %d replicated, %d striped", s.Volumes.Unsealed, s.Volumes.Replicated, s.Volumes.Striped)
+		text := fmt.Sprintf("%d open, %d replicated, %d striped", s.Volumes.Unsealed, s.Volumes.Replicated, s.Volumes.Striped)
+		if s.Volumes.Wide > 0 {
+			text += fmt.Sprintf(" (%d wide)", s.Volumes.Wide)
+		}
+		return text
 	}},
 	{"reads", func(s Site) string { return formatTraffic(s.Traffic.ReadsPerSecond, s.Traffic.ReadP99Seconds) }},
 	{"uploads", func(s Site) string { return formatTraffic(s.Traffic.UploadsPerSecond, s.Traffic.UploadP99Seconds) }},

@@ -35,7 +35,7 @@ func (m machineSpace) allocateShards(count int, shardBytes int64, excluded []str
 	return true
 }
 
-// allocateDrain accounts for the move of the volume's shards on sources. Like the planner, it falls back from fragments to replicas.
+// allocateDrain accounts for the move of the volume's shards on sources. Like the planner, it falls back from fragments to a narrow stripe or replicas.
 func (m machineSpace) allocateDrain(input planner.Input, sources map[cluster.DiskID]bool) (isAllocated bool) {
 	stripe := input.Volume.FindStripe()
 	var staying []string
@@ -56,7 +56,9 @@ func (m machineSpace) allocateDrain(input planner.Input, sources map[cluster.Dis
 	case m.allocateShards(leavingCount, shardBytes, staying):
 		return true
 	}
-	isAllocated = m.allocateShards(cluster.ReplicasPerSite, int64(stripe.GetWidth())*shardBytes, nil)
+	volumeBytes := int64(stripe.GetWidth()) * shardBytes
+	isAllocated = stripe.GetWidth() > cluster.NarrowWidth && m.allocateShards(cluster.NarrowFragments, volumeBytes/cluster.NarrowWidth, nil) ||
+		m.allocateShards(cluster.ReplicasPerSite, volumeBytes, nil)
 	for _, machine := range staying {
 		if _, isTarget := m[machine]; isTarget {
 			m[machine] += shardBytes

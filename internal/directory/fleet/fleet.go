@@ -66,6 +66,7 @@ type Fleet struct {
 	// peerReports holds reports about the other site's stores until they are forwarded.
 	peerReports  map[string][]protocol.PeerReport
 	machineCount int
+	wideSupport  planner.WideSupport
 	// rackMachines is replaced, never modified.
 	rackMachines map[string][]planner.RackMachine
 	candidates   candidates
@@ -132,7 +133,7 @@ func New(options Options) *Fleet {
 				f.detector.RestoreDisk(disk.Node, id, disk.Health, now)
 			}
 		}
-		f.machineCount = f.countMachines(topology, now)
+		f.countMachines(topology, now)
 		f.rackMachines = f.takeSnapshot(topology, now).rackMachines
 	})
 	return f
@@ -241,9 +242,9 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 		f.diskChanges.observeDisks(input.Disks)
 		// The last snapshot may precede a machine's registration, and a count that is too low makes a conversion be skipped.
 		if f.machineCount < planner.MinStripeMachines {
-			f.machineCount = f.countMachines(topology, now)
+			f.countMachines(topology, now)
 		}
-		input.RackMachines = f.rackMachines
+		input.RackMachines, input.WideSupport = f.rackMachines, f.wideSupport
 		input.Now, input.MachineCount, input.ReadRate = now, f.machineCount, f.readRates[volume.Volume.ID].readsPerSecond
 	})
 	return input
@@ -268,17 +269,20 @@ func (f *Fleet) getLiveProcess(node state.Node) cluster.ProcessID {
 }
 
 // countMachines counts the machines that have a disk which is not lost, draining or contested.
-func (f *Fleet) countMachines(topology *replicated.Topology, now time.Time) int {
-	machines := map[string]bool{}
+func (f *Fleet) countMachines(topology *replicated.Topology, now time.Time) {
+	machines, rackCounts := map[string]bool{}, map[string]int{}
 	for _, node := range topology.Nodes {
 		for _, id := range node.Node.Disks {
 			disk := topology.Disks[id]
 			if !machines[node.Node.Machine] && !node.Draining && !disk.Draining && !disk.IsContested() && f.describeDisk(topology, id, now).Availability != planner.Lost {
 				machines[node.Node.Machine] = true
+				rackCounts[node.Node.Rack]++
 			}
 		}
 	}
-	return len(machines)
+	if f.machineCount, f.wideSupport = len(machines), planner.WideUnsupported; topology.Meta.ClusterVersion >= cluster.Version6 {
+		f.wideSupport = planner.GetWideSupport(rackCounts)
+	}
 }
 
 // GetJobProgress returns what a coordinator last reported about a job.

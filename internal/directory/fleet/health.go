@@ -31,6 +31,7 @@ type Listener interface {
 	// HandleProcessChange follows the restart, failure or removal of a node.
 	HandleProcessChange(node string)
 	// HandleSiteGrowth follows the arrival of a machine that makes conversion, or a better spread over racks, possible.
+	// It also follows each change of planner.WideSupport.
 	HandleSiteGrowth()
 }
 
@@ -40,6 +41,7 @@ type snapshot struct {
 	changedDisks []cluster.DiskID
 	processes    map[string]cluster.ProcessID
 	machineCount int
+	wideSupport  planner.WideSupport
 	rackMachines map[string][]planner.RackMachine
 }
 
@@ -63,7 +65,8 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 			hasSnapshot, snapshotAt = true, now.Add(time.Duration(len(topology.Disks))*snapshotIntervalPerDisk)
 			f.forgetRemoved(topology, now)
 			command = f.listUncommittedHealthStatuses(topology)
-			f.machineCount, f.usedShare = f.countMachines(topology, now), f.measureUsedShare(topology, now)
+			f.countMachines(topology, now)
+			f.usedShare = f.measureUsedShare(topology, now)
 			current = f.takeSnapshot(topology, now)
 			current.changedDisks = f.diskChanges.takeChangedDisks(current)
 			f.rackMachines = current.rackMachines
@@ -124,6 +127,7 @@ func (f *Fleet) takeSnapshot(topology *replicated.Topology, now time.Time) snaps
 		disks:        make(map[cluster.DiskID]planner.Disk, len(topology.Disks)),
 		processes:    make(map[string]cluster.ProcessID, len(topology.Nodes)),
 		machineCount: f.machineCount,
+		wideSupport:  f.wideSupport,
 	}
 	for id := range topology.Disks {
 		current.disks[id] = f.describeDisk(topology, id, now).Disk
@@ -145,7 +149,7 @@ func (s snapshot) announceChanges(previous snapshot, listener Listener) {
 		}
 	}
 	enablesStripes := previous.machineCount < planner.MinStripeMachines && s.machineCount >= planner.MinStripeMachines
-	if previous.disks != nil && (enablesStripes || s.hasRackGrown(previous)) {
+	if previous.disks != nil && (enablesStripes || s.wideSupport != previous.wideSupport || s.hasRackGrown(previous)) {
 		listener.HandleSiteGrowth()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/protocol"
@@ -12,7 +13,7 @@ import (
 // MeasureSpace sums the accounts of the disks that may take new shards.
 func (f *Fleet) MeasureSpace() (site space.Site) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
-		site = space.Site{MachineCount: f.machineCount, AppendedBytes: f.appendedBytes}
+		site = space.Site{MachineCount: f.machineCount, AllowsWideStripes: f.wideSupport == planner.WideAllowed, AppendedBytes: f.appendedBytes}
 		var flash space.Site
 		disks, hardDiskMachines := f.listCandidates(topology, now), map[string]bool{}
 		for index := range disks {

@@ -25,6 +25,11 @@ func IsImageVolume(volume *state.Volume) bool {
 // maxFillSeconds is about the time that a gateway takes to fill a volume.
 const maxFillSeconds = 24 * 60 * 60
 
+// getSealedUnix bounds the time of sealing by that of creation, because a rebuilt directory dates all sealings by its import.
+func getSealedUnix(volume *state.Volume) int64 {
+	return min(volume.SealedUnix, volume.Volume.CreatedUnix+maxFillSeconds)
+}
+
 // demotionStage orders the ways to free flash, by the reads that they add to hard disks for each byte.
 type demotionStage uint8
 
@@ -40,16 +45,15 @@ type DemotionCandidate struct {
 	Volume cluster.VolumeID
 	Shard  state.ShardKey
 	// FreedBytes is what the flash tier as a whole gains.
-	FreedBytes int64
-	stage      demotionStage
-	// A rebuilt directory dates all sealings by its import, so createdUnix bounds sealedUnix.
+	FreedBytes              int64
+	stage                   demotionStage
 	sealedUnix, createdUnix int64
 }
 
 // NewDemotionCandidate ranks a shard of volume. machineCount is that of Input.
 func (p Policy) NewDemotionCandidate(volume *state.Volume, stored state.Shard, machineCount int) DemotionCandidate {
 	candidate := DemotionCandidate{Volume: volume.Volume.ID, Shard: stored.GetKey(), FreedBytes: stored.SizeBytes, stage: demoteImages, createdUnix: volume.Volume.CreatedUnix}
-	candidate.sealedUnix = min(volume.SealedUnix, candidate.createdUnix+maxFillSeconds)
+	candidate.sealedUnix = getSealedUnix(volume)
 	switch {
 	case stored.Retired || stored.IsParity() || !IsImageVolume(volume):
 		candidate.stage = demoteClips

@@ -145,7 +145,10 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 	if hasGarbage && l.needsRewriteToPurge() {
 		purgeAt = l.getPurgeTime()
 	}
-	convertAt := l.getConversionTime()
+	convertAt, widenAt := l.getConversionTime(), time.Time{}
+	if l.stripe != nil && !l.isWide() {
+		widenAt = l.getWideningTime()
+	}
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
 	requiredMove := l.planRequiredMove()
 	moving := l.filterKept(func(stored state.Shard) bool { return stored.Disk == l.MoveFrom })
@@ -167,8 +170,10 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 		return l.planCompaction(UrgencyRoutine), time.Time{}
 	case len(moving) > 0 && l.Volume.MissingCount == 0:
 		return l.planRebalance(moving), time.Time{}
+	case isDue(widenAt):
+		return l.planRewrite(metadata.BuildStripe, Widen, UrgencyWiden), purgeAt
 	}
-	return nil, GetEarliest(purgeAt, convertAt)
+	return nil, GetEarliest(purgeAt, GetEarliest(convertAt, widenAt))
 }
 
 // planRequiredMove returns the volume's drain or spread, or nil.
@@ -229,13 +234,24 @@ func (l *layout) planCompaction(urgency Urgency) *Job {
 
 // planRewrite replaces all shards by a new generation. It prefers the present holders, which read locally.
 func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urgency) *Job {
-	job := l.newJob(kind, purpose, urgency, nil)
-	job.Targets = make([]Target, cluster.ReplicasPerSite)
 	if kind == metadata.BuildStripe {
-		job.Targets = make([]Target, job.Width+cluster.ParityFragments)
-		for fragment := range job.Targets {
-			job.Targets[fragment].Fragment = uint8(fragment)
+		return l.planEncoding(l.chooseWidth(purpose), purpose, urgency)
+	}
+	return l.planEncoding(0, purpose, urgency)
+}
+
+// planEncoding is planRewrite into a stripe of the given width, or into replicas if that is zero.
+func (l *layout) planEncoding(width int, purpose Purpose, urgency Urgency) *Job {
+	kind, targets := metadata.BuildReplicas, make([]Target, cluster.ReplicasPerSite)
+	if width > 0 {
+		kind, targets = metadata.BuildStripe, make([]Target, width+cluster.ParityFragments)
+		for fragment := range targets {
+			targets[fragment].Fragment = uint8(fragment)
 		}
+	}
+	job := l.newJob(kind, width, purpose, urgency, nil)
+	if job.Targets = targets; width > cluster.NarrowWidth {
+		job.Placement.MaxPerRack = l.getMaxPerRack()
 	}
 	job.Targets[len(job.Targets)-1].Replaces = listIDs(l.Volume.Shards)
 	job.MinTargetCount, job.Compacts = len(job.Targets), true
@@ -243,8 +259,8 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 		if l.FailureCount+l.NoSpaceCount < maxShardFailures { // otherwise a holder's disk may be the cause of the failures
 			job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
 		}
-		// A replica is several times the fragment that it replaces, and would occupy the reserve for good.
-		if l.stripe == nil || kind == metadata.BuildStripe || purpose == Compact {
+		// A replica or narrower fragment is several times the fragment that it replaces, and would occupy the reserve for good.
+		if l.stripe == nil || width >= l.getWidth() || purpose == Compact {
 			job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
 		}
 	}
@@ -254,14 +270,14 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 // planMove rebuilds some of the kept shards on other disks. It moves all or none, because a target may take the
 // machine of any shard that leaves.
 func (l *layout) planMove(leaving []state.Shard, purpose Purpose, urgency Urgency) *Job {
-	kind := metadata.BuildReplicas
+	kind, width := metadata.BuildReplicas, 0
 	if l.stripe != nil {
-		if !l.canRebuildFragments() {
+		if !l.canRebuildFragments() || l.isTooWide() {
 			return l.planRewrite(metadata.BuildReplicas, purpose, urgency)
 		}
-		kind = metadata.RebuildFragments
+		kind, width = metadata.RebuildFragments, l.getWidth()
 	}
-	job := l.newJob(kind, purpose, urgency, l.filterKept(func(stored state.Shard) bool { return !slices.Contains(leaving, stored) }))
+	job := l.newJob(kind, width, purpose, urgency, l.filterKept(func(stored state.Shard) bool { return !slices.Contains(leaving, stored) }))
 	for _, stored := range sortByFragment(leaving) {
 		job.Targets = append(job.Targets, Target{Fragment: stored.Fragment, Replaces: []cluster.ShardID{stored.ID}})
 	}
@@ -278,23 +294,22 @@ func (l *layout) getSpacePriority(purpose Purpose) space.Priority {
 	switch {
 	case purpose == Compact, purpose == Repair && l.lacksRedundancy(), (purpose == Drain || purpose == Repair) && l.hasForcedDrain():
 		return space.Critical
-	case purpose == Convert, purpose == Demote:
+	case purpose == Convert, purpose == Widen, purpose == Demote:
 		return space.Reclaim
 	}
 	return space.Background
 }
 
 // newJob returns a job without targets, which will avoid the machines of the staying shards.
-func (l *layout) newJob(kind metadata.JobKind, purpose Purpose, urgency Urgency, staying []state.Shard) *Job {
+func (l *layout) newJob(kind metadata.JobKind, width int, purpose Purpose, urgency Urgency, staying []state.Shard) *Job {
 	volume := l.Volume
-	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
+	job := &Job{Kind: kind, Width: width, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
 	job.Placement.SizeBytes, job.Placement.IsReplicated = l.getSizeBytes(), kind == metadata.BuildReplicas
 	if kind != metadata.RebuildFragments {
 		job.MayOmit = l.LacksSource || !l.missing.IsZero()
 		job.Placement.SizeBytes = max(job.Placement.SizeBytes-l.getMeasurement().GarbageBytes, 0)
 	}
 	if kind != metadata.BuildReplicas {
-		job.Width = l.getWidth()
 		job.Placement.SizeBytes /= int64(job.Width)
 	}
 	if kind == metadata.RebuildFragments {

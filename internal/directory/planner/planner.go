@@ -31,6 +31,7 @@ type Policy struct {
 	ConvertAfter        time.Duration
 	ConvertMaxReadRate  float64
 	ConvertMinBytes     int64
+	WideStripesAfter    time.Duration
 	CompactGarbageShare float64
 	EraseDeadline       time.Duration
 	TrashRetention      time.Duration
@@ -79,6 +80,8 @@ type Input struct {
 	Disks map[cluster.DiskID]Disk
 	// MachineCount counts the site's machines that are neither lost nor draining.
 	MachineCount int
+	// WideSupport is that of the same machines.
+	WideSupport WideSupport
 	// RackMachines lists the machines of each labelled rack that are in service. It is read-only.
 	RackMachines map[string][]RackMachine
 	ReadRate     float64
@@ -146,6 +149,8 @@ const (
 	UrgencyScheduled
 	UrgencyRoutine
 	UrgencyRebalance
+	// UrgencyWiden is last, because most volumes of a site may be due at once.
+	UrgencyWiden
 	UrgencyCount
 )
 
@@ -173,10 +178,11 @@ const (
 	Rebalance Purpose = "rebalance"
 	Spread    Purpose = "spread"
 	Demote    Purpose = "demote"
+	Widen     Purpose = "widen"
 )
 
 // Purposes lists all purposes.
-var Purposes = []Purpose{Repair, Resync, Drain, Convert, Compact, Rebalance, Demote, Spread}
+var Purposes = []Purpose{Repair, Resync, Drain, Convert, Compact, Rebalance, Demote, Spread, Widen}
 
 // RestoresRedundancy reports whether the volume lacks shards until the job has completed.
 func (p Purpose) RestoresRedundancy() bool { return p == Repair || p == Resync }
@@ -229,6 +235,7 @@ func Decide(input Input) Decision {
 	} else {
 		decision.Job, decision.RecheckAt = l.planJob()
 	}
+	decision.Job = l.addNarrowFallback(decision.Job)
 	if job := decision.Job; job != nil && job.Purpose == Repair && l.countShards(func(disk Disk) bool { return disk.IsSettled }) == 0 {
 		decision.LostVolumeBytes = int64(len(job.Targets)) * job.Placement.SizeBytes
 		// Filling the disks would stop uploads in both sites, and still leave volumes in one site. A single replica's repair would fill them too.

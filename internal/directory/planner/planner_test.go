@@ -54,7 +54,7 @@ func newSite(t *testing.T, diskCount int, isSealed bool) *site {
 }
 
 func (s *site) addVolume(isSealed bool) {
-	var volume cluster.Volume
+	volume := cluster.Volume{CreatedUnix: s.machine.Now.Unix()}
 	for index := range volume.WriteReplicas[0] {
 		s.lastID++
 		volume.WriteReplicas[0][index] = cluster.WriteReplica{Shard: s.lastID, Disk: cluster.DiskID(index + 1), Process: cluster.ProcessID(index + 1)}
@@ -93,12 +93,14 @@ func (s *site) setAvailability(shardIndex int, availability planner.Availability
 }
 
 func (s *site) decideNext() planner.Decision {
-	machines := map[string]bool{}
+	machines, rackCounts := map[string]bool{}, map[string]int{}
 	for _, disk := range s.input.Disks {
-		if disk.Availability != planner.Lost && !disk.Draining {
+		if disk.Availability != planner.Lost && !disk.Draining && !machines[disk.Machine] {
 			machines[disk.Machine] = true
+			rackCounts[disk.Rack]++
 		}
 	}
+	s.input.WideSupport = planner.GetWideSupport(rackCounts)
 	s.input.Volume, s.input.Now, s.input.MachineCount = s.getVolume(), s.machine.Now, len(machines)
 	return planner.Decide(s.input)
 }
@@ -141,13 +143,13 @@ func (s *site) runJob(plan *planner.Job) bool {
 	}
 	volume := s.input.Volume
 	s.lastID++
-	job := state.Job{ID: cluster.JobID(s.lastID), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts}
+	job := state.Job{ID: cluster.JobID(s.lastID), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts, Width: plan.Width}
 	for index, disk := range chosen {
 		s.lastID++
 		job.Targets = append(job.Targets, metadata.JobTarget{Process: cluster.ProcessID(disk.ID), Disk: disk.ID, Shard: s.lastID, Fragment: plan.Targets[index].Fragment})
 		job.Replaces = append(job.Replaces, plan.Targets[index].Replaces...)
 	}
-	request := protocol.Job{ID: job.ID, Kind: job.Kind, Volume: s.id, NeedleCount: job.NeedleCount, Generation: job.Generation, Targets: job.Targets}
+	request := protocol.Job{ID: job.ID, Kind: job.Kind, Volume: s.id, NeedleCount: job.NeedleCount, Generation: job.Generation, Targets: job.Targets, Width: job.Width}
 	if stripe := volume.FindStripe(); stripe != nil {
 		request.Sources = []protocol.JobSource{{Report: metadata.ShardReport{Info: cluster.ShardInfo{Stripe: *stripe}}}}
 	}
@@ -328,7 +330,7 @@ func (s *site) countSpareShards() int {
 				fragments[stored.Stripe.ID] = map[uint8]bool{}
 			}
 			fragments[stored.Stripe.ID][stored.Fragment] = true
-			best = max(best, len(fragments[stored.Stripe.ID])-cluster.NarrowWidth)
+			best = max(best, len(fragments[stored.Stripe.ID])-stored.Stripe.GetWidth())
 		}
 	}
 	return best
@@ -359,8 +361,9 @@ func (s *site) injectFault() {
 
 // Failure kinds 6 and 24.
 func TestRandomFaultsNeverMakeThePlannerReduceRedundancy(t *testing.T) {
-	for diskCount := 2; diskCount <= 10; diskCount++ {
+	for diskCount := 2; diskCount <= 15; diskCount++ {
 		s := newSite(t, diskCount, true)
+		s.input.Policy.WideStripesAfter = 10 * day
 		for seed := range uint64(40) {
 			s.random = rand.New(rand.NewPCG(seed, uint64(diskCount)))
 			s.input.Tombstones.Clear()
@@ -383,7 +386,7 @@ func TestRandomFaultsNeverMakeThePlannerReduceRedundancy(t *testing.T) {
 			require.Equal(t, planner.Decision{IsCompact: true}, decision, "seed %d with %d disks", seed, diskCount)
 			disks := s.getVolume().GetRoute().Disks
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(disks))), len(s.getVolume().Shards))
-			require.Contains(t, []int{cluster.ReplicasPerSite, cluster.NarrowFragments}, len(disks))
+			require.Contains(t, []int{cluster.ReplicasPerSite, cluster.NarrowFragments, cluster.WideFragments}, len(disks))
 		}
 	}
 }

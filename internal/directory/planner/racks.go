@@ -5,6 +5,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
@@ -29,11 +30,15 @@ func (l *layout) countShardsByRack() (counts map[string]int, crowded state.Shard
 }
 
 // violatesRackSpread reports whether a rack that can take a shard has at least two fewer than another. Each move
-// between such racks lowers the sum of the squared counts, so the moves end.
+// between such racks lowers the sum of the squared counts, so the moves end. It is also true for a wide stripe that only a
+// narrow one can make survive the loss of a rack.
 func (l *layout) violatesRackSpread() bool {
 	counts, crowded, maxCount := l.countShardsByRack()
-	if maxCount < 2 || !l.isFull() {
+	if maxCount < 2 || !l.isFull() || l.isTooWide() && maxCount <= cluster.ParityFragments {
 		return false
+	}
+	if l.isTooWide() && maxCount > cluster.ParityFragments {
+		return true
 	}
 	shardBytes := l.getSizeBytes()
 	if l.stripe != nil {
@@ -52,6 +57,14 @@ func (l *layout) violatesRackSpread() bool {
 		}
 	}
 	return false
+}
+
+// getMaxPerRack bounds the fragments of a new wide stripe in each rack. One that replaces another may keep its holders.
+func (l *layout) getMaxPerRack() int {
+	if _, _, maxCount := l.countShardsByRack(); l.isWide() {
+		return max(maxCount, cluster.ParityFragments)
+	}
+	return cluster.ParityFragments
 }
 
 // CanSpreadOverRacks reports whether a move would spread the volume better. It ignores deletes.

@@ -31,7 +31,7 @@ func (l *layout) getRepairUrgency() Urgency {
 func (l *layout) planRepair() *Job {
 	urgency := l.getRepairUrgency()
 	if l.stripe == nil {
-		job := l.newJob(metadata.BuildReplicas, Repair, urgency, l.kept)
+		job := l.newJob(metadata.BuildReplicas, 0, Repair, urgency, l.kept)
 		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
 		job.Targets[len(job.Targets)-1].Replaces = listIDs(l.surplus)
 		return job
@@ -131,7 +131,7 @@ func chainFallbacks(jobs ...*Job) (first *Job) {
 }
 
 func (l *layout) planFragmentRebuild(urgency Urgency) *Job {
-	job := l.newJob(metadata.RebuildFragments, Repair, urgency, l.kept)
+	job := l.newJob(metadata.RebuildFragments, l.getWidth(), Repair, urgency, l.kept)
 	for _, stored := range l.surplus {
 		if l.isSupersededFragment(stored) { // its removal may wait for this job
 			job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)

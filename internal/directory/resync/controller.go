@@ -30,6 +30,8 @@ type Site struct {
 	space.Site
 	Limits   protocol.ResyncLimits
 	IsLinkUp bool
+	// WideBeforeUnix is the time before which a volume must have been written to get a wide stripe, if the site allows one.
+	WideBeforeUnix int64
 	// IsHeld is set while stores may still report shards that need no copy.
 	IsHeld bool
 	// IsScanning is set until every volume has been offered to the queue.
@@ -52,6 +54,9 @@ type Controller struct {
 	surplusRate               float64
 	firstObservedAt, probedAt time.Time
 	hasStarted                bool
+	// wideSavingBytes is estimateWideSaving at estimatedAt.
+	wideSavingBytes float64
+	estimatedAt     time.Time
 }
 
 // NewController returns a controller with an empty queue.
@@ -66,6 +71,9 @@ func NewController() *Controller {
 func (c *Controller) ObserveSite(site Site, now time.Time) {
 	if c.site = site; c.firstObservedAt.IsZero() {
 		c.firstObservedAt = now
+	}
+	if now.Sub(c.estimatedAt) >= time.Second { // it reads an entry for each hour of the fleet's age
+		c.wideSavingBytes, c.estimatedAt = c.estimateWideSaving(), now
 	}
 	c.Throttle.setBudget(site.getBudgetBitsPerSecond(), now)
 	c.appends.recordValue(site.AppendedBytes, now)

@@ -90,6 +90,15 @@ func TestVolumeOfUnknownSizeWaitsForALimitedNumberOfSurveys(t *testing.T) {
 	require.Len(t, c.startJobs(start), 1)
 }
 
+func TestOldVolumesNeedLessSpaceInASiteWithWideStripes(t *testing.T) {
+	for allowsWideStripes, expectedBytes := range map[bool]float64{false: 3e9, true: 2.7e9} {
+		site := newSite(1e12)
+		site.AllowsWideStripes, site.WideBeforeUnix = allowsWideStripes, start.Add(-180*day).Unix()
+		c := newPreparedController(site, newSurvey(1, 179*day, 2, false), newSurvey(2, 181*day, 2, false))
+		require.InDelta(t, expectedBytes, c.getBacklogBytes(), 1)
+	}
+}
+
 func TestJobsLeaveTheReserveOfUploads(t *testing.T) {
 	const capacityBytes, volumeStoredBytes = 300e9, 1.5e9
 	for name, testCase := range map[string]struct {

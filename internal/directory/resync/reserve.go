@@ -29,7 +29,21 @@ func (s Site) estimateStoredBytes(sizeBytes float64) float64 {
 
 // getBacklogBytes returns the space of the queued volumes that Site.FreeBytes does not account for yet.
 func (c *Controller) getBacklogBytes() float64 {
-	return c.site.estimateStoredBytes(float64(max(c.totalBytes-c.runningBytes, 0)))
+	return max(c.site.estimateStoredBytes(float64(max(c.totalBytes-c.runningBytes, 0)))-c.wideSavingBytes, 0)
+}
+
+// estimateWideSaving returns the space by which wide stripes make the queued volumes smaller than estimateStoredBytes.
+func (c *Controller) estimateWideSaving() (savedBytes float64) {
+	const savedShare = float64(cluster.NarrowFragments)/cluster.NarrowWidth - float64(cluster.WideFragments)/cluster.WideWidth
+	if !c.site.AllowsWideStripes {
+		return 0
+	}
+	for hour, byteCount := range c.bytesByHour {
+		if int64(hour+1)*secondsPerHour <= c.site.WideBeforeUnix {
+			savedBytes += savedShare * float64(byteCount)
+		}
+	}
+	return savedBytes
 }
 
 // getLackingBytes returns the capacity to add, so that the site holds all volumes within space.MaxPlannedShare.

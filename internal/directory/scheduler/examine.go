@@ -19,6 +19,8 @@ const (
 	maxBackoff        = 5 * time.Minute
 	commandRetryDelay = 2 * time.Second
 	maxRepairBackoff  = 30 * time.Second
+	// maxQueuedWidenings bounds the leader's memory when all old volumes become due at once. The sweep finds the others again.
+	maxQueuedWidenings = 20_000
 )
 
 // assessment is a volume's record with the planner's decision on it.
@@ -219,6 +221,7 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	case now.Before(e.retryAt) && (e.hasRepairFailed || !assessed.isRepairDue()):
 		s.jobs.markWaiting(e, assessed.Job)
 		return planner.GetEarliest(nextAt, e.retryAt)
+	case assessed.Job.Purpose == planner.Widen && s.jobs.waitingCounts[planner.Widen] >= maxQueuedWidenings:
 	case assessed.isResyncDue():
 		s.resync.MarkReady(e.volume)
 	default:

@@ -72,8 +72,8 @@ func (s *lifetimeSite) measureFlash() flashReport {
 			case !s.disks[stored.Disk].IsFlash || s.disks[stored.Disk].Availability != planner.Available:
 			case stored.Stripe == nil:
 				flashShare += 1.0 / cluster.ReplicasPerSite
-			case stored.Fragment < cluster.NarrowWidth:
-				flashShare += 1.0 / cluster.NarrowWidth
+			case !stored.IsParity():
+				flashShare += 1 / float64(stored.Stripe.GetWidth())
 			default:
 				report.flashParityCount++
 			}

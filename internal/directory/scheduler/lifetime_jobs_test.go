@@ -29,7 +29,7 @@ const (
 func (s *lifetimeSite) assessRecord(v *lifetimeVolume) *assessment {
 	input := planner.Input{
 		Policy: s.options.Policy, Now: s.now, Volume: v.Volume, Tombstones: v.listTombstones(s.now), Disks: map[cluster.DiskID]planner.Disk{},
-		MachineCount: len(s.nodes), RackMachines: s.rackMachines, MoveFrom: v.moveFrom,
+		MachineCount: len(s.nodes), RackMachines: s.rackMachines, MoveFrom: v.moveFrom, WideSupport: planner.WideAllowed,
 	}
 	s.demoter.fillInput(&input)
 	input.Trash = roaring.New()
@@ -94,7 +94,7 @@ func (v *lifetimeVolume) measureGarbage(assessed *assessment) (measured metadata
 func (s *lifetimeSite) getExaminationTime(v *lifetimeVolume, assessed *assessment) time.Time {
 	deleteAt, recheckAt := v.getDeleteTime(v.countDeletes(s.now)), assessed.RecheckAt
 	if withoutTrash := assessed.Input; assessed.HasTrash() { // the periodic checks of trash are skipped, like the deletes below
-		withoutTrash.Trash = nil
+		withoutTrash.Trash, withoutTrash.Policy.WideStripesAfter = nil, 0 // a distant widening would hide those checks
 		recheckAt = cmp.Or(planner.Decide(withoutTrash).RecheckAt, recheckAt)
 	}
 	if recheckAt.Sub(s.now) >= timerHorizon { // so that only a delete or the sweep finds it
@@ -219,7 +219,7 @@ func (s *lifetimeSite) finishJob(v *lifetimeVolume, job *runningJob, deletedCoun
 func (v *lifetimeVolume) buildOutput(record state.Job, deletedCount cluster.Sequence) []metadata.ShardReport {
 	reports := statetest.NewJobOutput(protocol.Job{
 		ID: record.ID, Kind: record.Kind, Volume: v.getID(), Salt: v.Volume.Volume.Salt, NeedleCount: record.NeedleCount,
-		Generation: record.Generation, Targets: record.Targets, Sources: []protocol.JobSource{{Report: v.GetReport(v.Shards[0])}},
+		Generation: record.Generation, Width: record.Width, Targets: record.Targets, Sources: []protocol.JobSource{{Report: v.GetReport(v.Shards[0])}},
 	}, func(start, end cluster.Sequence) uint32 {
 		return uint32(min(end, deletedCount) - min(start, deletedCount))
 	})

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"slices"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 )
@@ -19,14 +18,14 @@ func (s *lifetimeSite) purgeRecord(v *lifetimeVolume, assessed *assessment) {
 		start, _ := stored.GetRange()
 		purged := metadata.PurgeSummary{Count: uint32(min(stored.End, deletedCount)-min(start, deletedCount)) - stored.DroppedCount}
 		command.Shards = append(command.Shards, state.PurgedShard{Shard: stored.GetKey(), Process: lifetimeProcess, Purged: purged})
-		if stored.Stripe == nil || stored.Fragment >= cluster.NarrowWidth {
+		if stored.Stripe == nil || stored.IsParity() {
 			byteCount = max(byteCount, int64(purged.Count-stored.Purged.Count)*v.volumePool.needleBytes)
 		}
 		switch {
 		case s.disks[stored.Disk].IsFlash:
 		case stored.Stripe == nil:
 			s.totals.transferBytes[purgePurpose] += byteCount
-		case stored.Fragment < cluster.NarrowWidth:
+		case !stored.IsParity():
 			s.totals.transferBytes[purgePurpose] += dataTransferFactor * byteCount
 		default:
 			s.totals.transferBytes[purgePurpose] += parityTransferFactor * byteCount

@@ -79,6 +79,7 @@ func newLifetimeSite(t testing.TB, config lifetimeConfig) *lifetimeSite {
 		Scheduler: New(t.Context(), Options{
 			Policy: planner.Policy{
 				ConvertAfter: 7 * day, ConvertMinBytes: 64 << 20, CompactGarbageShare: 0.2, EraseDeadline: eraseDeadline, TrashRetention: trashRetention,
+				WideStripesAfter: config.wideStripesAfter,
 			},
 			MaxOpenDuration: 7 * day, RebalanceTolerance: 0.1, FlashFreeShare: 0.25, JobsPerNode: config.jobsPerNode,
 		}),

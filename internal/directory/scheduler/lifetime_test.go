@@ -26,6 +26,7 @@ var (
 	lifetimeDailyBytes         = flag.Float64("lifetime.daily-bytes", 0.1e15, "uploads of a fleet that starts with 1,500 nodes in each site")
 	lifetimeJobsPerNode        = flag.Int("lifetime.jobs-per-node", 4, "directory.jobs_per_node")
 	lifetimeUploadGatewayCount = flag.Int("lifetime.upload-gateways", cluster.MaxUploadGateways, "gateways in each site of the whole fleet that take uploads")
+	lifetimeWideStripesAfter   = flag.Duration("lifetime.wide-after", 180*day, "directory.wide_stripes_after")
 	lifetimeHasMixedDisks      = flag.Bool("lifetime.mixed", false, "halve the hard disks of every second rack")
 )
 
@@ -45,7 +46,8 @@ type lifetimeConfig struct {
 	dailyBytes   float64
 	jobsPerNode  int
 	// hasMixedDisks halves the hard disks of every second rack.
-	hasMixedDisks bool
+	hasMixedDisks    bool
+	wideStripesAfter time.Duration
 }
 
 // lifetimeTotals accumulate between two reports.
@@ -65,6 +67,7 @@ type lifetimeTotals struct {
 // lifetimeReport has the figures that have a target.
 type lifetimeReport struct {
 	fullDiskTimeShare, coldStripedShare float64
+	storedPerLiveByte                   float64
 	maxPurgeAge, maxWait                time.Duration
 	flash                               flashReport
 }
@@ -88,7 +91,7 @@ func (s *lifetimeSite) runPeriod(duration time.Duration) lifetimeReport {
 	s.runEvents(s.now.Add(duration))
 	var classCounts [state.ClassCount]float64
 	var droppedCount int
-	var liveBytes, coldBytes, coldStripedBytes, shardCount, recordBytes, tombstoneCount float64
+	var liveBytes, storedBytes, coldBytes, coldStripedBytes, shardCount, recordBytes, tombstoneCount float64
 	for _, v := range s.volumes {
 		s.chargeScrubs(v)
 		s.observeDelays(v)
@@ -102,6 +105,9 @@ func (s *lifetimeSite) runPeriod(duration time.Duration) lifetimeReport {
 		require.NoError(s.t, err)
 		sizeBytes := float64(v.FinalLength-deletedCount) * float64(v.volumePool.needleBytes)
 		liveBytes, shardCount, recordBytes = liveBytes+sizeBytes, shardCount+float64(len(v.Shards)), recordBytes+float64(len(encoded))
+		for _, stored := range v.Shards {
+			storedBytes += float64(stored.SizeBytes)
+		}
 		if v.Sealed && s.now.Sub(time.Unix(v.SealedUnix, 0)) > s.options.Policy.ConvertAfter {
 			if coldBytes += sizeBytes; v.GetClass() == state.Striped {
 				coldStripedBytes += sizeBytes
@@ -125,16 +131,16 @@ func (s *lifetimeSite) runPeriod(duration time.Duration) lifetimeReport {
 	report := lifetimeReport{
 		fullDiskTimeShare: fullDiskBytes / backgroundBytesPerDiskSecond / year.Seconds(),
 		coldStripedShare:  coldStripedBytes / coldBytes, maxPurgeAge: totals.maxPurgeAge, maxWait: totals.maxWait,
-		flash: s.measureFlash(),
+		flash: s.measureFlash(), storedPerLiveByte: 2 * storedBytes / liveBytes,
 	}
 	getMillions := func(count int) float64 { return float64(count) * fleetFactor / 1e6 }
-	s.t.Logf(`day %d: %.0f nodes, %.0f PB live, %.2f%% of cold bytes in stripes
+	s.t.Logf(`day %d: %.0f nodes, %.0f PB live, %.2f stored bytes in two sites for each, %.2f%% of cold bytes in stripes
 hard disk: %.0f%% full on average and %.1f%% at most, %.0f TB a year:%s; if full, %.0f TB and %.1f%% of its time
 node: %.2f TB a day to flash, at most %.2f Gbit/s for jobs, %.0f shards
 oldest unerased delete %.1f days; longest wait of a job %.1f hours; %d disks failed, slowest rebuild %.1f hours
 millions: %.1f jobs, %.2f aborted; sealed %.2f full, %.2f by restart, %.2f by age or erasure; now %.2f replicated, %.2f striped, %.2f dropped
 directory: %.1f GB of volume records and routes, %.0f billion tombstones`,
-		s.now.Sub(lifetimeStart)/day, nodeCount*fleetFactor/sampleFactor, liveBytes*fleetFactor/1e15, 100*report.coldStripedShare,
+		s.now.Sub(lifetimeStart)/day, nodeCount*fleetFactor/sampleFactor, liveBytes*fleetFactor/1e15, report.storedPerLiveByte, 100*report.coldStripedShare,
 		100*meanFill, 100*totals.maxDiskShare, yearlyBytes/1e12, &details, fullDiskBytes/1e12, 100*report.fullDiskTimeShare,
 		float64(totals.flashWriteBytes)*yearlyNodeFactor/365e12, float64(totals.networkBytes)*yearlyNodeFactor*8/1e9/year.Seconds(), shardCount*sampleFactor/nodeCount,
 		totals.maxPurgeAge.Hours()/24, totals.maxWait.Hours(), totals.failedDisks, totals.maxRebuild.Hours(),
@@ -156,7 +162,7 @@ func TestLifetime(t *testing.T) {
 	if *lifetimeNodeCount == 0 {
 		t.Skip("takes many minutes; set -lifetime.nodes")
 	}
-	site := newLifetimeSite(t, lifetimeConfig{*lifetimeNodeCount, *lifetimeSampleFactor, *lifetimeDailyBytes, *lifetimeJobsPerNode, *lifetimeHasMixedDisks})
+	site := newLifetimeSite(t, lifetimeConfig{*lifetimeNodeCount, *lifetimeSampleFactor, *lifetimeDailyBytes, *lifetimeJobsPerNode, *lifetimeHasMixedDisks, *lifetimeWideStripesAfter})
 	for range 5 {
 		if misses := site.runPeriod(year).listMisses(); misses != nil {
 			t.Error("missed targets:", misses)

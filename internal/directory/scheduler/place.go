@@ -28,9 +28,11 @@ const (
 	// urgentRewriteFactor multiplies the limits for a late purge or an urgent demotion. A rewrite needs slots on six nodes at
 	// once, and would otherwise lose each free slot of a busy node to a job that needs fewer.
 	urgentRewriteFactor = 2
+	// wideningsPerNode keeps a backlog of years from occupying more than one disk of a node with writes.
+	wideningsPerNode = 1
 )
 
-// slot counts the jobs of one class on one node. Repairs and resyncs have their own, so no class waits for another.
+// slot counts the jobs of one class on one node. Repairs, resyncs and widenings have their own, so no class waits for another.
 type slot struct {
 	node string
 	// class is empty for all other purposes.
@@ -40,7 +42,7 @@ type slot struct {
 }
 
 func newSlot(job *planner.Job, node string, isSource bool) slot {
-	if !job.Purpose.RestoresRedundancy() {
+	if !job.Purpose.RestoresRedundancy() && job.Purpose != planner.Widen {
 		return slot{node: node, isSource: isSource}
 	}
 	return slot{node: node, class: job.Purpose, isSource: isSource}
@@ -143,6 +145,9 @@ func (l jobLoad) chooseCoordinator(job *planner.Job, placed *jobPlacement) {
 // getTargetLimit gives a demoted fragment the limit of a new stripe. With less, it would find slots only on the nodes
 // with the fewest rewrites, and fill their smaller disks.
 func getTargetLimit(job *planner.Job, disk *placement.Disk, slotLimit int64) int64 {
+	if job.Purpose == planner.Widen {
+		return wideningsPerNode
+	}
 	if job.Kind != metadata.BuildStripe && (job.Kind != metadata.RebuildFragments || job.Purpose != planner.Demote) {
 		return slotLimit
 	}

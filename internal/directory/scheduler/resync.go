@@ -35,8 +35,12 @@ func (s *Scheduler) dispatchResyncs(view state.View, now time.Time) (err error) 
 	if s.resync.CountVolumes() == 0 {
 		return nil
 	}
+	var wideBeforeUnix int64
+	if age := s.options.Policy.WideStripesAfter; age > 0 {
+		wideBeforeUnix = now.Add(-age).Unix()
+	}
 	s.resync.ObserveSite(resync.Site{
-		Site: s.options.Fleet.MeasureSpace(), Limits: s.options.State.GetMeta().ResyncLimits,
+		Site: s.options.Fleet.MeasureSpace(), Limits: s.options.State.GetMeta().ResyncLimits, WideBeforeUnix: wideBeforeUnix,
 		IsLinkUp: s.options.IsLinkUp(), IsHeld: now.Before(s.getAdoptionEnd(now)), IsScanning: s.scans.isCounting(),
 	}, time.Now())
 	attemptCount := 0

@@ -34,6 +34,14 @@ func (v *Volume) GetClass() Class {
 	return Replicated
 }
 
+// countVolume adds a volume if sign is 1, and removes it if sign is -1.
+func (m *Meta) countVolume(volume *Volume, sign int64) {
+	class := volume.GetClass()
+	if m.VolumeCounts[class] += sign; class == Striped && volume.FindStripe().GetWidth() > cluster.NarrowWidth {
+		m.WideCount += sign
+	}
+}
+
 // IsComplete reports whether a shard counts for the volume's redundancy. It may omit missing needles.
 func (v *Volume) IsComplete(stored Shard) bool {
 	return !stored.Retired && stored.IsCompleteTo(v.FinalLength)

@@ -84,6 +84,8 @@ type Meta struct {
 	UncountedBytes int64  `cbor:"UncountedBytes,omitempty" since:"6"`
 	// FoldRevision rises with each command that replaces entries of tombstones.
 	FoldRevision uint64 `cbor:"FoldRevision,omitempty" since:"6"`
+	// WideCount is the number of Striped volumes whose stripe is wide.
+	WideCount int64 `cbor:"WideCount,omitempty" since:"6"`
 	// VolumeCounts is indexed by Class.
 	VolumeCounts [ClassCount]int64 `cbor:"VolumeCounts"`
 }

@@ -170,7 +170,7 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 		previous = nil
 	}
 	if previous != nil {
-		t.meta.VolumeCounts[previous.GetClass()]--
+		t.meta.countVolume(previous, -1)
 		t.addDiskTotals(previous, -1)
 		for _, stored := range previous.Shards {
 			if volume.FindShard(stored.GetKey()) == nil {
@@ -182,7 +182,7 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 		t.putSummary(previous, volume)
 		return
 	}
-	t.meta.VolumeCounts[volume.GetClass()]++
+	t.meta.countVolume(volume, 1)
 	t.addDiskTotals(volume, 1)
 	for _, stored := range volume.Shards {
 		t.setValue(makeShardKey(prefixShard, stored.Disk, id, stored.ID), stored.getSummary().encodeValue())
