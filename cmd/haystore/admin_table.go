@@ -31,7 +31,7 @@ func newAdminTableCommand(flags *adminFlags) *cobra.Command {
 		Short: "Make a key the first of a new range, in both sites",
 		Long: `Make a key the first of a new range, in both sites. Neither the bucket nor the key has to exist.
 
-Ranges never merge, and a backup cannot hold the names of a table with several ranges yet.`,
+Ranges never merge. A split that times out may still take effect.`,
 		Args: cobra.ExactArgs(1),
 	}
 	command.AddCommand(
@@ -39,7 +39,6 @@ Ranges never merge, and a backup cannot hold the names of a table with several r
 			return session.printTableRanges(ctx, *isJSON)
 		}),
 		flags.bindSession(split, func(ctx context.Context, session *adminSession, arguments []string) error {
-			fmt.Fprintln(session.progress, "warning: a backup cannot hold the names of a table with several ranges yet, and a split that times out may still take effect")
 			err := session.client.SplitTableRange(ctx, session.sites[0], arguments[0])
 			return session.reportResult(err, "a range starts at %s", arguments[0])
 		}),

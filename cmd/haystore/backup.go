@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,11 +38,14 @@ The exit status is 1 if the backup may lack anything. The file then records that
 	path := command.Flags().String("output", "", "`path` of the backup, which is replaced atomically")
 	_ = command.MarkFlagRequired("output")
 	isFromDisk := command.Flags().Bool("from-disk", false, "read this stopped member's data_dir even if the directory has a leader")
-	tableDirectory := command.Flags().String("names-from", "", "with a stopped member's disk, read the names from this `path`: the directory-* in a stopped table server's data_dir")
+	tableDirectories := command.Flags().StringArray("names-from", nil, "with a stopped member's disk, read the names from this `path`: the directory-* in a stopped table server's data_dir; repeat it until all ranges are covered")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
 			source, save := "the running directory", func(output io.Writer) (backup.Totals, error) { return backup.Save(ctx, own, peer, output) }
-			appendNames := func(output io.Writer) (int, error) { return backup.AppendNames(ctx, own, output) }
+			var totals backup.Totals
+			appendNames := func(output io.Writer) (int, error) {
+				return backup.AppendNames(ctx, own, totals.ClusterVersion, output)
+			}
 			// GetKeys is a linearizable read. A leader that has just lost its quorum would still report its status.
 			isRunning := !*isFromDisk && isAnswering(ctx, own, protocol.GetKeys, protocol.Empty{})
 			if !isRunning {
@@ -51,13 +53,12 @@ The exit status is 1 if the backup may lack anything. The file then records that
 					return fmt.Errorf("%s exists, and may be newer than a stopped member's disk; wait for a leader, or choose another --output", *path)
 				}
 				source, save = "the stopped member's disk", func(output io.Writer) (backup.Totals, error) {
-					return backup.SaveFromDisk(settings.DataDirectory, *tableDirectory, own.Client.GetIdentity(), output)
+					return backup.SaveFromDisk(settings.DataDirectory, *tableDirectories, own.Client.GetIdentity(), output)
 				}
 				appendNames = func(output io.Writer) (int, error) {
-					return backup.AppendNamesFromDisk(cmp.Or(*tableDirectory, settings.DataDirectory), output)
+					return backup.AppendNamesFromDisk(append(*tableDirectories, settings.DataDirectory), output)
 				}
 			}
-			var totals backup.Totals
 			err := writeSecretFile(*path, func(output io.Writer) (err error) {
 				if totals, err = save(output); err != nil {
 					return err

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,6 +36,16 @@ func ForceRecovery(dataDirectory string) error {
 		return err
 	}
 	return errors.Join(storage.saveForcedRecovery(true), storage.db.Close())
+}
+
+// ForceRecovery is that of a running member. It does not block, and does not outlast the process.
+func (g *Group) ForceRecovery() {
+	go func() {
+		_ = g.submitTask(context.Background(), func() error { // fails only if the member has ended
+			g.core.isRecoveryForced = true
+			return nil
+		})
+	}()
 }
 
 // advanceTakeover is called on each tick.

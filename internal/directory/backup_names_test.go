@@ -35,14 +35,14 @@ func TestBackupIsDatedByAnOlderTableServerOfItsOwnSite(t *testing.T) {
 		stoppedAt := time.Now().Add(-72 * time.Hour).Truncate(time.Second)
 
 		var file bytes.Buffer
-		_, err := backup.SaveFromDisk(dataDirectory, copyAsTableReplica(t, dataDirectory, stoppedAt), owner, &file)
+		_, err := backup.SaveFromDisk(dataDirectory, []string{copyAsTableReplica(t, dataDirectory, stoppedAt)}, owner, &file)
 		require.NoError(t, err)
 		require.NoError(t, backup.AppendEnd(&file, nil))
 		header, _, err := backup.Describe(&file)
 		require.NoError(t, err)
 		require.Equal(t, stoppedAt.UTC(), header.StartedAt)
 
-		_, err = backup.SaveFromDisk(dataDirectory, copyAsTableReplica(t, siteB.members[0].options.DataDirectory, stoppedAt), owner, io.Discard)
+		_, err = backup.SaveFromDisk(dataDirectory, []string{copyAsTableReplica(t, siteB.members[0].options.DataDirectory, stoppedAt)}, owner, io.Discard)
 		require.ErrorContains(t, err, "belongs to")
 	})
 }

@@ -189,6 +189,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, protocol.DeleteNeedles, (*leader).deleteNeedles)
 	rpc.Handle(server, protocol.LocateTableRanges, d.locateTableRanges)
+	handleAsLeader(d, server, protocol.GiveUpTableRanges, (*leader).giveUpTableRanges)
+	handleAsLeader(d, server, protocol.FoundTableRanges, (*leader).foundTableRanges)
 	handleAsLeader(d, server, protocol.ReportTableReplicas, (*leader).handleTableReport)
 	handleAsLeader(d, server, protocol.CommitRepeatLinks, (*leader).commitRepeatLinks)
 	handleAsLeader(d, server, protocol.SearchDeleteHistory, func(l *leader, ctx context.Context, search protocol.HistorySearch) (protocol.HistoryPage, error) {

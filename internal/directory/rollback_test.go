@@ -309,7 +309,7 @@ func TestBackupNeedsNeitherTheOtherSiteNorARunningMember(t *testing.T) {
 		running, err := backup.Save(t.Context(), own, peer, &files[0])
 		require.NoError(t, err)
 		siteA.stopDirectory()
-		stopped, err := backup.SaveFromDisk(siteA.members[0].options.DataDirectory, "", client.GetIdentity(), &files[1])
+		stopped, err := backup.SaveFromDisk(siteA.members[0].options.DataDirectory, nil, client.GetIdentity(), &files[1])
 		require.NoError(t, err)
 		require.EqualExportedValues(t, backup.Totals{KeyCount: 2, VolumeCount: 1, UnlistedSite: new(siteB.site), ClusterVersion: cluster.NewestVersion}, running)
 		require.EqualExportedValues(t, running, stopped)

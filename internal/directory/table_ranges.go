@@ -23,6 +23,12 @@ const (
 // HasTableRanges implements table.Directory.
 func (d *Directory) HasTableRanges() bool { return d.state.GetMeta().HasTableRanges }
 
+// HasUnrecordedRanges implements table.Directory.
+func (d *Directory) HasUnrecordedRanges() bool {
+	l := d.leader.Load()
+	return l != nil && l.ranges.HasUnrecordedRanges()
+}
+
 // locateTableRanges serves protocol.LocateTableRanges. It needs no leader, since an outdated answer is harmless.
 func (d *Directory) locateTableRanges(_ context.Context, key []byte) (locations []protocol.RangeLocation, err error) {
 	if d.state.GetMeta().Incarnation == 0 {
@@ -60,6 +66,14 @@ func (l *leader) handleTableReport(ctx context.Context, report protocol.TableRep
 	orders.IsFirstIncarnation, orders.IsVerified, orders.IsLinkUp = l.IsFirstIncarnation(), l.IsVerified(), link.IsUp() && link.RoundTrip > 0
 	orders.LeaderAge, orders.Gateways = time.Since(l.termStartedAt), gateways[:min(len(gateways), maxLogGateways)]
 	return orders, nil
+}
+
+func (l *leader) giveUpTableRanges(context.Context, protocol.Empty) (protocol.Empty, error) {
+	return protocol.Empty{}, l.ranges.GiveUpRanges()
+}
+
+func (l *leader) foundTableRanges(ctx context.Context, firstKeys [][]byte) (protocol.Empty, error) {
+	return protocol.Empty{}, l.ranges.FoundRanges(ctx, firstKeys)
 }
 
 // getTableStatus returns nil on a follower that records ranges.

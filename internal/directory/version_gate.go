@@ -64,6 +64,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	if err := l.upgrades.AdmitNode(request.Node.Name, request.Build); err != nil {
 		return protocol.HeartbeatResponse{}, err
 	}
+	rangeWitnesses := l.ranges.ExchangeRangeWitnesses(request.Node.Name, request.TableRanges) // before the heartbeat can verify the directory
 	if err := l.guard.CheckHeartbeat(ctx, request); err != nil {
 		return protocol.HeartbeatResponse{}, err
 	}
@@ -71,7 +72,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	tableWitness := l.exchangeTableWitness(request)
 	response, err := l.HandleHeartbeat(ctx, request)
-	if response.Table = tableWitness; request.Node.URL != "" {
+	if response.Table, response.TableRanges = tableWitness, rangeWitnesses; request.Node.URL != "" {
 		l.announceGarbage(&response)
 	}
 	response.IsRegistrationLogged = l.isRegistrationLogged(request.Node)

@@ -51,7 +51,8 @@ type HeartbeatRequest struct {
 	// IsWitness is set if Cursor covers a HeartbeatResponse.Mark, and the process has run without a pause since.
 	IsWitness bool `cbor:"IsWitness,omitempty"`
 	// Table is that of the last response. IsWitness is cleared if the process has been paused since.
-	Table TableWitness `cbor:"Table,omitzero"`
+	Table       TableWitness   `cbor:"Table,omitzero"`
+	TableRanges RangeWitnesses `cbor:"TableRanges,omitzero"`
 	// Peers has this node's observations of other stores since its previous heartbeat.
 	Peers   []PeerReport  `cbor:"Peers"`
 	Jobs    []JobProgress `cbor:"Jobs"`
@@ -159,8 +160,9 @@ type HeartbeatResponse struct {
 	Site           SiteCondition   `cbor:"Site"`
 	ClusterVersion cluster.Version `cbor:"ClusterVersion"`
 	// Mark is the directory's position, or zero while its history is unverified.
-	Mark  metadata.Cursor `cbor:"Mark"`
-	Table TableWitness    `cbor:"Table,omitzero"`
+	Mark        metadata.Cursor `cbor:"Mark"`
+	Table       TableWitness    `cbor:"Table,omitzero"`
+	TableRanges RangeWitnesses  `cbor:"TableRanges,omitzero"`
 	// HasGarbage asks a gateway to call TakeGarbage and TakeDueTimers for the first range, and GarbageRanges for those with these first keys.
 	HasGarbage    bool     `cbor:"HasGarbage,omitempty"`
 	GarbageRanges [][]byte `cbor:"GarbageRanges,omitempty"`

@@ -77,6 +77,8 @@ type TableRow struct {
 	HasIDsFromBeforeLoss bool `cbor:"11,keyasint,omitempty" since:"6"`
 	// OwnerKey is set by the home group in the rows of a multipart upload. It is the key of their object.
 	OwnerKey []byte `cbor:"14,keyasint,omitempty" since:"6"`
+	// LoggedBounds is set only in the name log, if the row has no owner key. They are those of the range that has written it.
+	LoggedBounds *RangeBounds `cbor:"20,keyasint,omitempty" since:"6"`
 }
 
 // GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.
@@ -99,8 +101,10 @@ type TableRead struct {
 	Scan   *TableScan `cbor:"Scan,omitempty"`
 	// StopsAtFirstRow lets the member report the Keys after the first existing one as absent.
 	StopsAtFirstRow bool `cbor:"StopsAtFirstRow,omitempty"`
-	// RequiredVersion is the caller's TableWitness.SharedVersion, which only the first range checks.
+	// RequiredVersion is the caller's TableWitness.SharedVersion of the range that starts at WitnessedKey. Only a range
+	// that has that key checks it.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	WitnessedKey    []byte `cbor:"WitnessedKey,omitempty"`
 	// Takedowns are needles of a NewEmptyObjectID, from cluster version 6 on. Any range can check them.
 	Takedowns []cluster.NeedleKey `cbor:"Takedowns,omitempty"`
 }
@@ -216,8 +220,9 @@ type TableWrite struct {
 	GuardKey []byte `cbor:"GuardKey,omitempty"`
 	// GarbageTag, unless empty, queues a row of garbage with that Tag, which names further work for the collector.
 	GarbageTag string `cbor:"GarbageTag,omitempty"`
-	// RequiredVersion is as in TableRead.
+	// RequiredVersion and WitnessedKey are as in TableRead.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	WitnessedKey    []byte `cbor:"WitnessedKey,omitempty"`
 	// UploadGroup is set if the write binds an object, or starts or ends a multipart upload.
 	UploadGroup UploadGroup `cbor:"UploadGroup,omitzero"`
 	// Change of a TableBatch.Write applies to its transactions.

@@ -23,6 +23,12 @@ var (
 	SplitTableRange = NewDirectoryMethod[RangeKey, Empty]("SplitTableRange", AllowNodes|LeaderOnly)
 	// CheckTableCoverage fails unless the group that has the key serves, and has the writes that the record lists.
 	CheckTableCoverage = NewDirectoryMethod[RangeMarks, TableStatus]("CheckTableCoverage", AllowRemoteDirectory|LeaderOnly)
+	// GiveUpTableRanges makes each range without a leader continue from its surviving replicas, or else from an empty group.
+	GiveUpTableRanges = NewDirectoryMethod[Empty, Empty]("GiveUpTableRanges", AllowNodes|LeaderOnly)
+	// FoundTableRanges gives a directory that is being restored an empty group for each of the ascending first keys.
+	FoundTableRanges = NewDirectoryMethod[[][]byte, Empty]("FoundTableRanges", AllowRemoteDirectory|LeaderOnly)
+	// ScanTableRange is ScanTable for the range that has the key.
+	ScanTableRange = NewDirectoryMethod[RangeScan, TableBackupPage]("ScanTableRange", AllowLocalDirectory|LeaderOnly)
 	// ReadTableGarbage returns rows of the garbage queue of the range that has TableRead.Key.
 	ReadTableGarbage = NewDirectoryMethod[TableRead, TableReadResponse]("ReadTableGarbage", AllowLocalDirectory|LeaderOnly)
 	// FinishRangeGarbage is FinishGarbage for any range.
@@ -40,9 +46,6 @@ const (
 // ErrRangeNotHeld makes the caller try another process, and locate the range again.
 var ErrRangeNotHeld = errcode.Errorf(errcode.Unavailable, "this process holds no range of the name table that has the key")
 
-// ErrSeveralRanges refuses a backup of the names, which would have only one range.
-var ErrSeveralRanges = errcode.Errorf(errcode.Conflict, "the name table has been split, and a backup cannot hold several ranges yet")
-
 // RangeID is a hash of a range's first key. It is zero for the first range.
 type RangeID uint64
 
@@ -57,6 +60,12 @@ func GetRangeID(firstKey []byte) RangeID {
 // RangeKey is an owner key, which selects the range that has it. The empty key is in the first range.
 type RangeKey struct {
 	Key []byte `cbor:"Key,omitempty"`
+}
+
+// RangeScan continues at the TableBackupPage.End of the previous page, if any.
+type RangeScan struct {
+	Key      []byte `cbor:"Key,omitempty"`
+	Position []byte `cbor:"Position,omitempty"`
 }
 
 // RangeBounds is the interval of the owner keys of a range. Both are keys of objects. An empty End is above all keys.
@@ -81,25 +90,36 @@ func (b RangeBounds) CanSplitAt(key []byte) bool {
 	return b.ContainsKey(key) && !bytes.Equal(key, b.FirstKey)
 }
 
+// Overlaps reports whether both have a key in common.
+func (b RangeBounds) Overlaps(other RangeBounds) bool {
+	return b.ContainsKey(other.FirstKey) || other.ContainsKey(b.FirstKey)
+}
+
 // Equals reports whether both have the same keys.
 func (b RangeBounds) Equals(other RangeBounds) bool {
 	return bytes.Equal(b.FirstKey, other.FirstKey) && bytes.Equal(b.End, other.End)
 }
 
-// OwnsRow reports whether row belongs to the range. The rows without an owner key, such as fences, belong to every range.
+// OwnsRow reports whether row belongs to the range.
 func (b RangeBounds) OwnsRow(row TableRow) bool {
+	key, hasOwner := row.FindOwnerKey()
+	return !hasOwner || b.ContainsKey(key)
+}
+
+// FindOwnerKey returns false for the rows that belong to every range, such as fences.
+func (r TableRow) FindOwnerKey() (key []byte, hasOwner bool) {
 	switch {
-	case len(row.Key) == 0:
-		return true
-	case row.Key[0] == ObjectRowPrefix, row.Key[0] == BucketRowPrefix:
-		return b.ContainsKey(row.Key)
-	case row.Key[0] == VersionRowPrefix && len(row.Key) > VersionNumberBytes+1:
-		objectKey, _ := SplitVersionKey(row.Key)
-		return b.ContainsKey(objectKey)
-	case row.Key[0] == GarbageKeyPrefix && !row.IsDeleted: // Value is its GuardKey, or the changed key
-		return b.ContainsKey(row.Value)
+	case len(r.Key) == 0:
+		return nil, false
+	case r.Key[0] == ObjectRowPrefix, r.Key[0] == BucketRowPrefix:
+		return r.Key, true
+	case r.Key[0] == VersionRowPrefix && len(r.Key) > VersionNumberBytes+1:
+		objectKey, _ := SplitVersionKey(r.Key)
+		return objectKey, true
+	case r.Key[0] == GarbageKeyPrefix && !r.IsDeleted: // Value is its GuardKey, or the changed key
+		return r.Value, true
 	}
-	return len(row.OwnerKey) == 0 || b.ContainsKey(row.OwnerKey)
+	return r.OwnerKey, len(r.OwnerKey) > 0
 }
 
 // CheckSplitKey accepts the key of an object's row, or a prefix of one.
@@ -212,6 +232,19 @@ type RangeMarks struct {
 	Directory cluster.Incarnation `cbor:"Directory,omitempty"`
 }
 
+// RangeWitnesses carries the marks of the ranges after the first between a node and its directory. They have only
+// SharedVersion and LatestWrite.
+type RangeWitnesses struct {
+	// Session is random, and new under each leader. A node presents each of its marks once in a session.
+	Session uint64 `cbor:"Session,omitempty"`
+	// Cursor counts the changes of marks in Session. A response has those since the request's.
+	Cursor uint64       `cbor:"Cursor,omitempty"`
+	Marks  []RangeMarks `cbor:"Marks,omitempty"`
+}
+
+// MaxPresentedRanges bounds RangeWitnesses.Marks in a request.
+const MaxPresentedRanges = 1024
+
 // TableReport describes one process and its replicas.
 type TableReport struct {
 	// Server has the name under which the process is a member of groups.
@@ -286,6 +319,8 @@ type RangeOrder struct {
 	IsServing bool `cbor:"IsServing,omitempty"`
 	// IsReleased is set if that group has no use for this process.
 	IsReleased bool `cbor:"IsReleased,omitempty"`
+	// ForcesRecovery makes the running replicas restart the group without the others.
+	ForcesRecovery bool `cbor:"ForcesRecovery,omitempty"`
 	// The other fields are for that leader. Target has the members that its group should have.
 	Target    []RangeMember  `cbor:"Target,omitempty"`
 	Successor string         `cbor:"Successor,omitempty"`

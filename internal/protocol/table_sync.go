@@ -177,6 +177,8 @@ type TableLookupResponse struct {
 type TableBackupPage struct {
 	Rows []TableRow `cbor:"Rows"`
 	End  []byte     `cbor:"End"`
+	// Bounds are those of the range that has answered. A split narrows them during a scan.
+	Bounds RangeBounds `cbor:"Bounds,omitzero"`
 	// IsIncomplete is set until the group has merged its peer, and while it returns ErrNamesLost.
 	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
 	// UnconfirmedRows has the KeyDigest, Version and HashRange of the latest rows that the peer has not confirmed. It is valid

@@ -3,10 +3,12 @@ package table
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
@@ -16,18 +18,33 @@ import (
 // maxUnconfirmedRows bounds protocol.TableBackupPage.UnconfirmedRows, at about 30 bytes each.
 const maxUnconfirmedRows = 10_000
 
-var errNoTable = errors.New("this member has no copy of the name table; if that is on table servers, pass --names-from DATA_DIR/directory-ID of one")
+var (
+	errNoTable       = errors.New("this member has no copy of the name table; if that is on table servers, pass --names-from DATA_DIR/directory-ID of those")
+	errSeveralRanges = errcode.Errorf(errcode.Conflict, "the name table has several ranges, whose backup needs a build of cluster version 6")
+)
 
-// scanRows serves protocol.ScanTable. It needs no verified history, as the directory's backup does not.
-func (l *leader) scanRows(ctx context.Context, start []byte) (page protocol.TableBackupPage, err error) {
+// scanWholeTable serves protocol.ScanTable.
+func (l *leader) scanWholeTable(ctx context.Context, position []byte) (protocol.TableBackupPage, error) {
+	page, err := l.scanRows(ctx, protocol.RangeScan{Position: position})
+	if !page.Bounds.IsWhole() {
+		return protocol.TableBackupPage{}, errSeveralRanges
+	}
+	return page, err
+}
+
+// scanRows serves protocol.ScanTableRange. It needs no verified history, as the directory's backup does not.
+func (l *leader) scanRows(ctx context.Context, scan protocol.RangeScan) (page protocol.TableBackupPage, err error) {
 	if err := l.confirmLeadership(ctx); err != nil {
 		return page, err
 	}
 	err = l.viewState(func(view state.View) error {
-		page, err = readBackupPage(view, start, l.sender.GetStatus().ConfirmedEnd)
+		page, err = readBackupPage(view, scan.Position, l.sender.GetStatus().ConfirmedEnd)
 		return err
 	})
-	page.IsIncomplete = page.IsIncomplete && !l.hasNeverStoredNames()
+	if err == nil && !page.Bounds.ContainsKey(scan.Key) {
+		err = protocol.ErrRangeNotHeld
+	}
+	page.IsIncomplete = page.IsIncomplete && !l.hasNeverStoredNames() || l.isWiderThan(l.getOrder().End)
 	return page, err
 }
 
@@ -44,31 +61,28 @@ func readBackupPage(view state.View, start []byte, confirmedEnd uint64) (page pr
 	if err != nil {
 		return page, err
 	}
-	if !meta.Bounds.IsWhole() {
-		return page, protocol.ErrSeveralRanges
-	}
-	page.IsIncomplete = !meta.IsMerged() || checkRowVersion(meta, 0) != nil
+	page.Bounds, page.IsIncomplete = meta.Bounds, !meta.IsMerged() || checkRowVersion(meta, 0) != nil
 	// A restore replays logged rows from before the backup, and may lack the log that has their deletion.
 	page.Rows, page.End, err = view.ReadFullScanPage(start, pair.MaxPageBytes)
-	page.Rows = slices.DeleteFunc(page.Rows, func(row protocol.TableRow) bool { return row.CoveredMark.Epoch != 0 })
+	page.Rows = slices.DeleteFunc(page.Rows, func(row protocol.TableRow) bool { return row.CoveredMark.Epoch != 0 || !meta.Bounds.OwnsRow(row) })
 	if len(start) == 0 && meta.RowVersion > 0 {
 		page.Rows = append(page.Rows, protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), Version: meta.RowVersion, IsDeleted: true})
 	}
 	if page.ListsUnconfirmedRows = err == nil && len(page.End) == 0; page.ListsUnconfirmedRows {
-		page.UnconfirmedRows, err = readUnconfirmedRows(view, confirmedEnd, meta.OutboxEnd)
+		page.UnconfirmedRows, err = readUnconfirmedRows(view, meta.Bounds, confirmedEnd, meta.OutboxEnd)
 	}
 	return page, err
 }
 
 // readUnconfirmedRows returns protocol.TableBackupPage.UnconfirmedRows for the outbox entries from start to end.
-func readUnconfirmedRows(view state.View, start, end uint64) (unconfirmed []protocol.TableRow, err error) {
+func readUnconfirmedRows(view state.View, bounds protocol.RangeBounds, start, end uint64) (unconfirmed []protocol.TableRow, err error) {
 	for start < end && err == nil {
 		var rows []protocol.TableRow
 		if rows, start, err = view.ReadOutbox(start, pair.MaxPushBytes); len(rows) == 0 {
 			break
 		}
 		for _, row := range rows {
-			if len(row.Key) > 0 { // no log has a covered mark
+			if len(row.Key) > 0 && bounds.OwnsRow(row) { // no log has a covered mark
 				unconfirmed = append(unconfirmed, protocol.TableRow{KeyDigest: state.GetKeyDigest(row), Version: row.Version, HashRange: row.HashRange})
 			}
 		}
@@ -77,10 +91,17 @@ func readUnconfirmedRows(view state.View, start, end uint64) (unconfirmed []prot
 	return unconfirmed, err
 }
 
-// ReadStoppedMember passes read the equivalent of protocol.ScanTable for a stopped directory member's data directory.
+// PageReader returns the page of one range that starts at position.
+type PageReader func(position []byte) (protocol.TableBackupPage, error)
+
+// ReadStoppedReplica passes read the equivalent of protocol.ScanTableRange for a replica in parentDirectories.
 // The rows include those of the whole log, because any of its writes may have been acknowledged.
-func ReadStoppedMember(parentDirectory string, read func(readPage func(start []byte) (protocol.TableBackupPage, error)) error) error {
-	return OpenStoppedMember(parentDirectory, func(member consensus.StoppedMember) error {
+func ReadStoppedReplica(parentDirectories []string, firstKey []byte, read func(PageReader) error) error {
+	path, exists := findDataDirectories(parentDirectories)[protocol.GetRangeID(firstKey)]
+	if !exists {
+		return errNoTable
+	}
+	err := consensus.ReadStoppedMember(path, func(member consensus.StoppedMember) error {
 		machine := state.Machine{NotifyCommit: func() {}}
 		if err := machine.Restore(member.State, 0); err != nil {
 			return err
@@ -90,25 +111,36 @@ func ReadStoppedMember(parentDirectory string, read func(readPage func(start []b
 				return err
 			}
 		}
-		err := read(func(start []byte) (protocol.TableBackupPage, error) {
-			return readBackupPage(state.View{Reader: member.State}, start, 0)
+		err := read(func(position []byte) (protocol.TableBackupPage, error) {
+			page, err := readBackupPage(state.View{Reader: member.State}, position, 0)
+			page.Bounds.FirstKey = firstKey // a new group has none yet
+			return page, err
 		})
 		if err == nil && member.UnreadTail != nil {
 			return member.UnreadTail
 		}
 		return err
 	})
-}
-
-// OpenStoppedMember passes read the first range's replica in parentDirectory.
-func OpenStoppedMember(parentDirectory string, read func(consensus.StoppedMember) error) error {
-	path, exists := findDataDirectory(parentDirectory)
-	if !exists {
-		return errNoTable
-	}
-	err := consensus.ReadStoppedMember(path, read)
-	if errors.Is(err, consensus.ErrNoState) || errors.Is(err, pebble.ErrDBDoesNotExist) {
+	if isEmptyReplica(err) {
 		return errNoTable
 	}
 	return err
+}
+
+func isEmptyReplica(err error) bool {
+	return errors.Is(err, consensus.ErrNoState) || errors.Is(err, pebble.ErrDBDoesNotExist)
+}
+
+// VisitStoppedReplicas passes visit the latest generation of each range in parentDirectory.
+func VisitStoppedReplicas(parentDirectory string, visit func(path string, member consensus.StoppedMember) error) error {
+	paths := slices.Sorted(maps.Values(findDataDirectories([]string{parentDirectory})))
+	if len(paths) == 0 {
+		return errNoTable
+	}
+	for _, path := range paths {
+		if err := consensus.ReadStoppedMember(path, func(member consensus.StoppedMember) error { return visit(path, member) }); err != nil && !isEmptyReplica(err) {
+			return err
+		}
+	}
+	return nil
 }

@@ -13,8 +13,7 @@ type Config struct {
 	// MaxSize is the size on disk from which a range refuses new rows.
 	MaxSize units.Bytes `toml:"max_size"`
 	// RangeSize is the size of its rows at which a range splits, and RangeLoad the lookups a second in one site, where a
-	// write counts as four. They let the table grow beyond one range without an operator. Both are zero, which means never,
-	// because a table of several ranges has no backup yet. Use 32 GiB and 20,000 if the other site is protection enough:
+	// write counts as four. They let the table grow beyond one range without an operator. Zero means never. See
 	// journal/decisions/directory/ranges.md.
 	RangeSize units.Bytes `toml:"range_size"`
 	RangeLoad int         `toml:"range_load"`

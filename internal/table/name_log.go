@@ -23,6 +23,11 @@ func (l *leader) logRows(ctx context.Context, rows []protocol.TableRow, timeout 
 	if rows = slices.DeleteFunc(slices.Clone(rows), func(row protocol.TableRow) bool { return len(row.Key) == 0 }); len(rows) == 0 {
 		return protocol.NameLogSkipped
 	}
+	for index := range rows {
+		if _, hasOwner := rows[index].FindOwnerKey(); !hasOwner && !l.bounds.IsWhole() {
+			rows[index].LoggedBounds = &l.bounds
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return l.logNameRows(ctx, rows)

@@ -186,9 +186,12 @@ func (r *replica) newReport() protocol.ReplicaReport {
 }
 
 func (r *replica) applyOrder(orders *receivedOrders, order protocol.RangeOrder) {
-	l := r.getLeader()
+	l, m := r.getLeader(), r.member.Load()
+	if m != nil && order.ForcesRecovery && !r.isEmpty() {
+		m.group.ForceRecovery()
+	}
 	// The upper half of a group from before a split must not inherit the lower half's versions, which it never reaches.
-	mayBeWider := len(order.End) > 0 && (l == nil || l.bounds.CanSplitAt(order.End))
+	mayBeWider := len(order.End) > 0 && (m == nil || m.isWiderThan(order.End))
 	for _, presented := range order.Witnesses {
 		if mayBeWider {
 			presented.SharedVersion, presented.LatestWrite = 0, protocol.TableWriteMark{}
@@ -298,9 +301,15 @@ func (m *member) awaitRecord(term context.Context) bool {
 	return term.Err() == nil
 }
 
-// checkLease fails once another group may have taken over the range in this site.
+// isWiderThan reports whether the member has yet to split at a protocol.RangeOrder.End.
+func (m *member) isWiderThan(end []byte) bool {
+	meta := m.machine.GetMeta()
+	return len(end) > 0 && meta.Mark.Epoch != 0 && meta.Bounds.CanSplitAt(end)
+}
+
+// checkLease fails once another group may have taken over the range in this site, or a part of it.
 func (m *member) checkLease() error {
-	if m.hasRanges.Load() && (!m.isRecorded() || m.options.Clock.Now() >= m.getOrder().leaseEnd) {
+	if order := m.getOrder(); m.hasRanges.Load() && (!m.isRecorded() || m.options.Clock.Now() >= order.leaseEnd || m.isWiderThan(order.End)) {
 		return errNoLease
 	}
 	return nil

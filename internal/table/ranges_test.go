@@ -415,7 +415,7 @@ func TestUploadsGarbageAndBatchesFollowTheirNamesThroughASplit(t *testing.T) {
 		require.Empty(t, page.Items)
 
 		_, err = rpc.CallDirectory(ctx, f.NewMemberClient(cluster.SiteA), protocol.ScanTable, nil)
-		require.ErrorContains(t, err, protocol.ErrSeveralRanges.Error())
+		require.ErrorContains(t, err, "several ranges", "an older build would save only the first")
 	})
 }
 

@@ -21,9 +21,9 @@ var (
 	errOverloaded = errcode.Errorf(errcode.Overloaded, "too many requests are waiting for the name table")
 )
 
-// selectRequirement takes the RequiredVersion of a gateway, which witnesses only the first range.
-func (r *replica) selectRequirement(version uint64) uint64 {
-	if len(r.firstKey) > 0 {
+// selectRequirement takes a gateway's protocol.TableRead.WitnessedKey and RequiredVersion.
+func selectRequirement(bounds protocol.RangeBounds, witnessedKey []byte, version uint64) uint64 {
+	if !bounds.ContainsKey(witnessedKey) {
 		return 0
 	}
 	return version
@@ -131,7 +131,7 @@ func (m *member) viewCurrentState(ctx context.Context, request protocol.TableRea
 	return m.viewState(func(view state.View) error {
 		meta, err := m.machine.ReadMeta(view)
 		if err == nil {
-			err = cmp.Or(m.checkHistory(meta), m.checkLease(), checkRowVersion(meta, m.selectRequirement(request.RequiredVersion)))
+			err = cmp.Or(m.checkHistory(meta), m.checkLease(), checkRowVersion(meta, selectRequirement(meta.Bounds, request.WitnessedKey, request.RequiredVersion)))
 		}
 		if err != nil {
 			return err

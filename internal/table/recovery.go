@@ -7,18 +7,21 @@ import (
 	"path/filepath"
 
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
-// findDataDirectory returns that of the first range's latest generation.
-func findDataDirectory(parentDirectory string) (path string, exists bool) {
-	entries, _ := os.ReadDir(parentDirectory) // a missing directory has no replica
-	var latest replicaKey
-	for _, entry := range entries {
-		if key, isReplica := parseReplicaName(entry.Name()); isReplica && key.id == 0 && key.generation >= latest.generation {
-			latest, exists = key, true
+// findDataDirectories returns that of each range's latest generation. Among equal ones, the first of parentDirectories wins.
+func findDataDirectories(parentDirectories []string) map[protocol.RangeID]string {
+	paths, generations := map[protocol.RangeID]string{}, map[protocol.RangeID]uint64{}
+	for _, parentDirectory := range parentDirectories {
+		entries, _ := os.ReadDir(parentDirectory) // a missing directory has no replica
+		for _, entry := range entries {
+			if key, isReplica := parseReplicaName(entry.Name()); isReplica && (paths[key.id] == "" || key.generation > generations[key.id]) {
+				paths[key.id], generations[key.id] = filepath.Join(parentDirectory, entry.Name()), key.generation
+			}
 		}
 	}
-	return filepath.Join(parentDirectory, latest.formatName()), exists
+	return paths
 }
 
 // ForceRecovery is consensus.ForceRecovery for each replica in a stopped directory member's data directory.

@@ -60,6 +60,8 @@ type Directory interface {
 	GetTableGroup() protocol.TableGroup
 	// HasTableRanges reports whether the directory records ranges.
 	HasTableRanges() bool
+	// HasUnrecordedRanges reports whether a node has presented a range that the directory lacks, if the member leads.
+	HasUnrecordedRanges() bool
 	// RecordTableGroup commits the fields that are still unset. It fails unless the member leads.
 	RecordTableGroup(protocol.TableGroup) error
 }

@@ -180,7 +180,7 @@ func (l *leader) runVerification() {
 		if err := l.checkWriteMarks(); err != nil {
 			l.options.Logger.Debug("cannot check the writes that the nodes have seen", "error", err)
 		}
-		if l.commitRequirement() == nil && waited >= pair.MarkTimeout && isDirectoryVerified {
+		if l.commitRequirement() == nil && waited >= pair.MarkTimeout && isDirectoryVerified && !l.lacksSplit() {
 			l.hasAwaitedNodes.Store(true)
 		}
 		isUnverified := errors.Is(l.checkHistory(meta), errUnverified)
@@ -192,6 +192,11 @@ func (l *leader) runVerification() {
 			l.options.Logger.Error("the name table serves no read", "reason", protocol.DescribeUnconfirmedDisks(l.options.Endpoint.Site))
 		}
 	}
+}
+
+// lacksSplit reports whether the group is from before a split that its site has seen. Only its halves can check their marks.
+func (l *leader) lacksSplit() bool {
+	return l.isWiderThan(l.getOrder().End) || !l.hasRanges.Load() && (l.options.Directory.HasUnrecordedRanges() || l.options.Directory.HasTableRanges())
 }
 
 // awaitsNodeMarks reports whether the group has restarted, and neither its peer nor its nodes could have revealed a
@@ -235,7 +240,7 @@ func (l *leader) commitVerification(continuityID uint64) (err error) {
 	if l.GetClusterVersion() < cluster.Version6 {
 		continuityID = 0
 	}
-	if meta := l.machine.GetMeta(); meta.IsMerged() && (!meta.IsVerified(l.branchTerm) || meta.ContinuityID == 0 && continuityID != 0) {
+	if meta := l.machine.GetMeta(); meta.IsMerged() && (!meta.IsVerified(l.branchTerm) || meta.ContinuityID == 0 && continuityID != 0) && !l.lacksSplit() {
 		_, err = l.commitCommand(state.Command{Verify: &state.Verify{BranchTerm: l.branchTerm, ContinuityID: continuityID}})
 	}
 	return err

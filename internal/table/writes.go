@@ -92,7 +92,7 @@ func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch) (_ 
 		return state.Write{}, meta, err
 	}
 	defer unlock()
-	requiredVersion := max(l.selectRequirement(request.RequiredVersion), l.requiredVersion.Load()) // loaded first, so that a current view has reached it
+	requiredVersion := max(selectRequirement(l.bounds, request.WitnessedKey, request.RequiredVersion), l.requiredVersion.Load()) // loaded first, so that a current view has reached it
 	write, hasReceipt := state.Write{ID: request.ID}, false
 	err = l.viewWithPermit(ctx, func(view state.View) (err error) {
 		switch meta, err = view.GetMeta(); {

@@ -44,7 +44,8 @@ func TestRunbookAddTableServers(t *testing.T) {
 		return output
 	}
 	putNames("before the backup")
-	backupPath := c.SaveBackup()
+	runAdmin("table", "split", "photos/name-2")
+	c.SaveBackup()
 	putNames("after the backup")
 	c.DestroyDirectories()
 	c.RestoreBackup()
@@ -52,7 +53,7 @@ func TestRunbookAddTableServers(t *testing.T) {
 	requireNames()
 	shell.WaitForStatus("the restored table is on the servers", func(status admin.Status) bool {
 		table := status.Sites[cluster.SiteA].Directory.Names
-		return table != nil && len(table.Servers) == 3 && table.Servers[0].ReplicaCount == 1 && table.MovingCount == 0
+		return table != nil && len(table.Servers) == 3 && table.Servers[0].ReplicaCount == 2 && table.MovingCount == 0
 	})
 
 	server := c.Sites[cluster.SiteA].TableServers[0]
@@ -67,10 +68,9 @@ func TestRunbookAddTableServers(t *testing.T) {
 	}
 	var ranges []listedRange
 	require.NoError(t, json.Unmarshal([]byte(runAdmin("table", "ranges", "--json")), &ranges))
-	require.Equal(t, []listedRange{{"", 6}, {"photos/name-5", 3}}, ranges)
+	require.Equal(t, []listedRange{{"", 3}, {"photos/name-2", 3}, {"photos/name-5", 3}}, ranges)
 	shell.RequireRefusal("BUCKET/KEY", "admin", "table", "split", "photos")
-	shell.RequireRefusal("several ranges", "directory", "backup", "--config", c.GetConfigPath(c.Sites[cluster.SiteA].Directory[0].Name), "--output", backupPath)
-	earlier, err := filepath.Glob(filepath.Join(c.Sites[cluster.SiteA].TableServers[1].DataDirectory, "directory-*", "table"))
+	earlier, err := filepath.Glob(filepath.Join(c.Sites[cluster.SiteA].TableServers[1].DataDirectory, "directory-*"))
 	require.NoError(t, err)
-	require.Len(t, earlier, 2, "the replica of the destroyed directory stays")
+	require.Len(t, earlier, 2, "the replicas of the destroyed directory stay")
 }

@@ -89,6 +89,7 @@ var endpoints = []endpoint{
 	{"PUT " + sitePath + unreachablePeerPath, callTimeout, bindSite(confirmUnreachable)},
 	{"PUT " + sitePath + newClusterConfirmationPath, callTimeout, bindSite(confirmNewCluster)},
 	{"PUT " + sitePath + nameLossAcceptancePath, callTimeout, bindSite(acceptNameLoss)},
+	{"PUT " + sitePath + givenUpRangesPath, callTimeout, bindSite(giveUpTableRanges)},
 	{"GET " + sitePath + tableRangesPath, callTimeout, bindSite(listTableRanges)},
 	{"PUT " + sitePath + tableSplitsPath, callTimeout, bindSite(splitTableRange)},
 	{"GET " + sitePath + maintenanceRevisionPath, callTimeout, bindSite(getMaintenanceRevision)},

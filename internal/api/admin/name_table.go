@@ -73,9 +73,6 @@ func addTableRanges(table Table, groups ...*NameTable) {
 	if hasRanges {
 		table.AddRow(cells...)
 	}
-	if slices.ContainsFunc(groups, func(group *NameTable) bool { return group != nil && group.RangeCount > 1 }) {
-		table.AddRow("name backups", "IMPOSSIBLE with several ranges", "IMPOSSIBLE with several ranges")
-	}
 }
 
 // addNameTables adds nothing for a cluster that stores no name.

@@ -3,8 +3,11 @@ package admin
 import (
 	"context"
 	"encoding/hex"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -17,9 +20,9 @@ import (
 const (
 	tableRangesPath = "/table-ranges"
 	tableSplitsPath = "/table-splits"
-	// rangePageDuration ends a page of ranges well before callTimeout.
-	rangePageDuration = time.Second
-	maxSplitKeyBytes  = 2048
+	// rangePageTimeout ends a page of ranges before callTimeout.
+	rangePageTimeout = callTimeout - time.Second
+	maxSplitKeyBytes = 2048
 )
 
 // TableRange is one site's group of a range of the name table.
@@ -46,35 +49,60 @@ type splitRequest struct {
 	Key string `json:"key"`
 }
 
-func listTableRanges(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	key, err := hex.DecodeString(r.URL.Query().Get("start"))
+// visitRangePage calls the leaders of one page of ranges at the same time. The failure of one is its TableRange.Problem,
+// unless it is the whole table.
+func visitRangePage(r *http.Request, directory *rpc.DirectoryClient, call func(context.Context, *rangemap.Plain, []byte) (TableRange, protocol.RangeBounds, error)) (any, error) {
+	start, err := hex.DecodeString(r.URL.Query().Get("start"))
 	if err != nil {
 		return nil, errcode.Errorf(errcode.Invalid, "start: %v", err)
 	}
-	var page tableRangePage
-	for groups, startedAt := rangemap.NewPlain(directory), time.Now(); len(page.Ranges) == 0 || len(key) > 0 && time.Since(startedAt) < rangePageDuration; {
-		description, err := rangemap.Call(r.Context(), groups, key, protocol.DescribeTableRange, protocol.RangeKey{Key: key})
+	ctx, cancel := context.WithTimeout(r.Context(), rangePageTimeout)
+	defer cancel()
+	groups, interval := rangemap.NewPlain(directory), protocol.RangeBounds{FirstKey: start}
+	if err := groups.Refresh(ctx, start); err != nil && len(start) > 0 { // a directory of cluster version 5 has one range
+		return nil, err
+	}
+	interval.End = groups.GetCachedEnd()
+	var mutex sync.Mutex
+	rangesByKey := map[string]TableRange{}
+	err = groups.VisitRanges(ctx, interval, -1, func(ctx context.Context, key []byte) (protocol.RangeBounds, error) {
+		visited, bounds, err := call(ctx, groups, key)
 		if err != nil {
-			return nil, errcode.Errorf(errcode.Unavailable, "range %q: %v", protocol.FormatRangeKey(key), err)
+			if bounds = groups.GuessBounds(key); bounds.IsWhole() {
+				return bounds, err
+			}
+			if visited.Problem = err.Error(); errcode.GetCode(err) == errcode.NotLeader || ctx.Err() != nil {
+				visited.Problem = "no leader has answered: " + visited.Problem
+			}
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		visited.FirstKey = protocol.FormatRangeKey(key)
+		rangesByKey[string(key)] = visited
+		return bounds, nil
+	})
+	page := tableRangePage{Next: hex.EncodeToString(interval.End)}
+	for _, key := range slices.Sorted(maps.Keys(rangesByKey)) {
+		page.Ranges = append(page.Ranges, rangesByKey[key])
+	}
+	return page, err
+}
+
+func listTableRanges(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	return visitRangePage(r, directory, func(ctx context.Context, groups *rangemap.Plain, key []byte) (TableRange, protocol.RangeBounds, error) {
+		description, err := rangemap.Call(ctx, groups, key, protocol.DescribeTableRange, protocol.RangeKey{Key: key})
 		status := convertNameTable(&description.Status)
-		listed := TableRange{
-			FirstKey: protocol.FormatRangeKey(description.Bounds.FirstKey), RowCount: status.Rows, IsCounting: description.IsCounting,
-			StoredBytes: status.StoredBytes, Leader: status.Leader, Problem: status.Problem,
-		}
+		listed := TableRange{RowCount: status.Rows, IsCounting: description.IsCounting, StoredBytes: status.StoredBytes, Leader: status.Leader, Problem: status.Problem}
 		for _, member := range description.Status.Members {
 			listed.Members = append(listed.Members, strings.TrimPrefix(member.Name, protocol.TableServerPrefix))
 		}
-		page.Ranges, key = append(page.Ranges, listed), description.Bounds.End
-	}
-	page.Next = hex.EncodeToString(key)
-	return page, nil
+		return listed, description.Bounds, err
+	})
 }
 
-// ListTableRanges returns the ranges of site in the order of their keys. It fails if one has no leader.
-func (c *Client) ListTableRanges(ctx context.Context, site cluster.Site) (ranges []TableRange, _ error) {
+func (c *Client) collectRangePages(ctx context.Context, site cluster.Site, method, path string) (ranges []TableRange, _ error) {
 	for start := ""; ; {
-		page, err := sendToSite[tableRangePage](ctx, c, site, http.MethodGet, tableRangesPath+"?start="+start, nil)
+		page, err := sendToSite[tableRangePage](ctx, c, site, method, path+"?start="+start, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -82,6 +110,11 @@ func (c *Client) ListTableRanges(ctx context.Context, site cluster.Site) (ranges
 			return ranges, nil
 		}
 	}
+}
+
+// ListTableRanges returns the ranges of site in the order of their keys.
+func (c *Client) ListTableRanges(ctx context.Context, site cluster.Site) ([]TableRange, error) {
+	return c.collectRangePages(ctx, site, http.MethodGet, tableRangesPath)
 }
 
 func splitTableRange(r *http.Request, directory *rpc.DirectoryClient) (any, error) {

@@ -22,6 +22,8 @@ var acceptanceDigest = state.GetKeyDigest(protocol.TableRow{Key: []byte(protocol
 type acceptedLoss struct {
 	protocol.LossAcceptance
 	version uint64
+	// bounds are those of the range that has accepted it. Its versions mean nothing in another.
+	bounds protocol.RangeBounds
 	// hasLoggedRow is set once a row of the abandoned versions has been seen.
 	hasLoggedRow bool
 }
@@ -30,9 +32,16 @@ func (a *acceptedLoss) abandonsVersion(version uint64) bool {
 	return a.Cause != protocol.LossOfUnknownVersions && a.KeptVersion < version && version < a.version
 }
 
-// lossFilter omits abandoned rows from a replay. The zero value omits none.
+// lossKey tells the acceptances of two halves of a range apart.
+type lossKey struct {
+	version  uint64
+	firstKey string
+}
+
+// lossFilter omits abandoned rows from the replay of one range of the backup. The zero value omits none.
 type lossFilter struct {
-	lossByVersion map[uint64]*acceptedLoss
+	firstKey []byte
+	losses   map[lossKey]*acceptedLoss
 	// backupStartVersion and backupEndVersion are the table's highest versions at the start of the backup, and in it.
 	backupStartVersion, backupEndVersion uint64
 	// The backup alone has the rows up to backupLossVersion, which is that of the last acceptance before it.
@@ -55,7 +64,7 @@ func (f *lossFilter) addLoggedRows(rows []protocol.TableRow) error {
 		if string(row.Key) != protocol.LossAcceptanceKey {
 			continue
 		}
-		loss := &acceptedLoss{version: row.Version}
+		loss := &acceptedLoss{version: row.Version, bounds: getLoggedBounds(row)}
 		if len(row.Value) > 0 { // a build of cluster version 4 writes none
 			if err := codec.DecodeRecord(row.Value, &loss.LossAcceptance); err != nil {
 				return err
@@ -67,31 +76,41 @@ func (f *lossFilter) addLoggedRows(rows []protocol.TableRow) error {
 }
 
 func (f *lossFilter) addLoss(loss *acceptedLoss) {
-	if f.lossByVersion == nil {
-		f.lossByVersion = map[uint64]*acceptedLoss{}
+	if f.losses == nil {
+		f.losses = map[lossKey]*acceptedLoss{}
 	}
-	f.lossByVersion[loss.version] = loss
+	f.losses[lossKey{loss.version, max(string(f.firstKey), string(loss.bounds.FirstKey))}] = loss
+}
+
+// getLoggedBounds returns bounds that overlap those of every range that has or has had a row of the logs.
+func getLoggedBounds(row protocol.TableRow) protocol.RangeBounds {
+	if key, hasOwner := row.FindOwnerKey(); hasOwner {
+		return protocol.RangeBounds{FirstKey: key, End: append(slices.Clip(key), 0)}
+	} else if row.LoggedBounds != nil {
+		return *row.LoggedBounds
+	}
+	return protocol.RangeBounds{}
 }
 
 // resolveLosses follows a pass over all rows, and reports whether omitAbandonedRows may omit any from now on.
 func (f *lossFilter) resolveLosses() bool {
-	for _, loss := range slices.SortedFunc(maps.Values(f.lossByVersion), func(a, b *acceptedLoss) int { return cmp.Compare(b.version, a.version) }) {
+	for _, loss := range slices.SortedFunc(maps.Values(f.losses), func(a, b *acceptedLoss) int { return cmp.Compare(b.version, a.version) }) {
 		if loss.version <= f.backupStartVersion {
 			f.backupLossVersion = loss.version
 			break
 		}
-		if later := f.findAbandoningLoss(loss.version); later == nil {
+		if later := f.findAbandoningLoss(loss.version, loss.bounds); later == nil {
 			f.laterLosses = append(f.laterLosses, loss)
 		} else if later.Site != loss.Site { // they may be concurrent, with acknowledged writes between their versions
 			later.Cause, f.laterLosses = protocol.LossOfUnknownVersions, append(f.laterLosses, loss)
 		}
 	}
-	return len(f.lossByVersion) > 0
+	return len(f.losses) > 0
 }
 
-func (f *lossFilter) findAbandoningLoss(version uint64) *acceptedLoss {
+func (f *lossFilter) findAbandoningLoss(version uint64, bounds protocol.RangeBounds) *acceptedLoss {
 	for _, loss := range f.laterLosses {
-		if loss.abandonsVersion(version) {
+		if loss.abandonsVersion(version) && loss.bounds.Overlaps(bounds) {
 			return loss
 		}
 	}
@@ -101,7 +120,7 @@ func (f *lossFilter) findAbandoningLoss(version uint64) *acceptedLoss {
 // omitAbandonedRows takes rows of the logs.
 func (f *lossFilter) omitAbandonedRows(rows []protocol.TableRow) []protocol.TableRow {
 	return slices.DeleteFunc(rows, func(row protocol.TableRow) bool {
-		loss := f.findAbandoningLoss(row.Version)
+		loss := f.findAbandoningLoss(row.Version, getLoggedBounds(row))
 		if loss != nil {
 			loss.hasLoggedRow = true
 		}

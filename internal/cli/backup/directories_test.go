@@ -41,9 +41,9 @@ func (p directoryPair) newClient(callerSite, site cluster.Site) *rpc.DirectoryCl
 func (p directoryPair) saveBackup() []byte {
 	var file bytes.Buffer
 	own := p.newClient(cluster.SiteB, cluster.SiteB)
-	_, err := Save(p.t.Context(), own, p.newClient(cluster.SiteB, cluster.SiteA), &file)
+	totals, err := Save(p.t.Context(), own, p.newClient(cluster.SiteB, cluster.SiteA), &file)
 	require.NoError(p.t, err)
-	_, err = AppendNames(p.t.Context(), own, &file)
+	_, err = AppendNames(p.t.Context(), own, totals.ClusterVersion, &file)
 	require.NoError(p.t, errors.Join(err, AppendEnd(&file, nil)))
 	return file.Bytes()
 }

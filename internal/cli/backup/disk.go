@@ -22,8 +22,8 @@ import (
 const diskPageBytes = 512 << 10
 
 // SaveFromDisk writes a backup of the stopped member whose identity is owner. It has what that member had received.
-// namesDirectory, unless empty, is the table server's directory that AppendNamesFromDisk is going to read.
-func SaveFromDisk(dataDirectory, namesDirectory string, owner identity.Identity, output io.Writer) (totals Totals, err error) {
+// namesDirectories are those of the table servers that AppendNamesFromDisk is going to read.
+func SaveFromDisk(dataDirectory string, namesDirectories []string, owner identity.Identity, output io.Writer) (totals Totals, err error) {
 	err = consensus.ReadStoppedMember(dataDirectory, func(member consensus.StoppedMember) error {
 		if err := checkOwner(dataDirectory, member, owner); err != nil {
 			return err
@@ -39,10 +39,10 @@ func SaveFromDisk(dataDirectory, namesDirectory string, owner identity.Identity,
 		if err != nil {
 			return err
 		}
-		if namesDirectory != "" { // a restore replays the name logs from StartedAt, so that must not postdate the names
-			err := table.OpenStoppedMember(namesDirectory, func(replica consensus.StoppedMember) error {
+		for _, namesDirectory := range namesDirectories { // a restore replays the name logs from StartedAt, so that must not postdate the names
+			err := table.VisitStoppedReplicas(namesDirectory, func(path string, replica consensus.StoppedMember) error {
 				header.limitStartTime(replica.ModifiedAt)
-				return checkOwner(namesDirectory, replica, owner)
+				return checkOwner(path, replica, owner)
 			})
 			if err != nil {
 				return fmt.Errorf("--names-from %s: %w", namesDirectory, err)

@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,9 +49,35 @@ type Header struct {
 	ClusterVersion cluster.Version `json:"ClusterVersion,omitempty"`
 	// Omissions says what the backup may lack. Reading the file sets it, from the endPage.
 	Omissions []string `json:"-"`
-	// These are those of the last protocol.TableBackupPage. Reading the file sets them too.
-	unconfirmedRows      []protocol.TableRow
-	listsUnconfirmedRows bool
+	// unconfirmedRows has those of each range's last protocol.TableBackupPage, by first key. boundaries has the bounds of
+	// all pages. Reading the file sets them too.
+	unconfirmedRows map[string][]protocol.TableRow
+	boundaries      map[string]bool
+}
+
+// listRanges returns those of the name table, in the order of their keys.
+func (h *Header) listRanges() []protocol.RangeBounds {
+	ranges := []protocol.RangeBounds{{}}
+	for _, key := range slices.Sorted(maps.Keys(h.boundaries)) {
+		if key != "" {
+			ranges[len(ranges)-1].End = []byte(key)
+			ranges = append(ranges, protocol.RangeBounds{FirstKey: []byte(key)})
+		}
+	}
+	return ranges
+}
+
+func (h *Header) recordTablePage(page tablePage) error {
+	if h.boundaries == nil {
+		h.boundaries, h.unconfirmedRows = map[string]bool{}, map[string][]protocol.TableRow{}
+	}
+	if h.boundaries[string(page.FirstKey)], h.boundaries[string(page.EndKey)] = true, true; page.UnconfirmedRows == nil {
+		return nil
+	}
+	var rows []protocol.TableRow
+	err := codec.DecodeRecord(page.UnconfirmedRows, &rows)
+	h.unconfirmedRows[string(page.FirstKey)] = rows
+	return err
 }
 
 // CheckComplete fails if a backup has omissions.
@@ -126,7 +154,7 @@ func Describe(input io.Reader) (header Header, totals Totals, err error) {
 			totals.latestRecordUnix = max(totals.latestRecordUnix, deleteUnix)
 		}
 		return state.ValidateTombstones(syncRecords.Tombstones)
-	}, func(rows []protocol.TableRow) error {
+	}, func(_ tablePage, rows []protocol.TableRow) error {
 		totals.TableRowCount += countLiveRows(rows)
 		return nil
 	})
@@ -136,11 +164,11 @@ func Describe(input io.Reader) (header Header, totals Totals, err error) {
 
 // readFile is readAllPages without the name table.
 func readFile(input io.Reader, handle func(metadata.SyncRecords) error) (Header, error) {
-	return readAllPages(input, handle, func([]protocol.TableRow) error { return nil })
+	return readAllPages(input, handle, nil)
 }
 
-// readAllPages passes each page to its handler. The pages are verified only once it has returned nil.
-func readAllPages(input io.Reader, handleRecords func(metadata.SyncRecords) error, handleRows func([]protocol.TableRow) error) (header Header, err error) {
+// readAllPages passes each page to its handler, unless handleRows is nil. The pages are verified only once it has returned nil.
+func readAllPages(input io.Reader, handleRecords func(metadata.SyncRecords) error, handleRows func(tablePage, []protocol.TableRow) error) (header Header, err error) {
 	members := memberReader{input: bufio.NewReader(input)}
 	if err := members.openMember(); err != nil {
 		return header, fmt.Errorf("file is not a backup: %w", err)
@@ -169,11 +197,10 @@ func readAllPages(input io.Reader, handleRecords func(metadata.SyncRecords) erro
 			hasEnd, header.Omissions = true, page.Omissions
 		} else if page.TableRows == nil {
 			err = handleRecords(page.SyncRecords)
-		} else if rows, err = page.decodeRows(); err == nil {
-			hasRows, err = true, handleRows(rows)
-		}
-		if err == nil && page.UnconfirmedRows != nil {
-			header.listsUnconfirmedRows, err = true, codec.DecodeRecord(page.UnconfirmedRows, &header.unconfirmedRows)
+		} else if hasRows, err = true, header.recordTablePage(page.tablePage); err == nil && handleRows != nil {
+			if rows, err = page.decodeRows(); err == nil {
+				err = handleRows(page.tablePage, rows)
+			}
 		}
 		if err != nil {
 			return header, err

@@ -87,7 +87,7 @@ func encodeMembers(t *testing.T, version cluster.Version, omissions ...string) (
 	var output bytes.Buffer
 	require.NoError(t, writeFile(&output, Header{ClusterVersion: version}, func(func(metadata.SyncRecords) error) error { return nil }))
 	recordsEnd = output.Len()
-	_, err := copyNames(&output, func([]byte) (protocol.TableBackupPage, error) { return protocol.TableBackupPage{}, nil })
+	err := (&nameWriter{output: &output}).writePage(protocol.TableBackupPage{})
 	namesEnd = output.Len()
 	require.NoError(t, errors.Join(err, AppendEnd(&output, omissions)))
 	return output.Bytes(), recordsEnd, namesEnd
@@ -127,7 +127,7 @@ func TestBackupThatEndsAfterAGzipMemberIsIncomplete(t *testing.T) {
 }
 
 func TestDiskWithoutANameTableGivesAnError(t *testing.T) {
-	_, err := AppendNamesFromDisk(t.TempDir(), io.Discard)
+	_, err := AppendNamesFromDisk([]string{t.TempDir()}, io.Discard)
 	require.ErrorContains(t, err, "no copy of the name table")
 }
 

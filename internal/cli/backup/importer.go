@@ -28,8 +28,6 @@ type importer struct {
 	mutex sync.Mutex
 	// page is the last one that was imported.
 	page metadata.ScanPage
-	// tableSession is the name table's latest response.
-	tableSession protocol.TableSessionResponse
 }
 
 // newImporter takes an incarnation of its own, which makes every one in the header count as replaced.

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -23,10 +25,10 @@ type nameReplay struct {
 	// gateways has those that have answered, including unlisted ones.
 	gateways []Store
 	// logStart is the latest protocol.GatewayRecords.NameLogStartUnix.
-	logStart    time.Time
-	buckets     names.BucketSet
-	losses      lossFilter
-	unconfirmed unconfirmedWrites
+	logStart time.Time
+	buckets  names.BucketSet
+	// ranges are the backup's, in the order of their keys.
+	ranges []*rangeReplay
 	// queuedDiscards has those of all gateways.
 	queuedDiscards []cluster.NeedleKey
 	// problems is the set of reasons why acknowledged writes may be missing.
@@ -34,37 +36,81 @@ type nameReplay struct {
 	loggedRowCount int
 }
 
+// rangeReplay has all that depends on versions, which only the rows of one range and of its halves share.
+type rangeReplay struct {
+	rangeSession
+	losses      lossFilter
+	unconfirmed unconfirmedWrites
+	// restoredVersion is the highest of the visited rows.
+	restoredVersion uint64
+}
+
+// routeRows calls visit with the rows of each range. A row without an owner key goes to all ranges that overlap the one
+// that has had it, which is source for a page of the backup.
+func (n *nameReplay) routeRows(rows []protocol.TableRow, source *protocol.RangeBounds, visit func(*rangeReplay, []protocol.TableRow) error) error {
+	rowsByIndex := map[int][]protocol.TableRow{}
+	for _, row := range rows {
+		bounds := getLoggedBounds(row)
+		if source != nil && bounds.IsWhole() {
+			bounds = *source
+		}
+		index := sort.Search(len(n.ranges), func(index int) bool { return bytes.Compare(n.ranges[index].bounds.FirstKey, bounds.FirstKey) > 0 }) - 1
+		for ; index < len(n.ranges) && n.ranges[index].bounds.Overlaps(bounds); index++ {
+			rowsByIndex[index] = append(rowsByIndex[index], row)
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(rowsByIndex)) {
+		if err := visit(n.ranges[index], rowsByIndex[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // importNames takes the backup's own header, the stores that the restore has read, and the gateways that it has left unread.
-func (r *restore) importNames(ctx context.Context, backup Header, stores []Store, unreadGateways []metadata.SkippedStore, totals *Totals) error {
+func (r *restore) importNames(ctx context.Context, backup Header, stores []Store, unreadGateways []metadata.SkippedStore, totals *Totals) (err error) {
 	replay := &r.nameReplay
-	replay.problems, replay.unconfirmed = map[string]bool{}, newUnconfirmedWrites(backup)
-	request := r.newNameLogRequest()
-	if err := r.visitNameRows(ctx, request, replay.buckets.AddRows); err != nil {
+	replay.problems = map[string]bool{}
+	for _, bounds := range backup.listRanges() {
+		replay.ranges = append(replay.ranges, &rangeReplay{
+			rangeSession: rangeSession{bounds: bounds}, losses: lossFilter{firstKey: bounds.FirstKey}, unconfirmed: newUnconfirmedWrites(backup.unconfirmedRows[string(bounds.FirstKey)]),
+		})
+	}
+	request, addBuckets := r.newNameLogRequest(), func(_ *rangeReplay, rows []protocol.TableRow) error { return replay.buckets.AddRows(rows) }
+	if err := r.visitNameRows(ctx, request, addBuckets); err != nil {
 		return err
 	}
 	totals.LoggedRowCount = replay.loggedRowCount
 	if totals.TableRowCount+totals.LoggedRowCount == 0 {
 		return nil
 	}
-	if replay.losses.resolveLosses() {
+	hasLosses := false
+	for _, replayed := range replay.ranges {
+		hasLosses = replayed.losses.resolveLosses() || hasLosses
+	}
+	if hasLosses {
 		replay.buckets = names.BucketSet{}
-		if err := r.visitNameRows(ctx, request, replay.buckets.AddRows); err != nil {
+		if err := r.visitNameRows(ctx, request, addBuckets); err != nil {
 			return err
 		}
 	}
-	restored := protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), IsDeleted: true}
-	err := r.visitNameRows(ctx, request, func(rows []protocol.TableRow) error {
-		for _, row := range rows {
-			restored.Version = max(restored.Version, row.Version)
+	table, err := r.importer.newTableImporter(ctx, backup.listRanges())
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(table.pushes.Wait(), err) }()
+	err = r.visitNameRows(ctx, request, func(replayed *rangeReplay, rows []protocol.TableRow) error {
+		for index, row := range rows {
+			replayed.restoredVersion, rows[index].LoggedBounds = max(replayed.restoredVersion, row.Version), nil
 		}
-		rows, lacksBucket, err := replay.buckets.ResolveRows(rows, replay.losses.backupStartVersion)
+		rows, lacksBucket, err := replay.buckets.ResolveRows(rows, replayed.losses.backupStartVersion)
 		if lacksBucket {
 			replay.problems["the logs have objects of a bucket that neither they nor the backup have"] = true
 		}
 		if err != nil || len(rows) == 0 {
 			return err
 		}
-		return r.importer.pushTableRows(ctx, rows)
+		return table.startPush(&replayed.rangeSession, protocol.TablePush{Rows: rows})
 	})
 	if err != nil {
 		return err
@@ -85,14 +131,21 @@ func (r *restore) importNames(ctx context.Context, backup Header, stores []Store
 				return err
 			}
 		}
-		if err := r.importer.pushTableRows(ctx, rows); err != nil {
+		if err := table.startPush(&replay.ranges[0].rangeSession, protocol.TablePush{Rows: rows}); err != nil {
 			return err
 		}
 	}
+	restored := protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), IsDeleted: true}
 	if len(totals.NameLogProblems) > 0 {
 		restored.Key = []byte(protocol.IncompleteRestoreKey)
 	}
-	return r.importer.pushTableRows(ctx, []protocol.TableRow{restored})
+	for _, replayed := range replay.ranges {
+		restored.Version = max(replayed.restoredVersion, 1) // a range of which nothing is left has a loss too
+		if err := table.startPush(&replayed.rangeSession, protocol.TablePush{Rows: []protocol.TableRow{restored}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newNameLogRequest omits the entries from before a pruned one, if the backup has them: that one may have deleted their rows.
@@ -107,12 +160,13 @@ func (r *restore) newNameLogRequest() protocol.ListGatewayRecordsRequest {
 	return request
 }
 
-// visitNameRows calls visit for each page of the backup and of the name logs, without the rows that nameReplay.losses omits.
-func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewayRecordsRequest, visit func([]protocol.TableRow) error) error {
-	losses := &r.nameReplay.losses
-	err := r.visitBackupRows(func(rows []protocol.TableRow) error {
-		losses.addBackupRows(rows)
-		return visit(rows)
+// visitNameRows calls visit for each range's part of each page of the backup and of the name logs, without the rows that its losses omit.
+func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewayRecordsRequest, visit func(*rangeReplay, []protocol.TableRow) error) error {
+	err := r.visitBackupRows(func(page tablePage, rows []protocol.TableRow) error {
+		return r.nameReplay.routeRows(rows, &protocol.RangeBounds{FirstKey: page.FirstKey, End: page.EndKey}, func(replayed *rangeReplay, rows []protocol.TableRow) error {
+			replayed.losses.addBackupRows(rows)
+			return visit(replayed, rows)
+		})
 	})
 	if err != nil {
 		return err
@@ -126,8 +180,11 @@ func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewa
 			if r.nameReplay.loggedRowCount += len(page.NameRows); page.LogProblem != "" {
 				r.nameReplay.problems[fmt.Sprintf("the name log of gateway %s has a gap", gateway.getID())] = true
 			}
-			r.nameReplay.unconfirmed.addLoggedRows(page.NameRows)
-			if err := cmp.Or(losses.addLoggedRows(page.NameRows), visit(losses.omitAbandonedRows(page.NameRows))); err != nil {
+			err = r.nameReplay.routeRows(page.NameRows, nil, func(replayed *rangeReplay, rows []protocol.TableRow) error {
+				replayed.unconfirmed.addLoggedRows(rows)
+				return cmp.Or(replayed.losses.addLoggedRows(rows), visit(replayed, replayed.losses.omitAbandonedRows(rows)))
+			})
+			if err != nil {
 				return err
 			}
 			request.Cursor = page.Next
@@ -140,11 +197,14 @@ func (r *restore) listNameLogProblems(backup Header, unreadGateways []metadata.S
 	problems := r.nameReplay.problems
 	if backup.ClusterVersion < cluster.Version5 {
 		problems["the backup predates cluster version 5, with which the name logs begin"] = true
-	} else if r.nameReplay.unconfirmed.mayBeAbandoned(backup, r.header.Keys) {
-		problems[problemAbandonedWrites] = true
 	}
-	if !r.nameReplay.losses.isExact() {
-		problems[problemAcceptedLoss] = true
+	for _, replayed := range r.nameReplay.ranges {
+		if backup.ClusterVersion >= cluster.Version5 && replayed.unconfirmed.mayBeAbandoned(backup, r.header.Keys) {
+			problems[problemAbandonedWrites] = true
+		}
+		if !replayed.losses.isExact() {
+			problems[problemAcceptedLoss] = true
+		}
 	}
 	for _, id := range unreadGateways {
 		if !containsNode(r.nameReplay.gateways, id) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"context"
@@ -8,26 +9,25 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/api/s3"
-	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/codec"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table"
-	tablestate "github.com/mipic/haystore/internal/table/state"
 	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const (
-	// maxSessionsPerPage bounds how often the name table may change its leader during one push.
-	maxSessionsPerPage = 10
+	// maxConcurrentRanges bounds the scans of a backup, and the pushes of a restore.
+	maxConcurrentRanges = 32
 	// mergeTimeout lets a backup directly follow a bootstrap.
 	mergeTimeout      = 15 * time.Second
 	mergePollInterval = 200 * time.Millisecond
@@ -36,55 +36,115 @@ const (
 // ErrTableMerging means that all rows were saved, but that the other site may have more.
 var ErrTableMerging = errors.New("this copy of the name table is new or was rolled back, and has not merged the other site's names, or awaits \"haystore admin accept-name-loss\"")
 
-// AppendNames continues the output of Save with the rows of the running name table.
-func AppendNames(ctx context.Context, own *rpc.DirectoryClient, output io.Writer) (rowCount int, _ error) {
-	deadline, groups := time.Now().Add(mergeTimeout), rangemap.NewPlain(own)
-	return copyNames(output, func(start []byte) (protocol.TableBackupPage, error) {
-		for ; ; wakeup.Sleep(ctx, mergePollInterval) {
-			if page, err := scanTable(ctx, groups, start); !page.IsIncomplete || time.Now().After(deadline) {
-				return page, err
+// AppendNames continues the output of Save with the rows of the running name table. A range that fails does not affect the others.
+func AppendNames(ctx context.Context, own *rpc.DirectoryClient, version cluster.Version, output io.Writer) (rowCount int, _ error) {
+	deadline, groups, writer := time.Now().Add(mergeTimeout), rangemap.NewPlain(own), nameWriter{output: output}
+	if version >= cluster.Version6 {
+		_ = groups.Refresh(ctx, nil) // otherwise each range reveals the next
+	}
+	err := groups.VisitRanges(ctx, protocol.RangeBounds{}, maxConcurrentRanges, func(ctx context.Context, key []byte) (protocol.RangeBounds, error) {
+		bounds, isKnown := writer.copyRange(key, func(position []byte) (protocol.TableBackupPage, error) {
+			for ; ; wakeup.Sleep(ctx, mergePollInterval) {
+				if page, err := scanRange(ctx, groups, version, protocol.RangeScan{Key: key, Position: position}); !page.IsIncomplete || time.Now().After(deadline) {
+					return page, err
+				}
 			}
+		})
+		if !isKnown {
+			bounds = groups.GuessBounds(key)
 		}
+		return bounds, ctx.Err()
 	})
+	return writer.rowCount, cmp.Or(writer.finish(), err)
 }
 
-func scanTable(ctx context.Context, groups *rangemap.Plain, start []byte) (protocol.TableBackupPage, error) {
+func scanRange(ctx context.Context, groups *rangemap.Plain, version cluster.Version, scan protocol.RangeScan) (protocol.TableBackupPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return rangemap.Call(ctx, groups, nil, protocol.ScanTable, start)
+	if version < cluster.Version6 {
+		return rangemap.Call(ctx, groups, nil, protocol.ScanTable, scan.Position)
+	}
+	return rangemap.Call(ctx, groups, scan.Key, protocol.ScanTableRange, scan)
 }
 
-// AppendNamesFromDisk continues the output of SaveFromDisk with the rows of the stopped member's name table.
-func AppendNamesFromDisk(dataDirectory string, output io.Writer) (rowCount int, err error) {
-	err = table.ReadStoppedMember(dataDirectory, func(readPage func([]byte) (protocol.TableBackupPage, error)) error {
-		rowCount, err = copyNames(output, readPage)
-		return err
-	})
-	return rowCount, err
+// AppendNamesFromDisk continues the output of SaveFromDisk with the rows of the stopped replicas in parentDirectories.
+// It ends at the first range that they lack.
+func AppendNamesFromDisk(parentDirectories []string, output io.Writer) (rowCount int, _ error) {
+	writer := nameWriter{output: output}
+	for key, hasMore := []byte(nil), true; hasMore; {
+		var bounds protocol.RangeBounds
+		writer.recordFailure(key, table.ReadStoppedReplica(parentDirectories, key, func(readPage table.PageReader) error {
+			bounds, _ = writer.copyRange(key, readPage)
+			return nil
+		}))
+		key, hasMore = bounds.End, len(bounds.End) > 0
+	}
+	return writer.rowCount, writer.finish()
 }
 
-// copyNames writes a further gzip member, which is valid after a failed read too.
-func copyNames(output io.Writer, readPage func(start []byte) (protocol.TableBackupPage, error)) (rowCount int, err error) {
-	compressor := gzip.NewWriter(output)
-	var filter names.BackupFilter
-	var page protocol.TableBackupPage
-	var readErr, incompleteErr error
-	for hasMore := true; hasMore; hasMore = readErr == nil && len(page.End) > 0 {
-		if page, readErr = readPage(page.End); page.IsIncomplete {
-			incompleteErr = ErrTableMerging
+// nameWriter writes each page as a further gzip member, so that ranges are compressed in parallel, and the output is valid
+// after a failed read too.
+type nameWriter struct {
+	mutex    sync.Mutex
+	output   io.Writer
+	rowCount int
+	// failure is the first of failureCount.
+	failure      error
+	failureCount int
+	isIncomplete bool
+}
+
+func (w *nameWriter) recordFailure(key []byte, err error) {
+	if err == nil {
+		return
+	} else if len(key) > 0 {
+		err = fmt.Errorf("range %q: %w", protocol.FormatRangeKey(key), err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.failure, w.failureCount = cmp.Or(w.failure, err), w.failureCount+1
+}
+
+// copyRange returns the bounds of the last page that it has read, if any.
+func (w *nameWriter) copyRange(key []byte, readPage table.PageReader) (bounds protocol.RangeBounds, isKnown bool) {
+	for position := []byte(nil); !isKnown || len(position) > 0; {
+		page, err := readPage(position)
+		if err == nil {
+			bounds, isKnown, position, err = page.Bounds, true, page.End, w.writePage(page)
 		}
-		if rows := slices.DeleteFunc(page.Rows, filter.IsOrphanRow); len(rows) > 0 || page.ListsUnconfirmedRows {
-			var encoded tablePage
-			if encoded.TableRows, err = cbor.Marshal(rows); err == nil && page.ListsUnconfirmedRows {
-				encoded.UnconfirmedRows, err = cbor.Marshal(page.UnconfirmedRows)
-			}
-			if err := errors.Join(err, json.NewEncoder(compressor).Encode(encoded)); err != nil {
-				return 0, err
-			}
-			rowCount += countLiveRows(rows)
+		if w.recordFailure(key, err); err != nil {
+			break
 		}
 	}
-	return rowCount, cmp.Or(compressor.Close(), readErr, incompleteErr)
+	return bounds, isKnown
+}
+
+func (w *nameWriter) writePage(page protocol.TableBackupPage) (err error) {
+	encoded := tablePage{FirstKey: page.Bounds.FirstKey, EndKey: page.Bounds.End}
+	if encoded.TableRows, err = cbor.Marshal(page.Rows); err == nil && page.ListsUnconfirmedRows {
+		encoded.UnconfirmedRows, err = cbor.Marshal(page.UnconfirmedRows)
+	}
+	var member bytes.Buffer
+	compressor := gzip.NewWriter(&member)
+	if err := errors.Join(err, json.NewEncoder(compressor).Encode(encoded), compressor.Close()); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.rowCount, w.isIncomplete = w.rowCount+countLiveRows(page.Rows), w.isIncomplete || page.IsIncomplete
+	_, err = member.WriteTo(w.output)
+	return err
+}
+
+// finish returns why the backup may lack names.
+func (w *nameWriter) finish() error {
+	switch {
+	case w.failureCount > 1:
+		return fmt.Errorf("%w; %d further ranges have failed", w.failure, w.failureCount-1)
+	case w.failure == nil && w.isIncomplete:
+		return ErrTableMerging
+	}
+	return w.failure
 }
 
 // countLiveRows omits tombstones, and what protocol.TableStatus.RowCount omits.
@@ -103,6 +163,9 @@ type tablePage struct {
 	TableRows []byte `json:"TableRows"`
 	// UnconfirmedRows, unless nil, is that of the last protocol.TableBackupPage in CBOR.
 	UnconfirmedRows []byte `json:"UnconfirmedRows,omitempty"`
+	// FirstKey and EndKey are the bounds of the range from which the page was read.
+	FirstKey []byte `json:"FirstKey,omitempty"`
+	EndKey   []byte `json:"EndKey,omitempty"`
 }
 
 func (p tablePage) decodeRows() (rows []protocol.TableRow, err error) {
@@ -128,45 +191,4 @@ func makeBucketsPrivate(rows []protocol.TableRow, buckets *names.BucketSet, tota
 		}
 	}
 	return nil
-}
-
-// pushTableRows plays the other site's name table too. The target's table serves the rows once it has merged that
-// site's new, empty one.
-func (i *importer) pushTableRows(ctx context.Context, rows []protocol.TableRow) (err error) {
-	push := protocol.TablePush{Rows: rows, HasEntries: true}
-	for range maxSessionsPerPage {
-		if push.Sender, push.ReceiverEpoch = i.tableSession.SenderMark, i.tableSession.Receiver.Epoch; push.ReceiverEpoch != 0 {
-			if _, err = callDirectory(ctx, protocol.PushTableRows, i.target, push); !errors.Is(err, tablestate.ErrEpochEnded) {
-				return err
-			}
-		}
-		if err := i.openTableSession(ctx); err != nil {
-			return err
-		}
-	}
-	return err
-}
-
-func (i *importer) openTableSession(ctx context.Context) (err error) {
-	// Any page makes this importer the directory's peer.
-	if err := i.pushPage(ctx, metadata.SyncRecords{}, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
-		return err
-	}
-	request := protocol.TableSessionRequest{Sender: i.tableMark, Directory: i.sender.Incarnation, Ranges: protocol.AllHashRanges}
-	for err == nil && i.tableSession.SenderMark != request.Sender {
-		request.Checked = i.tableSession.SenderMark
-		i.tableSession, err = callDirectory(ctx, protocol.OpenTableSession, i.target, request)
-	}
-	return err
-}
-
-// checkTableUnused refuses a target that may hold the names of another backup. One of cluster version 4 has no tombstones
-// of names, so the union of two would have deleted ones.
-func checkTableUnused(ctx context.Context, target *rpc.DirectoryClient, mark protocol.TableMark) error {
-	// A request whose Checked equals its Sender opens no session.
-	session, err := callDirectory(ctx, protocol.OpenTableSession, target, protocol.TableSessionRequest{Sender: mark, Checked: mark, Ranges: protocol.AllHashRanges})
-	if err == nil && session.SenderMark.Epoch != 0 && session.SenderMark != mark {
-		return fmt.Errorf("an interrupted restore has left the names of another backup, or of a run that differed in --keep-public-buckets, in site %s: stop its members, move their data_dir aside, and bootstrap them again", target.Site)
-	}
-	return err
 }

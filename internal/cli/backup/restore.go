@@ -322,7 +322,7 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 	return volumeCount, nil
 }
 
-func (r *restore) visitBackupRows(visit func([]protocol.TableRow) error) error {
+func (r *restore) visitBackupRows(visit func(tablePage, []protocol.TableRow) error) error {
 	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
 	"github.com/mipic/haystore/internal/testing/waittest"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // restoreAndAcceptLoss follows the whole runbook, and returns a client of the restored table.
@@ -31,7 +30,12 @@ func (p directoryPair) finishRestore() *names.Client {
 	}
 	client := tabletest.NewClients(p.Pair)[cluster.SiteA]
 	waittest.WaitUntil(p.t, "the restored table serves", func() bool {
-		_, _ = rpc.CallDirectory(p.t.Context(), p.NewDirectoryClients(cluster.SiteA)[cluster.SiteA], protocol.AcceptNameLoss, protocol.RangeKey{}) // repeated
+		for key, hasMore := []byte(nil), true; hasMore; hasMore = len(key) > 0 {
+			bounds, err := tabletest.CallRange(p.Pair, cluster.SiteA, key, protocol.AcceptNameLoss, protocol.RangeKey{Key: key})
+			if key = bounds.End; err != nil {
+				return false
+			}
+		}
 		_, err := client.ListObjects(p.t.Context(), names.Bucket{Name: "absent"}, names.ListQuery{Limit: 1})
 		return err == nil
 	})

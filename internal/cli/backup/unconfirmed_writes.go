@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -16,7 +17,7 @@ import (
 
 const problemAbandonedWrites = "the backup may have unacknowledged writes that its site has lost since, whose keys would then lack their acknowledged objects"
 
-// unconfirmedWrites compares Header.unconfirmedRows with the name logs.
+// unconfirmedWrites compares one range's Header.unconfirmedRows with the name logs.
 type unconfirmedWrites struct {
 	// unloggedRowByDigest has the rows for whose key no log has that version or a later one.
 	unloggedRowByDigest map[string]protocol.TableRow
@@ -25,9 +26,9 @@ type unconfirmedWrites struct {
 	lastLoggedVersions [2]uint64
 }
 
-func newUnconfirmedWrites(header Header) unconfirmedWrites {
+func newUnconfirmedWrites(rows []protocol.TableRow) unconfirmedWrites {
 	writes := unconfirmedWrites{unloggedRowByDigest: map[string]protocol.TableRow{}}
-	for _, row := range header.unconfirmedRows { // in the order of their versions
+	for _, row := range rows { // in the order of their versions
 		writes.unloggedRowByDigest[string(row.KeyDigest)], writes.lastVersion = row, row.Version
 	}
 	return writes
@@ -54,7 +55,7 @@ func (w *unconfirmedWrites) mayBeAbandoned(backup Header, keys []cluster.Key) bo
 	isRebuilt := func(site cluster.Site) bool {
 		return slices.ContainsFunc(keys, func(key cluster.Key) bool { return key.Site == site && !slices.Contains(backup.Keys, key) })
 	}
-	if !backup.listsUnconfirmedRows { // an earlier build's backup is likely to have some if it did not reach the other site
+	if len(backup.unconfirmedRows) == 0 { // an earlier build's backup is likely to have some if it did not reach the other site
 		return backup.UnlistedSite != nil && isRebuilt(backup.UnlistedSite.GetPeer())
 	}
 	for _, row := range w.unloggedRowByDigest {
@@ -99,11 +100,14 @@ func (r *restore) detectDiscardedObjects(ctx context.Context, stores []Store) er
 // listUnloggedNeedles returns the needles that the backup binds to the keys of unloggedRowByDigest. It ignores the
 // versions, because the backup's scan may have read an earlier unconfirmed write of a key.
 func (r *restore) listUnloggedNeedles() (map[cluster.VolumeID][]uint32, error) {
-	unlogged, sequencesByVolume := r.nameReplay.unconfirmed.unloggedRowByDigest, map[cluster.VolumeID][]uint32{}
+	unlogged, sequencesByVolume := map[string]protocol.TableRow{}, map[cluster.VolumeID][]uint32{}
+	for _, replayed := range r.nameReplay.ranges {
+		maps.Copy(unlogged, replayed.unconfirmed.unloggedRowByDigest)
+	}
 	if len(unlogged) == 0 {
 		return sequencesByVolume, nil
 	}
-	return sequencesByVolume, r.visitBackupRows(func(rows []protocol.TableRow) error {
+	return sequencesByVolume, r.visitBackupRows(func(_ tablePage, rows []protocol.TableRow) error {
 		for _, row := range rows {
 			if _, isUnlogged := unlogged[string(state.GetKeyDigest(row))]; !isUnlogged || row.IsDeleted || row.Key[0] == protocol.GarbageKeyPrefix {
 				continue

@@ -147,13 +147,13 @@ func TestOnlyARebuildOfItsOwnSiteAbandonsTheWritesOfABackup(t *testing.T) {
 		header   Header
 		expected bool
 	}{
-		"unconfirmed write":            {Header{listsUnconfirmedRows: true, unconfirmedRows: rows}, true},
-		"outage without writes":        {Header{listsUnconfirmedRows: true, UnlistedSite: new(cluster.SiteA)}, false},
+		"unconfirmed write":            {Header{unconfirmedRows: map[string][]protocol.TableRow{"": rows}}, true},
+		"outage without writes":        {Header{unconfirmedRows: map[string][]protocol.TableRow{"": nil}, UnlistedSite: new(cluster.SiteA)}, false},
 		"outage, earlier build":        {Header{UnlistedSite: new(cluster.SiteA)}, true},
 		"both sites up, earlier build": {Header{}, false},
 	} {
 		test.header.Keys = []cluster.Key{cluster.GenerateKey(cluster.SiteA), cluster.GenerateKey(cluster.SiteB)}
-		writes := newUnconfirmedWrites(test.header)
+		writes := newUnconfirmedWrites(test.header.unconfirmedRows[""])
 		require.False(t, writes.mayBeAbandoned(test.header, append(test.header.Keys, cluster.GenerateKey(cluster.SiteA))), name)
 		require.Equal(t, test.expected, writes.mayBeAbandoned(test.header, append(test.header.Keys, cluster.GenerateKey(cluster.SiteB))), name)
 	}

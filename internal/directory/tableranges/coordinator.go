@@ -57,6 +57,7 @@ type Coordinator struct {
 	// registeredAt is when the last table server was added.
 	registeredAt time.Time
 	nodes        nodeWitnesses
+	witnesses    rangeWitnesses
 	// dueRanges wait for a gateway to collect their garbage.
 	dueRanges []*tableRange
 }
@@ -80,6 +81,13 @@ type tableRange struct {
 	// replacementProblem says why a lost group has not been replaced.
 	replacementProblem string
 	isBeingReplaced    bool
+	// isGivenUp is set from protocol.GiveUpTableRanges until the range has a leader or a new group.
+	isGivenUp bool
+	// mergedBytes is the size of the peer from which a new group merges.
+	mergedBytes int64
+	// presented has the nodes' writes that the group has yet to check. witnessedAt is the rangeWitnesses.cursor of the last change of marks.
+	presented   nodeWitnesses
+	witnessedAt uint64
 }
 
 func (r *tableRange) hasLeader() bool {
@@ -102,7 +110,8 @@ type process struct {
 }
 
 type replicaState struct {
-	isEmpty bool
+	generation uint64
+	isEmpty    bool
 	// failedAt is zero unless the replica has stopped.
 	failedAt time.Time
 }
@@ -113,8 +122,9 @@ func (p *process) isLive() bool { return p.hasReported && time.Since(p.reportedA
 func New(term context.Context, options Options) *Coordinator {
 	c := &Coordinator{
 		options: options, term: term, startedAt: time.Now(), peerRanges: rangemap.NewPlain(options.Peer),
-		rangesByID: map[protocol.RangeID]*tableRange{}, processes: map[string]*process{},
+		rangesByID: map[protocol.RangeID]*tableRange{}, processes: map[string]*process{}, witnesses: newRangeWitnesses(),
 	}
+	c.countWitnessShards()
 	c.loadErr = options.State.View(func(view state.View) error {
 		all, err := view.ReadTableRanges()
 		c.applyUpdate(all)
@@ -133,7 +143,7 @@ func (c *Coordinator) Run() {
 	var replacements sync.WaitGroup
 	defer replacements.Wait()
 	for plannedAt := (time.Time{}); c.term.Err() == nil; {
-		if !c.options.State.GetMeta().HasTableRanges {
+		if _ = c.commitPresentedRanges(); !c.options.State.GetMeta().HasTableRanges { // each report repeats it too
 			wakeup.Sleep(c.term, planInterval)
 			continue
 		}
@@ -141,6 +151,7 @@ func (c *Coordinator) Run() {
 			c.commitMarks()
 			if time.Since(plannedAt) >= planInterval {
 				plannedAt = time.Now()
+				c.countWitnessShards()
 				for _, lost := range c.planRanges() {
 					replacements.Go(func() { c.replaceGroup(lost) })
 				}
@@ -226,7 +237,7 @@ func (c *Coordinator) applyUpdate(update state.UpdateTableRanges) {
 			r = c.insertRange(record.FirstKey)
 		}
 		if record.History != r.record.History {
-			r.leader, r.reportedAt = protocol.LeaderReport{}, time.Now()
+			r.leader, r.reportedAt, r.isGivenUp = protocol.LeaderReport{}, time.Now(), false
 		}
 		for _, member := range r.record.Members {
 			delete(c.ensureProcess(member.Name).rangeIDs, id)
@@ -238,9 +249,14 @@ func (c *Coordinator) applyUpdate(update state.UpdateTableRanges) {
 	}
 }
 
+func (c *Coordinator) searchRanges(key []byte) (index int, isFirstKey bool) {
+	return slices.BinarySearchFunc(c.ranges, key, func(r *tableRange, key []byte) int { return bytes.Compare(r.record.FirstKey, key) })
+}
+
 func (c *Coordinator) insertRange(firstKey []byte) *tableRange {
-	r := &tableRange{record: protocol.RangeRecord{FirstKey: firstKey}, marks: protocol.RangeMarks{FirstKey: firstKey}, reportedAt: time.Now()}
-	index, _ := slices.BinarySearchFunc(c.ranges, firstKey, func(r *tableRange, key []byte) int { return bytes.Compare(r.record.FirstKey, key) })
+	r := c.witnesses.adoptRange(firstKey)
+	r.reportedAt = time.Now()
+	index, _ := c.searchRanges(firstKey)
 	if index > 0 {
 		r.end, c.ranges[index-1].end = c.ranges[index-1].end, firstKey
 	}

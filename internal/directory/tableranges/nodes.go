@@ -8,7 +8,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// The nodes witness the first range, and collect the garbage of all. Their heartbeats go to the directory, which relays both.
+// All nodes witness the first range, and collect the garbage of all. Their heartbeats go to the directory, which relays both.
 
 const (
 	// maxPresentedCount bounds the witnesses that wait for the first range's leader. Nodes repeat theirs every second.
@@ -32,10 +32,14 @@ func (n *nodeWitnesses) addPresented(presented protocol.TableWitness) {
 	}
 }
 
-func (n *nodeWitnesses) takePresented() []protocol.TableWitness {
-	presented := slices.SortedFunc(maps.Values(*n), func(left, right protocol.TableWitness) int {
+func (n *nodeWitnesses) listPresented() []protocol.TableWitness {
+	return slices.SortedFunc(maps.Values(*n), func(left, right protocol.TableWitness) int {
 		return cmp.Or(cmp.Compare(left.Mark.Epoch, right.Mark.Epoch), cmp.Compare(left.LatestWrite.Version, right.LatestWrite.Version))
 	})
+}
+
+func (n *nodeWitnesses) takePresented() []protocol.TableWitness {
+	presented := n.listPresented()
 	*n = nil
 	return presented
 }
@@ -52,6 +56,13 @@ func mergeWitnesses(merged, added protocol.TableWitness) protocol.TableWitness {
 	return merged
 }
 
+// hasChecked reports whether the leader has found that the group covers write.
+func (r *tableRange) hasChecked(write protocol.TableWriteMark) bool {
+	return write.Version == 0 || slices.ContainsFunc(r.leader.CheckedWrites, func(checked protocol.TableWriteMark) bool {
+		return checked.Mark.Epoch == write.Mark.Epoch && checked.Version >= write.Version
+	})
+}
+
 // ExchangeWitness takes a heartbeat's witness and returns that of the response. A node keeps its write until the group
 // has checked it.
 func (c *Coordinator) ExchangeWitness(presented protocol.TableWitness) protocol.TableWitness {
@@ -63,10 +74,7 @@ func (c *Coordinator) ExchangeWitness(presented protocol.TableWitness) protocol.
 		return presented.CountStaleHeartbeat()
 	}
 	response, write := r.leader.Witness, presented.LatestWrite
-	isChecked := write.Version == 0 || slices.ContainsFunc(r.leader.CheckedWrites, func(checked protocol.TableWriteMark) bool {
-		return checked.Mark.Epoch == write.Mark.Epoch && checked.Version >= write.Version
-	})
-	if response.IsWitness = true; !isChecked {
+	if response.IsWitness = true; !r.hasChecked(write) {
 		response.LatestWrite = write
 	}
 	return response

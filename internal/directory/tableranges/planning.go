@@ -1,8 +1,6 @@
 package tableranges
 
 import (
-	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/rangemap"
 )
 
 const (
@@ -20,7 +17,6 @@ const (
 	successorInterval = 10 * time.Minute
 	// registrationDelay lets the servers that start together register before a range moves.
 	registrationDelay = time.Second
-	coverageTimeout   = 2 * time.Second
 )
 
 // plan is one round of placement.
@@ -109,6 +105,9 @@ func (p *plan) countReplicas(r *tableRange, sign int) {
 		counted := p.hosts[member.Name]
 		counted.replicaCount += sign
 		isMerging := r.record.History.Generation > 0 && (r.record.IsFounding() || r.hasLeader() && r.leader.Witness.Mark.Epoch == 0)
+		if isMerging {
+			counted.availableBytes -= int64(sign) * r.mergedBytes
+		}
 		counted.isReceiving = counted.isReceiving || sign > 0 && (isMerging || r.hasLeader() && !isVoter(r.record.Members, member.Name))
 	}
 }
@@ -159,12 +158,8 @@ func (p *plan) listCandidates(r *tableRange, members []protocol.RangeMember, sto
 	return candidates
 }
 
-// convertSelection returns nil if a new host is still receiving another replica.
 func convertSelection(selected []candidate) (members []protocol.RangeMember) {
 	for _, chosen := range selected {
-		if !chosen.isMember && chosen.isReceiving {
-			return nil
-		}
 		members = append(members, protocol.RangeMember{Name: chosen.server.Name, Address: chosen.server.Address, IsVoter: true})
 	}
 	return members
@@ -189,8 +184,9 @@ func (p *plan) planMembers(r *tableRange) {
 	members := slices.DeleteFunc(slices.Clone(r.record.Members), func(member protocol.RangeMember) bool {
 		return !isVoter(r.record.Members, member.Name) && time.Since(p.processes[member.Name].reportedAt) >= protocol.TableLease
 	})
-	target := convertSelection(selectHosts(p.listCandidates(r, members, r.leader.Status.StoredBytes), r.isHealthy() && r.isServing()))
-	if target != nil && !r.hasOnlyVoters(target) {
+	selected := selectHosts(p.listCandidates(r, members, r.leader.Status.StoredBytes), r.isHealthy() && r.isServing())
+	isBusy := func(chosen candidate) bool { return !chosen.isMember && chosen.isReceiving }
+	if target := convertSelection(selected); target != nil && !slices.ContainsFunc(selected, isBusy) && !r.hasOnlyVoters(target) {
 		p.countReplicas(r, -1)
 		r.target = target
 		p.countReplicas(r, 1)
@@ -215,54 +211,5 @@ func (p *plan) planSuccessor(r *tableRange) {
 	if best != leader && (best.class < leader.class || best.leaderCount+2 <= leader.leaderCount) {
 		r.successor, r.successorAt = best.server.Name, time.Now()
 		leader.leaderCount, best.leaderCount = leader.leaderCount-1, best.leaderCount+1
-	}
-}
-
-// isGroupLost reports whether no lease of the group is left, and it lacks a quorum of copies or has had no leader for the
-// grace period.
-func (c *Coordinator) isGroupLost(r *tableRange) bool {
-	voterCount, keptCount := 0, 0
-	for _, member := range r.record.Members {
-		if member.IsVoter {
-			if voterCount++; !c.isReplicaLost(r, member.Name) && !c.processes[member.Name].replicas[protocol.GetRangeID(r.record.FirstKey)].isEmpty {
-				keptCount++
-			}
-		}
-	}
-	silence := time.Since(r.reportedAt)
-	return silence >= protocol.TableLeaseWait && keptCount <= voterCount/2 || silence >= 3*protocol.TableLeaseWait+c.options.RepairGrace
-}
-
-// replaceGroup founds an empty group, which merges from the peer. It does so only if the peer covers the recorded marks.
-// The old copies stay until the new group serves.
-func (c *Coordinator) replaceGroup(r *tableRange) {
-	ctx, cancel := context.WithTimeout(c.term, coverageTimeout)
-	defer cancel()
-	c.mutex.Lock()
-	marks := r.marks
-	c.mutex.Unlock()
-	peer, err := rangemap.Call(ctx, c.peerRanges, marks.FirstKey, protocol.CheckTableCoverage, marks)
-	isReplaced := false
-	if err == nil {
-		isReplaced, err = c.commitUpdate(func() (update state.UpdateTableRanges, _ error) {
-			if r.hasLeader() || !c.isGroupLost(r) || r.marks.Witness != marks.Witness {
-				return update, nil
-			}
-			founders := convertSelection(selectHosts(c.newPlan().listCandidates(r, nil, peer.StoredBytes), false))
-			if expected := min(len(r.record.Members), ReplicaCount)/2 + 1; len(founders) < expected {
-				return update, fmt.Errorf("%d processes can take a replica now, expected at least %d", len(founders), expected)
-			}
-			record := protocol.RangeRecord{FirstKey: marks.FirstKey, History: protocol.GroupHistory{Generation: r.record.History.Generation + 1}, Members: founders}
-			update.Ranges = append(update.Ranges, record)
-			return update, c.checkHistory()
-		})
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if r.isBeingReplaced, r.replacementProblem = false, ""; err != nil {
-		r.replacementProblem = err.Error()
-	} else if isReplaced {
-		r.target = nil
-		c.options.Logger.Warn("a range of the name table has lost its group; a new one merges from the other site", "range", protocol.FormatRangeKey(marks.FirstKey))
 	}
 }

@@ -23,6 +23,9 @@ func (c *Coordinator) HandleReport(ctx context.Context, report protocol.TableRep
 	if _, err := c.commitUpdate(c.planFirstRange); err != nil {
 		return nil, err
 	}
+	if err := c.commitPresentedRanges(); err != nil {
+		return nil, err
+	}
 	if err := c.options.State.Group.AwaitReadBarrier(ctx); err != nil { // a deposed leader grants no lease
 		return nil, err
 	}
@@ -51,15 +54,22 @@ func (c *Coordinator) HandleReport(ctx context.Context, report protocol.TableRep
 	return orders, c.term.Err()
 }
 
-// planFirstRange records the group in the directory's members. A restore needs it there until the import has ended.
+// planFirstRange records the group in the directory's members. A restore of one range needs it there until the import has ended.
 func (c *Coordinator) planFirstRange() (update state.UpdateTableRanges, _ error) {
 	if len(c.ranges) > 0 {
 		return update, nil
 	}
 	meta, err := c.options.State.GetUsableMeta()
-	switch {
-	case err != nil:
+	if err != nil {
 		return update, err
+	}
+	return c.planEmbeddedRange(meta)
+}
+
+func (c *Coordinator) planEmbeddedRange(meta state.Meta) (update state.UpdateTableRanges, _ error) {
+	switch {
+	case len(c.ranges) > 0:
+		return update, nil
 	case meta.ClusterVersion < cluster.Version6:
 		return update, errcode.Errorf(errcode.UpgradePending, "table servers and splits need cluster version %d, and the committed one is %d", cluster.Version6, meta.ClusterVersion)
 	case meta.TableGroup.ID == 0:
@@ -134,7 +144,7 @@ func (c *Coordinator) recordReport(report protocol.TableReport) *process {
 	previous := sender.replicas
 	sender.reportedAt, sender.hasReported, sender.availableBytes, sender.replicas = now, true, report.AvailableBytes, map[protocol.RangeID]replicaState{}
 	for _, replica := range report.Replicas {
-		r, current := c.rangesByID[replica.ID], replicaState{isEmpty: replica.IsEmpty}
+		r, current := c.rangesByID[replica.ID], replicaState{generation: replica.History.Generation, isEmpty: replica.IsEmpty}
 		if replica.Failure != "" {
 			if current.failedAt = previous[replica.ID].failedAt; current.failedAt.IsZero() {
 				current.failedAt = now
@@ -152,28 +162,28 @@ func (c *Coordinator) recordLeader(r *tableRange, leader protocol.LeaderReport) 
 	if leader.Term != r.leader.Term {
 		r.leaderSince = time.Now()
 	}
-	r.leader, r.reportedAt, r.replacementProblem = leader, time.Now(), ""
+	r.leader, r.reportedAt, r.replacementProblem, r.isGivenUp = leader, time.Now(), "", false
 	if leader.IsGarbageDue && !r.isGarbageDue {
 		c.dueRanges, r.isGarbageDue = append(c.dueRanges, r), true
 	}
-	previous := r.marks
-	if r.marks.Witness = mergeWitnesses(previous.Witness, leader.Witness); leader.Witness.Mark.Epoch != 0 {
-		r.marks.Directory = c.options.State.GetMeta().Incarnation
+	if incarnation := c.options.State.GetMeta().Incarnation; leader.Witness.Mark.Epoch != 0 && r.marks.Directory != incarnation {
+		r.marks.Directory, r.hasNewMarks = incarnation, true
 	}
-	r.hasNewMarks = r.hasNewMarks || r.marks.Witness != previous.Witness || r.marks.Directory != previous.Directory
+	c.witnesses.raiseMarks(r, leader.Witness)
+	c.witnesses.removeCheckedWrites(r)
 }
 
 // newOrder leases the followers only as long as their leader reports, so that one timeout ends all leases of a group.
 func (c *Coordinator) newOrder(r *tableRange, name string) protocol.RangeOrder {
 	order := protocol.RangeOrder{Record: r.record, End: r.end, Lease: protocol.TableLease - time.Since(r.reportedAt), IsServing: r.isServing()}
 	order.IsReleased = order.IsServing && !protocol.HasRangeMember(r.record.Members, name) && !protocol.HasRangeMember(r.target, name)
-	if r.leader.Status.Leader != name {
+	if order.ForcesRecovery = r.isGivenUp; r.leader.Status.Leader != name {
 		return order
 	}
 	order.Target, order.Successor = r.target, r.successor
 	own := r.marks.Witness
 	own.IsWitness = c.options.State.CanAttestHistory() && r.marks.Directory == c.options.State.GetMeta().Incarnation
-	if order.Witnesses = append(order.Witnesses, own); len(r.record.FirstKey) == 0 {
+	if order.Witnesses = append(r.presented.listPresented(), own); len(r.record.FirstKey) == 0 {
 		order.Witnesses = append(order.Witnesses, c.nodes.takePresented()...)
 	}
 	return order

@@ -16,22 +16,3 @@ func RewriteBucketSettings(row *protocol.TableRow, rewrite func(bucketName strin
 	}
 	return err
 }
-
-// BackupFilter makes a scan of all rows consistent, although it reads no single snapshot.
-type BackupFilter struct{ hasBucketID map[uint64]bool }
-
-// IsOrphanRow takes the rows in the order of their keys. It reports whether row is an object of a bucket that was
-// created after the scan had passed the buckets.
-func (f *BackupFilter) IsOrphanRow(row protocol.TableRow) bool {
-	if row.IsDeleted || row.Key[0] != prefixBucket && row.Key[0] != prefixObject {
-		return false
-	}
-	value, err := decodeValue(row)
-	if f.hasBucketID == nil {
-		f.hasBucketID = map[uint64]bool{}
-	}
-	if row.Key[0] == prefixBucket {
-		f.hasBucketID[value.BucketID] = true
-	}
-	return err == nil && !f.hasBucketID[value.BucketID]
-}

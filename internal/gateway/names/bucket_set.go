@@ -10,6 +10,8 @@ import (
 // BucketSet keeps the latest row or tombstone of each bucket during a restore. The zero value is empty.
 type BucketSet struct {
 	rowByName map[string]protocol.TableRow
+	// knownIDs has the bucket of each row that AddRows has seen.
+	knownIDs map[uint64]bool
 	// publishingNames has the buckets for which HasPublicObjects is true.
 	publishingNames map[string]bool
 }
@@ -23,11 +25,21 @@ func isBucketRow(row protocol.TableRow) bool { return len(row.Key) > 0 && row.Ke
 // AddRows takes rows of any kind, in any order.
 func (s *BucketSet) AddRows(rows []protocol.TableRow) error {
 	if s.rowByName == nil {
-		s.rowByName, s.publishingNames = map[string]protocol.TableRow{}, map[string]bool{}
+		s.rowByName, s.knownIDs, s.publishingNames = map[string]protocol.TableRow{}, map[uint64]bool{}, map[string]bool{}
 	}
 	for _, row := range rows {
-		if isBucketRow(row) && row.Version > s.rowByName[string(row.Key[1:])].Version {
+		if !isBucketRow(row) {
+			continue
+		}
+		if row.Version > s.rowByName[string(row.Key[1:])].Version {
 			s.rowByName[string(row.Key[1:])] = row
+		}
+		if !row.IsDeleted {
+			bucket, err := decodeValue(row)
+			if err != nil {
+				return err
+			}
+			s.knownIDs[bucket.BucketID] = true
 		}
 	}
 	return nil
@@ -42,7 +54,7 @@ func (s *BucketSet) ListRows() (rows []protocol.TableRow) {
 }
 
 // ResolveRows follows the last AddRows. It omits the buckets' rows, and the objects of buckets that are gone.
-// lacksBucket is set if such an object is newer than backupVersion and than every row of its bucket's name, so that a row is missing.
+// lacksBucket is set if no row has the bucket of such an object, which is newer than backupVersion and than every row of its bucket's name.
 func (s *BucketSet) ResolveRows(rows []protocol.TableRow, backupVersion uint64) (resolved []protocol.TableRow, lacksBucket bool, _ error) {
 	for _, row := range rows {
 		if isBucketRow(row) {
@@ -58,7 +70,7 @@ func (s *BucketSet) ResolveRows(rows []protocol.TableRow, backupVersion uint64) 
 			if isOrphan, err := isOrphanObject(object, bucketRow); err != nil {
 				return nil, false, err
 			} else if isOrphan {
-				lacksBucket = lacksBucket || row.Version > max(bucketRow.Version, backupVersion)
+				lacksBucket = lacksBucket || !s.knownIDs[object.BucketID] && row.Version > max(bucketRow.Version, backupVersion)
 				continue
 			}
 			if object.ACL == PublicACL {

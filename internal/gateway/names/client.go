@@ -114,7 +114,8 @@ func (c *Client) readGroups(ctx context.Context, groups, fallback *groupMap, own
 		return protocol.TableReadResponse{}, fmt.Errorf("wait to read the name table: %w", err)
 	}
 	defer permits.Release(1)
-	request.Key, request.Ranges, request.RequiredVersion = ownerKey, protocol.AllHashRanges, c.witness.getRecord().Version
+	request.Key, request.Ranges = ownerKey, protocol.AllHashRanges
+	request.WitnessedKey, request.RequiredVersion = c.witness.findRequirement(ownerKey)
 	response, _, err := callGroup(ctx, plan, protocol.ReadTable, request)
 	if err == nil && plan.isLookup {
 		plan.groups.FindGroup(ownerKey).State.route.recordLeader(response.LeaderAddress)
@@ -146,7 +147,7 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, bat
 	}
 	defer c.writes.Release(1)
 	plan := callPlan{key: request.Key, groups: c.groups[request.Hash.GetHomeSite()], retriesLinkDown: c.retriesLinkDown}
-	request.RequiredVersion = c.witness.getRecord().Version
+	request.WitnessedKey, request.RequiredVersion = c.witness.findRequirement(request.Key)
 	_, _ = rand.Read(request.ID.Nonce[:]) // never fails
 	for request.ID.Base = *plan.groups.FindGroup(plan.key).State.base.Load(); ; {
 		response, isOnlyAttempt, err := callWrite(ctx, plan, request, batch)

@@ -46,7 +46,8 @@ func (c *Client) CancelWrite(ctx context.Context, pending PendingWrite) (hasEffe
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	falseCondition := protocol.TableCondition{Kind: protocol.TagIsBelow} // no tag is below the empty one
-	request := protocol.TableWrite{Key: []byte(pending.Key), ID: pending.ID, Hash: pending.Hash, Conditions: []protocol.TableCondition{falseCondition}, RequiredVersion: c.witness.getRecord().Version}
+	request := protocol.TableWrite{Key: []byte(pending.Key), ID: pending.ID, Hash: pending.Hash, Conditions: []protocol.TableCondition{falseCondition}}
+	request.WitnessedKey, request.RequiredVersion = c.witness.findRequirement(request.Key)
 	response, _, err := callGroup(ctx, callPlan{key: request.Key, groups: c.groups[pending.Hash.GetHomeSite()]}, protocol.WriteTable, request)
 	if err == nil && (response.IsBaseStale || pending.Key == "" && !response.Bounds.IsWhole()) { // another range may have the receipt
 		err = ErrReceiptLost

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 )
@@ -76,25 +74,5 @@ func removeAttributes(row protocol.TableRow) ([]byte, error) {
 
 // visitRanges calls visit concurrently with owner keys that have prefix, until the bounds that it returns cover all of them.
 func (c *Client) visitRanges(ctx context.Context, site cluster.Site, prefix []byte, visit func(ctx context.Context, key []byte) (protocol.RangeBounds, error)) error {
-	visits, ctx := errgroup.WithContext(ctx)
-	visits.SetLimit(maxConcurrentRanges)
-	prefixEnd := protocol.GetPrefixEnd(prefix)
-	for start := prefix; bytes.Compare(start, prefixEnd) < 0; {
-		interval := protocol.RangeBounds{FirstKey: start, End: prefixEnd}
-		if guess := c.groups[site].LocateGroup(ctx, start).Bounds.End; interval.CanSplitAt(guess) {
-			interval.End = guess
-		}
-		visits.Go(func() error {
-			for key := interval.FirstKey; interval.ContainsKey(key); { // the empty End of the last range is outside
-				bounds, err := visit(ctx, key)
-				if err != nil {
-					return err
-				}
-				key = bounds.End
-			}
-			return nil
-		})
-		start = interval.End
-	}
-	return visits.Wait()
+	return c.groups[site].VisitRanges(ctx, protocol.RangeBounds{FirstKey: prefix, End: protocol.GetPrefixEnd(prefix)}, maxConcurrentRanges, visit)
 }

@@ -1,12 +1,9 @@
 package names
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -14,18 +11,17 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
-	witnessFileName = "name-version"
-	witnessMagic    = "HSNV0002"
 	// saveTimeout bounds how long a write waits for the file, and saveRetryDelay follows a failed save.
 	saveTimeout    = 5 * time.Second
 	saveRetryDelay = time.Second
+	// After maxHeartbeatGap without an answer, the next one may come from a directory on old disks.
+	maxHeartbeatGap = 3 * protocol.HeartbeatInterval
 )
 
 // witnessRecord has the highest protocol.TableWitness.SharedVersion and LatestWrite.
@@ -34,49 +30,8 @@ type witnessRecord struct {
 	LatestWrite protocol.TableWriteMark
 }
 
-// Witness remembers what a node has seen of the table's first range. A table that lacks it has lost writes, and serves nothing.
-// The zero value has no file.
-type Witness struct {
-	changed    wakeup.Signal
-	fileSystem vfs.FS
-	path       string
-	clusterID  string
-	logger     *slog.Logger
-
-	mutex         sync.Mutex
-	record, saved witnessRecord
-	// saveDone is closed and replaced after each save. It is nil without a file, and after a failed save.
-	saveDone chan struct{}
-	saveErr  error
-}
-
-// OpenWitness ignores a file that is unreadable or from another cluster, because every node has one.
-func OpenWitness(fileSystem vfs.FS, dataDirectory, clusterID string, logger *slog.Logger) *Witness {
-	w := &Witness{
-		changed: wakeup.NewSignal(), fileSystem: fileSystem, path: filepath.Join(dataDirectory, witnessFileName),
-		clusterID: clusterID, logger: logger, saveDone: make(chan struct{}),
-	}
-	content, err := vfs.ReadFile(fileSystem, w.path)
-	if err == nil {
-		w.saved, err = w.decodeFile(content)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("ignoring the saved version of the name table", "path", w.path, "error", err)
-	}
-	w.record = w.saved
-	return w
-}
-
-func (w *Witness) encodeFile(record witnessRecord) []byte {
-	content, _ := binary.Append([]byte(witnessMagic), binary.LittleEndian, record) // its size is fixed
-	return binary.LittleEndian.AppendUint32(content, needle.UpdateChecksum(0, slices.Concat([]byte(w.clusterID), content)))
-}
-
-func (w *Witness) decodeFile(content []byte) (record witnessRecord, _ error) {
-	if _, err := binary.Decode(content[min(len(witnessMagic), len(content)):], binary.LittleEndian, &record); err != nil || !slices.Equal(content, w.encodeFile(record)) {
-		return witnessRecord{}, errors.New("the file is corrupt, or from another format version or cluster")
-	}
-	return record, nil
+func newWitnessRecord(witness protocol.TableWitness) witnessRecord {
+	return witnessRecord{Version: witness.SharedVersion, LatestWrite: witness.LatestWrite}
 }
 
 func (r witnessRecord) mergeRecord(other witnessRecord) witnessRecord {
@@ -86,32 +41,97 @@ func (r witnessRecord) mergeRecord(other witnessRecord) witnessRecord {
 	return r
 }
 
-func (w *Witness) getRecord() witnessRecord {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.record
+// witnessedRange has the latest record of a range, the one in the file, and the one that the directory's leader has.
+type witnessedRange struct {
+	firstKey                 []byte
+	latest, saved, presented witnessRecord
+}
+
+func (r *witnessedRange) newMarks() protocol.RangeMarks {
+	return protocol.RangeMarks{FirstKey: r.firstKey, Witness: protocol.TableWitness{SharedVersion: r.latest.Version, LatestWrite: r.latest.LatestWrite}}
+}
+
+// Witness remembers what a node has seen of the table's ranges: of the first, of those that it has written, and of the
+// share that its directory sends. A range that lacks it has lost writes, and serves nothing. The zero value has no files.
+type Witness struct {
+	changed wakeup.Signal
+	// files belongs to Run.
+	files  witnessFiles
+	logger *slog.Logger
+
+	mutex sync.RWMutex
+	// ranges ascend.
+	ranges []*witnessedRange
+	// session and cursor are from the heartbeat's response at answeredAt.
+	session, cursor uint64
+	answeredAt      time.Time
+	// saveDone is closed and replaced after each save. It is nil without files, and after a failed save.
+	saveDone chan struct{}
+	saveErr  error
+}
+
+// OpenWitness ignores what is unreadable or from another cluster, because other nodes have it too.
+func OpenWitness(fileSystem vfs.FS, dataDirectory, clusterID string, logger *slog.Logger) *Witness {
+	w := &Witness{
+		changed: wakeup.NewSignal(), files: witnessFiles{fileSystem: fileSystem, directory: dataDirectory, clusterID: clusterID},
+		logger: logger, saveDone: make(chan struct{}),
+	}
+	saved, err := w.files.readMarks()
+	if err != nil {
+		logger.Warn("ignoring saved versions of the name table", "directory", dataDirectory, "error", err)
+	}
+	for _, marks := range saved {
+		r := w.ensureRange(marks.FirstKey)
+		r.latest = r.latest.mergeRecord(newWitnessRecord(marks.Witness))
+		r.saved = r.latest
+	}
+	return w
+}
+
+func (w *Witness) searchRanges(key []byte) (index int, isFirstKey bool) {
+	return slices.BinarySearchFunc(w.ranges, key, func(r *witnessedRange, key []byte) int { return bytes.Compare(r.firstKey, key) })
+}
+
+// ensureRange needs the mutex.
+func (w *Witness) ensureRange(firstKey []byte) *witnessedRange {
+	index, exists := w.searchRanges(firstKey)
+	if !exists {
+		w.ranges = slices.Insert(w.ranges, index, &witnessedRange{firstKey: bytes.Clone(firstKey)})
+	}
+	return w.ranges[index]
+}
+
+// findRequirement returns the protocol.TableRead.WitnessedKey and RequiredVersion for ownerKey.
+func (w *Witness) findRequirement(ownerKey []byte) (witnessedKey []byte, version uint64) {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	index, isFirstKey := w.searchRanges(ownerKey)
+	if !isFirstKey {
+		if index--; index < 0 {
+			return nil, 0
+		}
+	}
+	return w.ranges[index].firstKey, w.ranges[index].latest.Version
 }
 
 // addRecord returns a channel that the next save closes, or nil and the last save's error if none is to be expected.
-func (w *Witness) addRecord(seen witnessRecord) (saveDone <-chan struct{}, _ error) {
+func (w *Witness) addRecord(firstKey []byte, seen witnessRecord) (saveDone <-chan struct{}, _ error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.record = w.record.mergeRecord(seen); w.saved.mergeRecord(seen) == w.saved {
+	r := w.ensureRange(firstKey)
+	if r.latest = r.latest.mergeRecord(seen); r.saved.mergeRecord(seen) == r.saved {
 		return nil, nil
 	}
 	w.changed.Notify()
 	return w.saveDone, w.saveErr
 }
 
-// recordWrite returns nil once the file has the write, so that its acknowledgement outlasts a crash of all processes.
+// recordWrite returns nil once a file has the write, so that its acknowledgement outlasts a crash of all processes.
 func (w *Witness) recordWrite(ctx context.Context, response protocol.TableWriteResponse) error {
-	if !response.Bounds.IsFirst() { // only the directories keep the marks of the other ranges
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	for seen := (witnessRecord{Version: response.SharedVersion, LatestWrite: response.LatestWrite}); ; {
-		saveDone, err := w.addRecord(seen)
+		saveDone, err := w.addRecord(response.Bounds.FirstKey, seen)
 		if saveDone != nil {
 			select {
 			case <-saveDone:
@@ -127,26 +147,68 @@ func (w *Witness) recordWrite(ctx context.Context, response protocol.TableWriteR
 	}
 }
 
-// FillHeartbeat presents the record to the table.
+// FillHeartbeat presents the first range's record, and those of the others that the directory's leader may lack.
 func (w *Witness) FillHeartbeat(request *protocol.HeartbeatRequest) {
-	record := w.getRecord()
-	request.Table.SharedVersion, request.Table.LatestWrite = record.Version, record.LatestWrite
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if time.Since(w.answeredAt) >= maxHeartbeatGap {
+		w.beginSession(0)
+	}
+	presented := protocol.RangeWitnesses{Session: w.session, Cursor: w.cursor}
+	for _, r := range w.ranges {
+		if len(r.firstKey) == 0 {
+			request.Table.SharedVersion, request.Table.LatestWrite = r.latest.Version, r.latest.LatestWrite
+		} else if r.latest != r.presented {
+			presented.Marks = append(presented.Marks, r.newMarks())
+		}
+	}
+	if len(presented.Marks) > protocol.MaxPresentedRanges { // busy ranges must not keep the others waiting
+		isRepeat := func(marks protocol.RangeMarks) bool {
+			return w.ensureRange(marks.FirstKey).presented != witnessRecord{}
+		}
+		presented.Marks = append(slices.DeleteFunc(slices.Clone(presented.Marks), isRepeat), presented.Marks...)[:protocol.MaxPresentedRanges]
+	}
+	request.TableRanges = presented
+}
+
+func (w *Witness) beginSession(session uint64) {
+	w.session, w.cursor = session, 0
+	for _, r := range w.ranges {
+		r.presented = witnessRecord{}
+	}
 }
 
 // HandleHeartbeat does not block.
-func (w *Witness) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
-	_, _ = w.addRecord(witnessRecord{Version: response.Table.SharedVersion, LatestWrite: response.Table.LatestWrite}) // Run logs the error
+func (w *Witness) HandleHeartbeat(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	_, _ = w.addRecord(nil, newWitnessRecord(response.Table)) // Run logs the error
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	received := response.TableRanges
+	if received.Session != w.session {
+		w.beginSession(received.Session)
+	}
+	if w.cursor, w.answeredAt = received.Cursor, time.Now(); received.Session == 0 { // an older build ignores the marks
+		return
+	}
+	for _, marks := range slices.Concat(request.TableRanges.Marks, received.Marks) {
+		r, record := w.ensureRange(marks.FirstKey), newWitnessRecord(marks.Witness)
+		r.latest, r.presented = r.latest.mergeRecord(record), r.presented.mergeRecord(record)
+	}
+	if len(received.Marks) > 0 {
+		w.changed.Notify()
+	}
 }
 
-// Run saves the record after it has changed, and when ctx ends. A cluster without names gets no file.
+// Run saves the records after they have changed, and when ctx ends. A cluster without names gets no file.
 func (w *Witness) Run(ctx context.Context) {
+	defer w.files.closeLog()
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for isRunning := true; isRunning; {
 		w.changed.WaitIndefinitely(ctx)
 		isRunning = ctx.Err() == nil
-		if err := w.saveRecord(); err != nil {
+		if err := w.saveRecords(); err != nil {
 			warnings.Do(func() {
-				w.logger.Warn("cannot save the version of the name table; S3 writes get 503", "path", w.path, "error", err)
+				w.logger.Warn("cannot save the version of the name table; S3 writes get 503", "directory", w.files.directory, "error", err)
 			})
 			w.changed.Notify()
 			wakeup.Sleep(ctx, saveRetryDelay)
@@ -154,19 +216,36 @@ func (w *Witness) Run(ctx context.Context) {
 	}
 }
 
-func (w *Witness) saveRecord() error {
-	record := w.getRecord()
-	if record == w.saved { // only this goroutine changes it
+func (w *Witness) listMarks(isSelected func(*witnessedRange) bool) (selected []protocol.RangeMarks) {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	for _, r := range w.ranges {
+		if isSelected(r) {
+			selected = append(selected, r.newMarks())
+		}
+	}
+	return selected
+}
+
+func (w *Witness) saveRecords() error {
+	unsaved := w.listMarks(func(r *witnessedRange) bool { return r.latest != r.saved })
+	if len(unsaved) == 0 {
 		return nil
 	}
-	err := vfs.WriteFileAtomically(w.fileSystem, w.path, w.encodeFile(record))
+	err := w.files.saveMarks(unsaved, func() []protocol.RangeMarks {
+		return w.listMarks(func(r *witnessedRange) bool { return len(r.firstKey) > 0 })
+	})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.saveDone != nil {
 		close(w.saveDone)
 	}
-	if w.saveDone, w.saveErr = nil, err; err == nil {
-		w.saved, w.saveDone = record, make(chan struct{})
+	if w.saveDone, w.saveErr = nil, err; err != nil {
+		return err
 	}
-	return err
+	w.saveDone = make(chan struct{})
+	for _, marks := range unsaved {
+		w.ensureRange(marks.FirstKey).saved = newWitnessRecord(marks.Witness)
+	}
+	return nil
 }

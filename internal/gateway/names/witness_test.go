@@ -2,6 +2,7 @@ package names_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -95,5 +96,44 @@ func TestWriteIsNotAcknowledgedWithoutTheWitnessFile(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		_, err := client.CreateBucket(t.Context(), names.Bucket{Name: "repaired"})
 		require.NoError(t, err)
+	})
+}
+
+func TestWitnessKeepsEachRangeInABoundedLogAndPresentsItOnceToEachLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rangeCount, roundCount = protocol.MaxPresentedRanges + 100, 40
+		dataDirectory := t.TempDir()
+		path := filepath.Join(dataDirectory, "name-versions")
+		openWitness := func() *names.Witness {
+			return names.OpenWitness(vfs.OS{}, dataDirectory, "cluster", slog.New(slog.DiscardHandler))
+		}
+		witness, received := openWitness(), protocol.RangeWitnesses{Session: 1}
+		go witness.Run(t.Context())
+		for version := range uint64(roundCount) {
+			received.Marks = nil
+			for index := range rangeCount {
+				received.Marks = append(received.Marks, protocol.RangeMarks{FirstKey: tabletest.MakeObjectKey("b", fmt.Sprintf("%04d", index)), Witness: protocol.TableWitness{SharedVersion: version + 1}})
+			}
+			witness.HandleHeartbeat(protocol.HeartbeatRequest{}, protocol.HeartbeatResponse{TableRanges: received})
+			synctest.Wait()
+		}
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Less(t, len(content), 3<<19, "2.4 MB were appended")
+		require.NoError(t, os.WriteFile(path, append(content, content[:20]...), 0o600)) // as after a crash
+
+		witness = openWitness()
+		collectPresented := func(session uint64) (presented []protocol.RangeMarks) {
+			for range 4 {
+				var request protocol.HeartbeatRequest
+				witness.FillHeartbeat(&request)
+				witness.HandleHeartbeat(request, protocol.HeartbeatResponse{TableRanges: protocol.RangeWitnesses{Session: session}})
+				presented = append(presented, request.TableRanges.Marks...)
+			}
+			return presented
+		}
+		require.Equal(t, received.Marks, collectPresented(1))
+		require.Empty(t, collectPresented(1))
+		require.Equal(t, received.Marks, collectPresented(2))
 	})
 }
