@@ -22,7 +22,7 @@ for site in a b; do
 		port=$((first_ports[$site] + index))
 		settings=(--config "$directory/site-$site/directory/directory.toml" --set "name=$site-directory-$index" --set "data_dir=$directory/$site$index"
 			--set "rpc_listen=127.0.0.1:$port" --set "http_listen=127.0.0.1:$((port + 5))"
-			--set directory.unattended_restart=true) # preloaded sites look restarted, and their nodes need a lease to start
+			--set directory.unattended_restart=true --set directory.wide_stripes_after=0s) # preloaded sites look restarted, and their nodes need a lease to start
 		"$bin/haystore-lab" scale preload "${model[@]}" "${settings[@]}"
 		"$bin/haystore" directory "${settings[@]}" 2>"$directory/$site$index.log" &
 	done

@@ -22,6 +22,7 @@ func TestStripeIsWidenedAfterTheCommitOfVersion6(t *testing.T) {
 		site.awaitVolume(id, "striped")
 		time.Sleep(10 * time.Second)
 		require.Len(t, site.listFiles(id), cluster.NarrowFragments)
+		require.Zero(t, site.getStatus().Jobs.FailedCount)
 
 		for _, upgraded := range []*testSite{site, peer} {
 			upgraded.stopDirectory()

@@ -85,7 +85,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"name-update-queues-its-id":     {replaceText("internal/table/writes.go", "			previous.ObjectIDs, hasLargerRow =", "if BUG { replacedIDs = append(replacedIDs, row.ObjectIDs...) }; previous.ObjectIDs, hasLargerRow =")},
 	"copy-ignores-deletion":         {replaceText("internal/gateway/names/sources.go", "	if state != Stored {", "if !BUG && state != Stored {")},
 	"listing-shows-written-key":     {replaceText("internal/gateway/migration/listings.go", "; !isWritten && !isLocal(", "; (BUG || !isWritten) && !isLocal(")},
-	"bucket-change-ignores-lease":   {replaceText("internal/gateway/names/buckets.go", "	wakeup.Sleep(ctx, bucketLeaseWait)", "if !BUG { wakeup.Sleep(ctx, bucketLeaseWait) }")},
+	"bucket-change-ignores-lease":   {replaceText("internal/gateway/names/bucket_cache.go", "	wakeup.Sleep(ctx, bucketLeaseWait)", "if !BUG { wakeup.Sleep(ctx, bucketLeaseWait) }")},
 	"bucket-cache-ignores-fence":    {replaceText("internal/gateway/names/lookups.go", "isCurrent = response.Rows[", "isCurrent = BUG || response.Rows[")},
 	"subscriber-skips-history":      {replaceText("internal/directory/state/takedown_log.go", "	page.Cursor.Incarnation = meta.Incarnation", "page.Cursor.Incarnation = meta.Incarnation; if BUG { page.Cursor.Version = meta.TakedownVersion }")},
 	"split-drops-outbox":            {replaceText("internal/table/state/split.go", "	upper := t.meta\n", "upper := t.meta; if BUG { upper.OutboxStart = upper.OutboxEnd }\n")},

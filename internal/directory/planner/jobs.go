@@ -250,9 +250,7 @@ func (l *layout) planEncoding(width int, purpose Purpose, urgency Urgency) *Job 
 		}
 	}
 	job := l.newJob(kind, width, purpose, urgency, nil)
-	if job.Targets = targets; width > cluster.NarrowWidth {
-		job.Placement.MaxPerRack = l.getMaxPerRack()
-	}
+	job.Targets = targets
 	job.Targets[len(job.Targets)-1].Replaces = listIDs(l.Volume.Shards)
 	job.MinTargetCount, job.Compacts = len(job.Targets), true
 	for _, stored := range sortByFragment(l.kept) {
@@ -314,6 +312,10 @@ func (l *layout) newJob(kind metadata.JobKind, width int, purpose Purpose, urgen
 	}
 	if kind == metadata.RebuildFragments {
 		job.Generation, job.NeedleCount = l.kept[0].Generation, l.stripe.GetLength()
+	}
+	// A third fragment in a rack is no worse than a lost one, but no other job may add one.
+	if width > cluster.NarrowWidth && (purpose != Repair || kind == metadata.BuildStripe) {
+		job.Placement.MaxPerRack = l.getMaxPerRack()
 	}
 	job.MayUseFlash, job.Placement.Priority = purpose == Repair, l.getSpacePriority(purpose)
 	for _, stored := range staying {

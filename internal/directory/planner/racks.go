@@ -59,7 +59,7 @@ func (l *layout) violatesRackSpread() bool {
 	return false
 }
 
-// getMaxPerRack bounds the fragments of a new wide stripe in each rack. One that replaces another may keep its holders.
+// getMaxPerRack bounds the fragments of a wide stripe in each rack. A compaction may keep the present holders.
 func (l *layout) getMaxPerRack() int {
 	if _, _, maxCount := l.countShardsByRack(); l.isWide() {
 		return max(maxCount, cluster.ParityFragments)

@@ -103,6 +103,25 @@ func TestWideningWaitsForEnoughRespondingRacks(t *testing.T) {
 	s.requireJobs()
 }
 
+func TestDrainPutsNoThirdFragmentInARack(t *testing.T) {
+	s := newWideSite(t, 28, 7)
+	holders := s.getVolume().GetRoute().Disks
+	counts := map[string]int{}
+	for _, id := range holders[1:] {
+		counts[s.input.Disks[id].Rack]++
+	}
+	for id, disk := range s.input.Disks {
+		if counts[disk.Rack] < cluster.ParityFragments && !slices.Contains(holders, id) {
+			s.editDisk(id, func(disk *planner.Disk) { disk.Availability = planner.Unreachable })
+		}
+	}
+	s.editDisk(holders[0], func(disk *planner.Disk) { disk.Draining = true })
+	require.Equal(t, planner.Drain, s.decideNext().Job.Purpose)
+	s.requireJobs()
+	s.editDisk(holders[0], func(disk *planner.Disk) { disk.Availability = planner.Lost })
+	s.requireJobs("repair fragments 1")
+}
+
 func TestOldReplicasBecomeAWideStripeInOneJob(t *testing.T) {
 	s := newSite(t, 13, true)
 	s.input.Policy.WideStripesAfter = wideAge

@@ -30,6 +30,9 @@ const (
 	urgentRewriteFactor = 2
 	// wideningsPerNode keeps a backlog of years from occupying more than one disk of a node with writes.
 	wideningsPerNode = 1
+	// A site runs one widening for each machinesPerWidening machines. That leaves a quarter of them free, so that the
+	// placement of the next one needs no search of all disks.
+	machinesPerWidening = cluster.WideFragments * 4 / 3
 )
 
 // slot counts the jobs of one class on one node. Repairs, resyncs and widenings have their own, so no class waits for another.
@@ -40,6 +43,9 @@ type slot struct {
 	// isSource is also set for the coordinator of a resync.
 	isSource bool
 }
+
+// siteWideningSlot counts all running widenings.
+var siteWideningSlot = slot{class: planner.Widen}
 
 func newSlot(job *planner.Job, node string, isSource bool) slot {
 	if !job.Purpose.RestoresRedundancy() && job.Purpose != planner.Widen {
@@ -192,6 +198,12 @@ func (s *Scheduler) placeJobUnderLoad(load jobLoad, moveFrom cluster.DiskID, ass
 	placed := load.chooseSource(assessed, slotLimit)
 	if placed == nil {
 		return nil
+	}
+	if job.Purpose == planner.Widen {
+		if int(load.slotCounts[siteWideningSlot])*machinesPerWidening >= assessed.MachineCount {
+			return nil
+		}
+		placed.slots = append(placed.slots, siteWideningSlot)
 	}
 	request := job.Placement
 	targetBytes := targetPasses * max(request.SizeBytes, 1)

@@ -1,6 +1,9 @@
 package scheduler
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +15,37 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 )
+
+func TestWideningsLeaveAQuarterOfTheNodesAndAllOtherSlotsFree(t *testing.T) {
+	const machineCount = 64
+	var disks []placement.Disk
+	for index := range machineCount {
+		name := fmt.Sprintf("%02d", index)
+		disks = append(disks, placement.Disk{ID: cluster.DiskID(index), Node: name, Machine: name})
+	}
+	s, random := New(t.Context(), Options{JobsPerNode: 1}), rand.New(rand.NewPCG(1, 1))
+	startJobs := func(purpose planner.Purpose) (nodes []string) {
+		job := &planner.Job{Kind: metadata.BuildStripe, Purpose: purpose, Targets: make([]planner.Target, cluster.WideFragments), MinTargetCount: cluster.WideFragments}
+		assessed := &assessment{Input: planner.Input{Volume: &state.Volume{}, MachineCount: machineCount}, Decision: planner.Decision{Job: job}}
+		for {
+			placed, _ := s.placeJob(0, assessed, func(request placement.Request) (targets []fleet.Target) {
+				for _, disk := range placement.ChooseDisks(disks, request, random) {
+					targets = append(targets, fleet.Target{ID: disk.ID, Disk: fleet.Disk{Disk: planner.Disk{Node: disk.Node}}})
+				}
+				return targets
+			})
+			if placed == nil {
+				return nodes
+			}
+			s.jobs.load.addJob(placed, 1)
+			nodes = append(nodes, (&runningJob{jobPlacement: placed}).listNodes()...)
+		}
+	}
+	nodes := startJobs(planner.Widen)
+	require.Len(t, nodes, machineCount*3/4)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(nodes))), len(nodes))
+	require.Len(t, startJobs(planner.Compact), machineCount-machineCount%cluster.WideFragments)
+}
 
 func TestJobsReadTheReplicaWhoseDiskHasLessWork(t *testing.T) {
 	const slotLimit = 2

@@ -85,7 +85,7 @@ function drawFacts(site) {
   const facts = {
     Nodes: formatCounts({ ...nodeCounts, draining: site.nodes.filter((node) => node.draining).length }),
     Space: `${site.used_share === undefined ? "" : `${Math.round(100 * site.used_share)}% full, `}${formatBytes(site.stored_bytes)} sealed, ${formatBytes(site.free_bytes)} free`,
-    Volumes: formatCounts({ open: volumes.unsealed, replicated: volumes.replicated, striped: volumes.striped }),
+    Volumes: formatCounts({ open: volumes.unsealed, replicated: volumes.replicated, striped: volumes.striped, "of them wide": volumes.wide }),
     "Lacking copies": formatCounts({ unreadable: volumes.unreadable, "at risk": volumes.at_risk, degraded: volumes.degraded }),
     ...(site.resync && describeResync(site.resync)),
     Jobs: formatCounts(jobs.running),
