@@ -214,7 +214,7 @@ type AllocateVolumeRequest struct {
 	ForImages bool `cbor:"ForImages"`
 	// RemoteNode, unless empty, is the preferred store in the other site.
 	RemoteNode string `cbor:"RemoteNode"`
-	// RelayNode, unless empty, is the preferred store for a third write replica in the other site.
+	// RelayNode, unless empty, is the preferred store for a third write replica in the other site, or else for any on a fast disk.
 	RelayNode string `cbor:"RelayNode,omitempty"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
 	Avoid [2][]string `cbor:"Avoid"`

@@ -191,9 +191,35 @@ func isUsefulThirdReplica(targets []Target, request placement.Request) bool {
 // minSeekingSyncLatency is about one rotation of a hard disk.
 const minSeekingSyncLatency = 8 * time.Millisecond
 
-// isCostlyThirdReplica reports whether the default omits third, because its syncs would take a hard disk's time from reads.
-func (f *Fleet) isCostlyThirdReplica(third Target) bool {
-	return f.options.WriteReplicasPerSite == 0 && !third.IsFlash && f.diskReports[third.ID].SyncLatency >= minSeekingSyncLatency
+// hasSeekingSyncs reports whether the syncs of target take a hard disk's time from reads.
+func (f *Fleet) hasSeekingSyncs(target Target) bool {
+	return !target.IsFlash && f.diskReports[target.ID].SyncLatency >= minSeekingSyncLatency
+}
+
+// chooseUsefulTargets is chooseTargets without a third replica that is useless, or too costly for the default.
+func (f *Fleet) chooseUsefulTargets(topology *replicated.Topology, request placement.Request, now time.Time) []Target {
+	targets := f.chooseTargets(topology, request, now)
+	if third := cluster.ReplicasPerSite; len(targets) > third &&
+		(!isUsefulThirdReplica(targets, request) || f.options.WriteReplicasPerSite == 0 && f.hasSeekingSyncs(targets[third])) {
+		return targets[:third]
+	}
+	return targets
+}
+
+// includeRelay returns a choice that begins with relayNode, unless targets has that node or is better. The balance of hard disks'
+// syncs matters more than a transfer, and so does a volume that outlasts a rolling restart.
+func (f *Fleet) includeRelay(topology *replicated.Topology, request placement.Request, targets []Target, relayNode string, now time.Time) []Target {
+	hasRestarted := func(node string) bool { return f.candidates.restarts.hasRestarted(node, now) }
+	if relayNode == "" || slices.ContainsFunc(targets, func(target Target) bool {
+		return target.Node == relayNode || hasRestarted(target.Node) && !hasRestarted(relayNode)
+	}) {
+		return targets
+	}
+	request.Prefer = []string{relayNode}
+	if other := f.chooseUsefulTargets(topology, request, now); len(other) >= max(len(targets), 1) && other[0].Node == relayNode && !f.hasSeekingSyncs(other[0]) {
+		return other
+	}
+	return targets
 }
 
 func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol.PlaceWriteReplicasRequest, preferredNode string, now time.Time) ([]Target, error) {
@@ -204,7 +230,8 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol
 		Count: f.getWriteReplicaCount(site.AllowsThirdReplica, topology), IsReplicated: true, PrefersRestarted: true,
 		SizeBytes: f.getNewVolumeBytes(), Avoid: site.Avoid, FailingCount: site.FailingCount,
 	}
-	if !cluster.PrefersWriterStore(len(topology.Nodes)) {
+	prefersSender := cluster.PrefersWriterStore(len(topology.Nodes))
+	if !prefersSender {
 		preferredNode = ""
 	}
 	// A relay that holds a replica saves one transfer. The third is removed after the seal, so it does not unbalance the disks.
@@ -214,12 +241,12 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, site protocol
 		f.imageVolumes.replaceVolume(site.ImageWriter, nil)
 		request.GetLoad = f.imageVolumes.getLoad
 	}
-	targets := f.chooseTargets(topology, request, now)
+	targets := f.chooseUsefulTargets(topology, request, now)
+	if prefersSender && preferredNode == "" {
+		targets = f.includeRelay(topology, request, targets, site.RelayNode, now)
+	}
 	if request.Count = cluster.ReplicasPerSite; len(targets) < request.Count {
 		return nil, f.explainShortage(topology, request, len(targets), now)
-	}
-	if len(targets) > request.Count && (!isUsefulThirdReplica(targets, request) || f.isCostlyThirdReplica(targets[request.Count])) {
-		targets = targets[:request.Count]
 	}
 	if site.ImageWriter != "" {
 		f.imageVolumes.replaceVolume(site.ImageWriter, targets)

@@ -195,7 +195,7 @@ func (m *maintainer) getRelayIndex(isSpare bool) int {
 // addVolume does not wait for the replicas, whose creation the first appends follow.
 func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVolumeRequest, relayIndex int) {
 	if request.RelayNode = m.options.Transport.PrepareRelay(relayIndex); !request.Spare && m.class == sitelink.Bulk {
-		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
+		// A relay that holds a replica saves one transfer. For a clip that outweighs the balance of hard disks' syncs.
 		request.RemoteNode = request.RelayNode
 	}
 	callCtx, cancel := context.WithTimeout(ctx, volumeWaitTimeout-maintenanceInterval)
