@@ -21,7 +21,7 @@ const blockingLagTimeout = time.Second
 type relay struct {
 	reservation
 	server     *server
-	sendStatus func([]byte)
+	sendStatus func(status []byte, isUrgent bool)
 	// request is nil until the stream's header has arrived. senders is empty if that was invalid.
 	request *relayRequest
 	senders []*sender
@@ -33,7 +33,7 @@ type relay struct {
 	isClosed     bool
 }
 
-func (s *server) acceptRelay(sendStatus func([]byte)) sitelink.Handler {
+func (s *server) acceptRelay(sendStatus func([]byte, bool)) sitelink.Handler {
 	return &relay{reservation: reservation{pools: s.relayMemory}, server: s, sendStatus: sendStatus}
 }
 
@@ -113,15 +113,15 @@ func (r *relay) forwardRecord(record buffer.Ref) error {
 func (r *relay) reportProgress(position int, durableCount cluster.Sequence, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previous, previousLeastCount := r.progress[position], getLeastCount(r.progress)
+	previous, previousLeastCount, previousQuorumCount := r.progress[position], getLeastCount(r.progress), getQuorumCount(r.progress)
 	if r.progress[position] = previous.merge(newProgress(durableCount, err)); r.progress[position] == previous || r.isClosed {
 		return
 	}
 	if target := r.request.Targets[position].Request; err != nil {
 		r.server.Logger.Info("replica stopped taking appends", "volume", target.Volume, "node", target.WriteReplica.Node, "error", err)
 	}
-	leastCount := getLeastCount(r.progress)
-	if leastCount == getQuorumCount(r.progress) {
+	leastCount, quorumCount := getLeastCount(r.progress), getQuorumCount(r.progress)
+	if leastCount == quorumCount {
 		r.laggingSince = time.Time{}
 	} else if r.laggingSince.IsZero() || leastCount > previousLeastCount {
 		r.laggingSince = time.Now()
@@ -131,7 +131,7 @@ func (r *relay) reportProgress(position int, durableCount cluster.Sequence, err 
 	for _, replica := range r.progress {
 		status = replica.appendFrame(status)
 	}
-	r.sendStatus(status)
+	r.sendStatus(status, quorumCount > previousQuorumCount || r.progress[position].state != previous.state)
 }
 
 // Close implements sitelink.Handler.

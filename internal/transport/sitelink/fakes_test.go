@@ -68,7 +68,7 @@ func newFakeLink(t *testing.T, relayCount int) *fakeLink {
 	for index := range relayCount {
 		name := fmt.Sprint(index)
 		relay := &fakeRelay{node: cluster.Node{Name: name, Endpoint: cluster.Endpoint{Address: name}}, freeBytes: math.MaxInt / 2}
-		relay.Receiver = NewReceiver(func(sendStatus func([]byte)) Handler {
+		relay.Receiver = NewReceiver(func(sendStatus func([]byte, bool)) Handler {
 			return &fakeHandler{link: l, relay: relay, sendStatus: sendStatus}
 		}, slog.New(slog.DiscardHandler))
 		l.relays = append(l.relays, relay)
@@ -227,7 +227,7 @@ var getPattern = sync.OnceValue(func() (pattern []byte) {
 type fakeHandler struct {
 	link                      *fakeLink
 	relay                     *fakeRelay
-	sendStatus                func([]byte)
+	sendStatus                func([]byte, bool)
 	hasHeader                 bool
 	nextNumber, reservedBytes int
 }
@@ -252,7 +252,7 @@ func (h *fakeHandler) HandleMessage(message buffer.Ref) {
 	assert.True(h.link.t, h.nextNumber == 0 || number == h.nextNumber, "received message %d, expected %d", number, h.nextNumber)
 	assert.True(h.link.t, bytes.HasPrefix(getPattern()[4*number:], message.Bytes), "message %d is damaged", number)
 	h.nextNumber = number + 1
-	h.sendStatus(binary.LittleEndian.AppendUint32(nil, uint32(h.nextNumber)))
+	h.sendStatus(binary.LittleEndian.AppendUint32(nil, uint32(h.nextNumber)), true)
 }
 
 func (h *fakeHandler) Close(bool) { h.ReserveMemory(-h.reservedBytes, true) }

@@ -16,7 +16,7 @@
 //	replyStatus (1) | stream (4) | length (1) | status
 //
 // A status of stream 0, which a sender may ignore, tells for how long the next reply's frame has waited for the
-// receiver's CPU: one byte, in units of 2 ms.
+// receiver's CPU or for a status: one byte, in units of 2 ms.
 package sitelink
 
 import (

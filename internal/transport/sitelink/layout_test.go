@@ -71,7 +71,7 @@ func FuzzReceiver(f *testing.F) {
 	f.Add(frameHeader{kind: frameData}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		openCount := 0
-		receiver := NewReceiver(func(func([]byte)) Handler {
+		receiver := NewReceiver(func(func([]byte, bool)) Handler {
 			openCount++
 			return countingHandler{&openCount}
 		}, slog.New(slog.DiscardHandler))

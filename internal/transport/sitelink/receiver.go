@@ -1,6 +1,7 @@
 package sitelink
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -26,8 +27,8 @@ type Handler interface {
 }
 
 // AcceptFunc returns the handler of a new stream. Each status must supersede the previous ones, because they may arrive
-// late, out of order or twice.
-type AcceptFunc func(sendStatus func(status []byte)) Handler
+// late, out of order or twice. One that is not urgent may wait for maxReplyDelay.
+type AcceptFunc func(sendStatus func(status []byte, isUrgent bool)) Handler
 
 // isolatedSessionCount exceeds any real count, so that senders of every build prefer another relay.
 const isolatedSessionCount = 1 << 20
@@ -51,24 +52,13 @@ type inboundSession struct {
 	closedStreamIDs roaring.Bitmap
 }
 
-type inboundConn struct {
-	Conn
-	writeMutex sync.Mutex
-}
-
-// writeReply blocks only if the sender has stopped reading but goes on sending.
-func (c *inboundConn) writeReply(reply ...byte) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	_ = c.WriteBuffers(reply) // a broken connection also fails the next read
-}
-
 type inboundStream struct {
 	// statusConn has delivered the latest frame, and isLossy tells whether that had parity. Receiver.mutex guards
-	// them and lastStatus, which is encoded.
+	// them, lastStatus, which is encoded, and replies.
 	statusConn *inboundConn
 	isLossy    bool
 	lastStatus []byte
+	replies    replyPolicy
 
 	mutex      sync.Mutex
 	handler    Handler // nil once the stream is closed
@@ -140,10 +130,10 @@ func (r *Receiver) serveFrame(session *inboundSession, conn *inboundConn, scratc
 	if err != nil {
 		return err
 	}
-	reply := replyAccepted
+	reply, isDelayed := replyAccepted, false
 	switch header.kind {
 	case framePing:
-		conn.writeReply(append(r.encodeStatuses(session), reply)...)
+		conn.writeReply(append(r.encodeStatuses(session), reply))
 		return nil
 	case frameDetach, frameFinish:
 		r.closeStream(session, header.streamID, header.kind == frameFinish)
@@ -155,12 +145,13 @@ func (r *Receiver) serveFrame(session *inboundSession, conn *inboundConn, scratc
 			return err
 		}
 		if stream := r.findStream(session, conn, header); stream != nil {
-			if reply, err = stream.addFrame(header, content.Bytes); err != nil {
+			onComplete := func() { isDelayed = r.delayReply(stream, conn) }
+			if reply, err = stream.addFrame(header, content.Bytes, onComplete); err != nil || isDelayed {
 				return err
 			}
 		}
 	}
-	conn.writeReply(append(encodeHostDelay(getInputDelay(conn.GetSendState().InputAge)), reply)...)
+	conn.writeReply(append(encodeHostDelay(getInputDelay(conn.GetSendState().InputAge)), reply))
 	return nil
 }
 
@@ -175,7 +166,7 @@ func (r *Receiver) findStream(session *inboundSession, conn *inboundConn, header
 	stream := session.streams[streamID]
 	if stream == nil {
 		stream = &inboundStream{assemblies: map[uint32]*assembly{}}
-		stream.handler = r.accept(func(status []byte) { r.sendStatus(session, streamID, status) })
+		stream.handler = r.accept(func(status []byte, isUrgent bool) { r.sendStatus(session, streamID, status, isUrgent) })
 		session.streams[streamID] = stream
 	}
 	stream.statusConn, stream.isLossy = conn, header.layout.hasParity
@@ -183,19 +174,22 @@ func (r *Receiver) findStream(session *inboundSession, conn *inboundConn, header
 }
 
 // sendStatus uses a second connection if the link loses packets.
-func (r *Receiver) sendStatus(session *inboundSession, streamID uint32, status []byte) {
+func (r *Receiver) sendStatus(session *inboundSession, streamID uint32, status []byte, isUrgent bool) {
 	conns, encoded := make([]*inboundConn, 0, 2), encodeStatus(streamID, status)
 	r.mutex.Lock()
 	if stream := session.streams[streamID]; stream != nil {
 		stream.lastStatus = encoded
-		if conns = append(conns, stream.statusConn); stream.isLossy && len(session.conns) > 1 {
-			offset := slices.Index(session.conns, stream.statusConn) + 1 + rand.IntN(len(session.conns)-1)
+		if conns = append(conns, cmp.Or(stream.replies.delayedConn, stream.statusConn)); stream.isLossy && len(session.conns) > 1 {
+			offset := slices.Index(session.conns, conns[0]) + 1 + rand.IntN(len(session.conns)-1)
 			conns = append(conns, session.conns[offset%len(session.conns)])
+		}
+		if isUrgent {
+			stream.replies.recordUrgentStatus()
 		}
 	}
 	r.mutex.Unlock()
 	for _, conn := range conns {
-		conn.writeReply(encoded...)
+		conn.writeStatus(encoded, isUrgent)
 	}
 }
 
@@ -219,8 +213,8 @@ func (r *Receiver) closeStream(session *inboundSession, streamID uint32, isFinis
 	}
 }
 
-// addFrame passes the messages that the frame completes to the handler.
-func (s *inboundStream) addFrame(header frameHeader, content []byte) (reply byte, err error) {
+// addFrame passes the messages that the frame completes to the handler, after a call of onComplete.
+func (s *inboundStream) addFrame(header frameHeader, content []byte, onComplete func()) (reply byte, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.handler == nil || header.messageIndex < s.nextIndex {
@@ -239,7 +233,9 @@ func (s *inboundStream) addFrame(header frameHeader, content []byte) (reply byte
 	if target.layout != header.layout {
 		return 0, fmt.Errorf("frame of message %d has layout %+v, expected %+v", header.messageIndex, header.layout, target.layout)
 	}
-	target.addPieces(header.pieces, content)
+	if target.addPieces(header.pieces, content); header.messageIndex == s.nextIndex && target.isComplete() {
+		onComplete()
+	}
 	for next := s.assemblies[s.nextIndex]; next != nil && next.isComplete(); next = s.assemblies[s.nextIndex] {
 		delete(s.assemblies, s.nextIndex)
 		s.nextIndex++
