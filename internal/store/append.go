@@ -31,6 +31,8 @@ type appender struct {
 	info    cluster.ShardInfo
 	observe protocol.AppendObserver
 	wakeup  wakeup.Signal
+	// dataPath is set once the shard exists.
+	dataPath string
 
 	// mutex is never held during I/O or a call of observe.
 	mutex sync.Mutex
@@ -148,6 +150,7 @@ func (a *appender) serveShard(created chan<- error) {
 		created <- addErrorCode(err)
 		return
 	}
+	a.dataPath = shard.getDataPath()
 	a.mutex.Lock()
 	cause := a.cause
 	a.mutex.Unlock()
@@ -250,7 +253,7 @@ func (a *appender) writeBatch(shard *Shard, first cluster.Sequence, batch []buff
 	}
 	err := disk.runWithSpace(int64(byteCount), false, func() error {
 		defer disk.Scheduler.BeginWrite().End()
-		return disk.measureSync(func() error { return shard.appendToLinkedFile(batch) })
+		return disk.measureSync(func() error { return shard.appendToLinkedFile(a.dataPath, batch) })
 	})
 	if err != nil {
 		return err
@@ -264,13 +267,13 @@ func (a *appender) writeBatch(shard *Shard, first cluster.Sequence, batch []buff
 
 // appendToLinkedFile fails if the data file is unlinked or truncated, although writes to its descriptor still succeed.
 // The check also precedes the append, which would extend a truncated file again.
-func (s *Shard) appendToLinkedFile(batch []buffer.Ref) error {
-	err := s.checkFileSize()
+func (s *Shard) appendToLinkedFile(dataPath string, batch []buffer.Ref) error {
+	err := s.checkFileSize(dataPath)
 	if err == nil {
 		if err := s.Append(batch); err != nil {
 			return err
 		}
-		err = s.checkFileSize()
+		err = s.checkFileSize(dataPath)
 	}
 	if err != nil && !isResourceShortage(err) {
 		s.MarkDamaged(err)

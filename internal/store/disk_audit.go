@@ -78,7 +78,7 @@ func (d *Disk) checkFiles(recorded protocol.RecordedDisk) protocol.DiskConfirmat
 	}
 	for _, shard := range d.ListShards() {
 		// A removal unmounts the shard before it unlinks the file.
-		if err := shard.checkFileSize(); err != nil && !isResourceShortage(err) && d.findShard(shard.getName()) == shard {
+		if err := shard.checkFileSize(shard.getDataPath()); err != nil && !isResourceShortage(err) && d.findShard(shard.getName()) == shard {
 			shard.MarkDamaged(err)
 		}
 	}
@@ -97,10 +97,14 @@ func (s *Shard) awaitsRepair() bool {
 	return s.repairCount.Load() > 0 || slices.ContainsFunc(s.ListBadNeedles(), s.NeedsNeedle)
 }
 
-// checkFileSize detects a data file that was removed or truncated under the running store.
-func (s *Shard) checkFileSize() error {
+func (s *Shard) getDataPath() string {
+	return filepath.Join(s.Disk.Path, volumesDirectoryName, s.getName().String()+volume.DataSuffix)
+}
+
+// checkFileSize detects a data file that was removed or truncated under the running store. dataPath is that of getDataPath.
+func (s *Shard) checkFileSize(dataPath string) error {
 	state := s.GetState()
-	sizeBytes, err := s.Disk.FS.GetSize(filepath.Join(s.Disk.Path, volumesDirectoryName, s.getName().String()+volume.DataSuffix))
+	sizeBytes, err := s.Disk.FS.GetSize(dataPath)
 	// The needles of a file that was already short at the mount are being repaired in place.
 	if err == nil && sizeBytes < state.SizeBytes && state.BadCount == 0 {
 		return fmt.Errorf("data file has %d bytes, expected at least %d", sizeBytes, state.SizeBytes)

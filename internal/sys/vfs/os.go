@@ -44,11 +44,9 @@ func (OS) Open(path string, flags OpenFlags) (File, error) {
 
 // GetSize implements FS.
 func (OS) GetSize(path string) (int64, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
+	var status unix.Stat_t
+	err := retryInterrupted(func() error { return unix.Stat(path, &status) })
+	return status.Size, wrapError("stat", path, err)
 }
 
 // Rename implements FS.
