@@ -215,5 +215,6 @@ func (s *Sender) deliverStatus(streamID uint32, status []byte) {
 		confirmedCount := stream.options.OnStatus(status)
 		s.mutex.Lock()
 		stream.confirmLocked(confirmedCount)
+		s.cancelCheckIfIdleLocked()
 	}
 }

@@ -32,6 +32,19 @@ func (s *Sender) scheduleCheckLocked(deadline time.Time) {
 	s.timerDeadline = deadline
 }
 
+// cancelCheckIfIdleLocked saves a wake-up for each upload that no other one overlaps.
+func (s *Sender) cancelCheckIfIdleLocked() {
+	isBusy := func(session *session) bool {
+		return session != nil && (session.frameCount > 0 || session.queues[Interactive].peekMessage() != nil || session.queues[Bulk].peekMessage() != nil)
+	}
+	needsCheck := func(stream *Stream) bool {
+		return len(stream.unconfirmed) > 0 || stream.session != s.sessions[stream.options.RelayIndex]
+	}
+	if s.timer != nil && !slices.ContainsFunc(s.sessions[:], isBusy) && !slices.ContainsFunc(s.streams, needsCheck) && s.timer.Stop() {
+		s.timerDeadline = time.Time{}
+	}
+}
+
 // isDueLocked reports whether deadline has passed, and otherwise schedules a check for it.
 func (s *Sender) isDueLocked(deadline, now time.Time) bool {
 	if now.Before(deadline) {
