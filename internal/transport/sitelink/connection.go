@@ -189,7 +189,9 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 	c.receiverDelay = 0
 	if lossCount == 0 && !frame.isDelayed && s.window.canMeasureQueue(frame.byteCount, now) {
 		s.window.smoothRoundTrip(now.Sub(frame.sentAt))
-		s.window.limitBurst(s.window.getLinkRoundTrip(now.Sub(frame.sentAt), hostDelay), frame.inFlightBytes)
+		roundTrip := s.window.getLinkRoundTrip(now.Sub(frame.sentAt), hostDelay)
+		s.window.limitBurst(roundTrip, frame.inFlightBytes)
+		s.window.recordBurstReply(roundTrip, frame.inFlightBytes, frame.byteCount)
 	}
 	s.window.recordReply(frame.sentAt, now, hostDelay, frame.byteCount, lossCount)
 	s.requestProbeLocked(now.Sub(frame.sentAt), now)

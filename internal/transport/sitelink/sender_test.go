@@ -209,6 +209,34 @@ func TestClipsBuildNoLongQueueInFrontOfImages(t *testing.T) {
 	})
 }
 
+func TestClipsArePacedOnlyOnALinkThatShowsAQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		bytesPerSecond            float64
+		maxClipTime, maxImageTime time.Duration
+	}{
+		"fast": {0, testRoundTrip + time.Millisecond, testRoundTrip},
+		// A paced clip fits this link, and one that left at once would build a queue of 44 ms.
+		"just fast enough": {135e6, 2*testRoundTrip + 15*time.Millisecond, testRoundTrip + 25*time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				l := newFakeLink(t, 2)
+				l.bytesPerSecond, l.maxQueueDelay, l.packetSize = test.bytesPerSecond, time.Hour, 8*packetBytes
+				s := l.startSender(l.listPeers)
+				clips, images := openTestStream(s, Bulk), openTestStream(s, Interactive)
+				for range 20 {
+					clips.sendMessages(1, 3*clipBytes/2, 0)
+					images.sendMessages(20, 1000, 5*time.Millisecond)
+					time.Sleep(time.Second)
+				}
+				require.LessOrEqual(t, clips.getLatency(10, 1), test.maxClipTime)
+				require.LessOrEqual(t, images.getLatency(0, 1), test.maxImageTime)
+			})
+		})
+	}
+}
+
 func TestSessionsSpreadOverTheRelays(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 	growthRampRounds = 24
 	minRaisedReplies = 16
 	minTargetDelay   = 10 * time.Millisecond
-	// pacedShare is the part of a round trip over which a window is sent.
+	// pacedShare is the part of a round trip over which a window is sent. It halves with each initialWindowBytes of clearBytes.
 	pacedShare = 0.8
 	// epochLength is how long a base round trip stays valid.
 	epochLength = 5 * time.Second
@@ -94,6 +94,8 @@ type congestionWindow struct {
 	roundsWithoutQueue int
 	// largeReplyAt is the time of the latest reply to at least minLargeFrameBytes.
 	largeReplyAt time.Time
+	// clearBytes have been sent in bursts since the last reply that showed a queue or a loss.
+	clearBytes float64
 	// raisedReplyCount replies in a row have shown a queue.
 	raisedReplyCount int
 	// smoothedRoundTrip and deviation follow RFC 6298.
@@ -109,9 +111,20 @@ func (w *congestionWindow) getReplyTimeout() time.Duration {
 	return w.smoothedRoundTrip + max(4*w.deviation, w.smoothedRoundTrip/4) + 5*time.Millisecond
 }
 
-// getPacingTime spreads a window over most of a round trip, so that it builds no queue in front of other traffic.
+// getPacingTime spreads a window over most of a round trip, so that it builds no queue in front of other traffic. The pacing
+// fades on a link that shows none. It does not end at once, because an unpaced clip would overflow a link that was just fast enough.
 func (w *congestionWindow) getPacingTime(byteCount int) time.Duration {
-	return time.Duration(pacedShare * float64(min(w.smoothedRoundTrip, w.previous.minRoundTrip)) * float64(byteCount) / max(w.size, maxPieceBytes))
+	share := pacedShare * math.Exp2(-w.clearBytes/initialWindowBytes)
+	return time.Duration(share * float64(min(w.smoothedRoundTrip, w.previous.minRoundTrip)) * float64(byteCount) / max(w.size, maxPieceBytes))
+}
+
+// recordBurstReply updates clearBytes. It takes the arguments of limitBurst, and the size of the frame.
+func (w *congestionWindow) recordBurstReply(roundTrip time.Duration, inFlightBytes, byteCount int) {
+	if roundTrip > w.base.value+w.base.getTargetDelay() || w.isSaturated() {
+		w.clearBytes = 0
+	} else if inFlightBytes > burstWindowBytes {
+		w.clearBytes += float64(byteCount)
+	}
 }
 
 // hasQueue overlooks the queue that Budgets keep, since they give way, unless the link's buffer is hardly longer.
@@ -153,6 +166,8 @@ func (w *congestionWindow) recordReply(sentAt, now time.Time, hostDelay time.Dur
 	}
 	if lossCount == 0 {
 		w.recordBaseSample(now.Sub(sentAt), now)
+	} else {
+		w.clearBytes = 0
 	}
 	if w.current.byteCount += byteCount; sentAt.After(w.decreasedAt) {
 		w.current.lossCount += lossCount
