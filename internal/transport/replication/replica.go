@@ -146,6 +146,13 @@ func (r *replica) addAttachment(observe protocol.AppendObserver) (destination, e
 	return added, nil
 }
 
+func (a *attachment) writeRecords(records ...buffer.Ref) (isQueued bool) {
+	for _, record := range records {
+		isQueued = a.writeRecord(record)
+	}
+	return isQueued
+}
+
 func (a *attachment) writeRecord(record buffer.Ref) (isQueued bool) {
 	r := a.replica
 	header, err := needle.ParseHeader(record.Bytes, r.salt)

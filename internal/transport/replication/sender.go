@@ -27,8 +27,8 @@ const finishTimeout = time.Second
 
 // destination is an open replica, in this process or behind a stream.
 type destination interface {
-	// writeRecord takes over the reference. It may block. Failures go to the replica's observer.
-	writeRecord(record buffer.Ref) (isQueued bool)
+	// writeRecords takes over the references. It may block. Failures go to the replica's observer.
+	writeRecords(records ...buffer.Ref) (isQueued bool)
 	close(isFinished bool)
 }
 
@@ -56,8 +56,8 @@ func startSender(open openFunc, observe protocol.AppendObserver) *sender {
 			return
 		}
 		for ; s.ctx.Err() == nil; s.queued.WaitIndefinitely(s.ctx) {
-			for _, record := range s.takeQueue() {
-				opened.writeRecord(record)
+			if records := s.takeQueue(); len(records) > 0 {
+				opened.writeRecords(records...)
 			}
 		}
 		opened.close(errors.Is(context.Cause(s.ctx), errFinished))
@@ -85,8 +85,8 @@ func (s *sender) takeQueue() (records []buffer.Ref) {
 // sinkDestination is a replica in the writer's own process.
 type sinkDestination struct{ sink protocol.AppendSink }
 
-func (d sinkDestination) writeRecord(record buffer.Ref) bool { return d.sink.Append(record) }
-func (d sinkDestination) close(bool)                         { d.sink.Close() }
+func (d sinkDestination) writeRecords(records ...buffer.Ref) bool { return d.sink.Append(records...) }
+func (d sinkDestination) close(bool)                              { d.sink.Close() }
 
 func newSinkOpener(store protocol.LocalStore, request protocol.OpenAppendRequest) openFunc {
 	return func(ctx context.Context, observe protocol.AppendObserver) (destination, error) {
@@ -123,9 +123,13 @@ func newStreamOpener(client *rpc.Client, endpoint cluster.Endpoint, request open
 	}
 }
 
-func (d streamDestination) writeRecord(record buffer.Ref) bool {
-	defer record.Release()
-	err := d.stream.WriteBuffers([]byte{frameRecord}, record.Bytes)
+func (d streamDestination) writeRecords(records ...buffer.Ref) bool {
+	defer buffer.ReleaseAll(records)
+	kind, buffers := []byte{frameRecord}, make([][]byte, 0, 2*len(records))
+	for _, record := range records {
+		buffers = append(buffers, kind, record.Bytes)
+	}
+	err := d.stream.WriteBuffers(buffers...)
 	if err != nil {
 		_ = d.stream.Close()
 	}

@@ -141,7 +141,7 @@ func (in *inboundStream) receiveRecords(stream io.ReadCloser, salt uint32, repli
 			return fmt.Errorf("read needle %s: %w", header.Key, err)
 		}
 		in.memory.assignRecord(header.Key.Sequence, length)
-		if replica.writeRecord(record) && in.receipts != nil {
+		if replica.writeRecords(record) && in.receipts != nil {
 			in.reportArrival()
 		}
 	}

@@ -234,9 +234,11 @@ type collectingDestination struct {
 	frames []byte
 }
 
-func (d *collectingDestination) writeRecord(record buffer.Ref) bool {
-	d.frames = append(append(d.frames, frameRecord), record.Bytes...)
-	record.Release()
+func (d *collectingDestination) writeRecords(records ...buffer.Ref) bool {
+	for _, record := range records {
+		d.frames = append(append(d.frames, frameRecord), record.Bytes...)
+		record.Release()
+	}
 	return true
 }
 
