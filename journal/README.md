@@ -60,6 +60,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [upload-outcomes](decisions/gateway/upload-outcomes.md) | How does an erasure find the uploads that a crashed gateway never answered? |
 | [orphans](decisions/gateway/orphans.md) | How is the losing copy of a hedged upload erased after a crash? |
 | [two-of-three](decisions/gateway/two-of-three.md) | How does an upload avoid waiting for one slow store? |
+| [upload-work](decisions/gateway/upload-work.md) | Which packets, wake-ups and transfers does an upload not need? |
 | [last-attempt-wins](decisions/gateway/last-attempt-wins.md) | How is it erased without its gateway? |
 | [volume-map](decisions/gateway/volume-map.md) | How does a gateway hold the routes of 10 million volumes? |
 | [read-policy](decisions/gateway/read-policy.md) | How does one loop choose and hedge the sources of a read? |
