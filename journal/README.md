@@ -150,6 +150,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [range-size](decisions/directory/range-size.md) | How large should a range of names be? |
 | [ranges](decisions/directory/ranges.md) | How does the name table split, and leave the directory members? |
 | [name-lookups](decisions/directory/name-lookups.md) | How does a lookup avoid the range of its bucket, and the directory? |
+| [one-round-trip](decisions/directory/one-round-trip.md) | How does an S3 PUT take one round trip, and why are there no pending rows? |
 | [leader-leases](decisions/directory/leader-leases.md) | How does the name table read without a round trip, and what does an S3 GET still cost? |
 | [directory-failover](decisions/directory/directory-failover.md) | How soon do writes resume after a leader's fault? |
 | [detector-simplification](decisions/directory/detector-simplification.md) | Which of the detector's rules are needed? |

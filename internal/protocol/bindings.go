@@ -21,6 +21,8 @@ const (
 	ObjectIsBound
 	// ContinuityIsLost refuses a Cancellation because the group may have lost the binding, or the key has too many versions since.
 	ContinuityIsLost
+	// AppendIsUnconfirmed refuses a write whose TableWrite.Append two stores have not confirmed in time.
+	AppendIsUnconfirmed
 )
 
 // Cancellation refuses every later binding of an object, and queues it as garbage. It takes effect only if neither the row

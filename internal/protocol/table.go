@@ -58,7 +58,7 @@ var AllHashRanges = HashRanges{End: HashRangeCount}
 // TableRow is a row or its tombstone.
 type TableRow struct {
 	Key []byte `cbor:"1,keyasint,omitempty"`
-	// The home group sets Version and HashRange. Of two rows with one key, the higher Version wins. Zero means absent.
+	// The writing group sets Version, and a HashRange of its site. Of two rows with one key, the higher Version wins. Zero means absent.
 	Version   uint64 `cbor:"2,keyasint,omitempty"`
 	HashRange uint16 `cbor:"3,keyasint,omitempty"`
 	IsDeleted bool   `cbor:"4,keyasint,omitempty"`
@@ -231,6 +231,11 @@ type TableWrite struct {
 	Cancellation *Cancellation `cbor:"Cancellation,omitempty"`
 	// Timers concern distinct rows of Key. They need cluster version 6.
 	Timers []RowTimer `cbor:"Timers,omitempty"`
+	// Append, unless nil, is a precondition. The group of its Site executes the write, and ID.Base is of that group.
+	// It needs cluster version 6.
+	Append *RemoteAppend `cbor:"Append,omitempty"`
+	// IsAwaited adds the response to the write's push, for AwaitTableWrite.
+	IsAwaited bool `cbor:"IsAwaited,omitempty"`
 }
 
 // TableBatch commits up to MaxTableBatch Transactions of one group and home site under the ID of Write, if its conditions
@@ -274,6 +279,10 @@ type TableWriteResponse struct {
 	Base WriteBase `cbor:"Base"`
 	// Continuity is for a later Cancellation.
 	Continuity Continuity `cbor:"Continuity,omitzero"`
+	// DelegateBase is the Base of the other site's group, for a write whose Append is in that site.
+	DelegateBase WriteBase `cbor:"DelegateBase,omitzero"`
+	// IsDeclined is as IsBaseStale, for a write with an Append whose key another write holds.
+	IsDeclined bool `cbor:"IsDeclined,omitempty"`
 	// IsBaseStale means that this attempt was not executed, and that the outcome of any other is unknown.
 	IsBaseStale bool         `cbor:"IsBaseStale,omitempty"`
 	Outcome     WriteOutcome `cbor:"Outcome"`

@@ -129,6 +129,11 @@ type TablePush struct {
 	// RowVersion is the highest version of the sender's rows, and RequiredVersion the least with which a group may serve.
 	RowVersion      uint64 `cbor:"RowVersion,omitempty"`
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	// Position is zero with a Page, and in the pushes of a build of cluster version 5.
+	Position PushPosition `cbor:"Position,omitzero"`
+	// Responses count only with NameLogSynced if ResponsesNeedLog is set.
+	Responses        []PushedResponse `cbor:"Responses,omitempty"`
+	ResponsesNeedLog bool             `cbor:"ResponsesNeedLog,omitempty"`
 }
 
 // TablePage is an interval of a full scan. Start is empty in the first page, and End in the last.
@@ -163,6 +168,8 @@ const (
 type TableLookup struct {
 	Bounds RangeBounds `cbor:"Bounds,omitzero"`
 	Keys   [][]byte    `cbor:"Keys"`
+	// SenderEpoch, unless zero, must be the one that the receiver has accepted.
+	SenderEpoch uint64 `cbor:"SenderEpoch,omitempty"`
 	// RequiredVersion is as in TablePush.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 }

@@ -44,6 +44,9 @@ type appender struct {
 	// receivedCount is the number of records that have entered queue.
 	receivedCount cluster.Sequence
 	cause         error
+	// headerChecksums is a ring, indexed by sequence number. progress, unless nil, is closed by the next batch or the end.
+	headerChecksums [recentRecordCount]uint32
+	progress        chan struct{}
 }
 
 // OpenAppend implements protocol.LocalStore. It returns when ctx ends even if the disk is hung.
@@ -105,6 +108,7 @@ func (a *appender) queueLocked(record buffer.Ref) {
 		return
 	}
 	a.backlogBytes += length
+	a.headerChecksums[a.receivedCount%recentRecordCount] = needle.GetHeaderChecksum(record.Bytes)
 	a.queue, a.receivedCount = append(a.queue, record), a.receivedCount+1
 }
 
@@ -130,6 +134,7 @@ func (a *appender) stopLocked(cause error) {
 		a.cause = cause
 		a.releaseLocked(a.queue)
 		a.queue = nil
+		a.notifyProgressLocked()
 		a.wakeup.Notify()
 	}
 }
@@ -290,6 +295,7 @@ func (a *appender) finishBatch(batch []buffer.Ref, writeErr error) (cluster.Sequ
 	}
 	if a.cause == nil {
 		a.acknowledgedCount += cluster.Sequence(len(batch))
+		a.notifyProgressLocked()
 	}
 	a.releaseLocked(batch)
 	return a.acknowledgedCount, a.cause

@@ -114,6 +114,14 @@ func (t *claimTable) getAcknowledgedCount(name volume.Name) (_ cluster.Sequence,
 	return current.acknowledgedCount, !current.isForgotten && (exists || !t.mayBeForgotten(name.Volume))
 }
 
+// findAppender returns nil unless shard is an open write replica.
+func (t *claimTable) findAppender(shard cluster.ShardID) *appender {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	a, _ := t.claims[shard].writer.(*appender)
+	return a
+}
+
 func (t *claimTable) mayBeForgotten(id cluster.VolumeID) bool {
 	return id.GetCounter() < t.forgottenEnds[id.GetIncarnation()]
 }

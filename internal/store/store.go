@@ -204,6 +204,7 @@ func (s *Store) openDiskWithTimeout(fileSystem vfs.FS, path string) (*Disk, erro
 func (s *Store) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ScanParts, s.scanParts)
 	rpc.Handle(server, protocol.ConfirmParts, s.confirmParts)
+	rpc.Handle(server, protocol.AwaitAppend, s.awaitAppend)
 	rpc.Handle(server, protocol.ConfirmShards, s.confirmShards)
 	rpc.Handle(server, protocol.OpenDisk, s.addDisk)
 	rpc.Handle(server, protocol.ReleaseDisk, s.releaseDisk)

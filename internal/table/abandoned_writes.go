@@ -64,7 +64,7 @@ func (l *leader) revertRows(rows []protocol.TableRow, outboxEnd uint64) error {
 }
 
 func (l *leader) lookupPeerRows(rows []protocol.TableRow) (protocol.TableLookupResponse, error) {
-	request := protocol.TableLookup{Bounds: l.bounds, RequiredVersion: max(l.machine.GetMeta().RequiredVersion, l.requiredVersion.Load())}
+	request := protocol.TableLookup{Bounds: l.bounds, SenderEpoch: l.epoch, RequiredVersion: max(l.machine.GetMeta().RequiredVersion, l.requiredVersion.Load())}
 	for _, row := range rows {
 		request.Keys = append(request.Keys, row.Key)
 	}
@@ -102,6 +102,10 @@ func (l *leader) lookupRows(ctx context.Context, request protocol.TableLookup) (
 	}
 	if !request.Bounds.Equals(l.bounds) {
 		return response, errOtherBounds
+	} else if request.SenderEpoch != 0 && request.SenderEpoch != l.machine.GetMeta().PeerMark.Epoch {
+		return response, state.ErrEpochEnded
+	} else if err := l.drainWrites(ctx); err != nil {
+		return response, err
 	}
 	err := l.viewState(func(view state.View) error {
 		meta, err := view.GetMeta()

@@ -25,8 +25,8 @@ func (l *leader) checkBatch(request protocol.TableBatch) error {
 	}
 	isWritten := map[string]bool{}
 	for index, transaction := range request.Transactions {
-		if transaction.IsExclusive || transaction.Cancellation != nil {
-			return errcode.Errorf(errcode.Invalid, "transaction %d of the batch is exclusive or a cancellation", index)
+		if transaction.IsExclusive || transaction.Cancellation != nil || transaction.Append != nil || request.Write.Append != nil {
+			return errcode.Errorf(errcode.Invalid, "transaction %d of the batch is exclusive, offered or a cancellation", index)
 		}
 		if err := l.checkWrite(transaction); err != nil {
 			return err
@@ -43,6 +43,9 @@ func (l *leader) checkBatch(request protocol.TableBatch) error {
 
 func listLockedHashes(request protocol.TableBatch) []uint64 {
 	hashes := []uint64{uint64(request.Write.Hash)}
+	if request.Write.Append != nil { // a delegated write has the other hash than the imports of its key
+		hashes = append(hashes, uint64(request.Write.Hash.GetDelegatedHash()))
+	}
 	for _, transaction := range request.Transactions {
 		hashes = append(hashes, uint64(transaction.Hash))
 	}

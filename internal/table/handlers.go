@@ -29,6 +29,8 @@ func (t *Table) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.PingTableMember, t.answerPing)
 	handleAsLeader(t, server, protocol.WriteTable, (*leader).writeRows, func(write protocol.TableWrite) route { return route{key: write.Key} })
 	handleAsLeader(t, server, protocol.WriteTableBatch, (*leader).writeBatch, func(batch protocol.TableBatch) route { return route{key: batch.Write.Key} })
+	handleAsLeader(t, server, protocol.DelegateTableWrite, (*leader).executeDelegatedWrite, func(delegated protocol.DelegatedWrite) route { return route{key: delegated.Write.Key} })
+	handleAsLeader(t, server, protocol.AwaitTableWrite, (*leader).awaitWrite, func(awaited protocol.AwaitedWrite) route { return route{key: awaited.Key} })
 	handleAsLeader(t, server, protocol.TakeGarbage, (*leader).takeGarbage, routeByKey)
 	handleAsLeader(t, server, protocol.TakeDueTimers, (*leader).takeDueTimers, func(query protocol.DueTimerQuery) route { return route{key: query.Key} })
 	handleAsLeader(t, server, protocol.FinishGarbage, (*leader).finishGarbage, routeToFirstRange)
@@ -66,7 +68,7 @@ func handleAsLeader[Request, Response any](t *Table, server *rpc.Server, method 
 			response, err = handle(l, ctx, request)
 			stopWatching()
 			cancel()
-			if written, isWrite := any(response).(protocol.TableWriteResponse); isWrite && isRepeat && written.IsBaseStale {
+			if written, isWrite := any(response).(protocol.TableWriteResponse); isWrite && isRepeat && (written.IsBaseStale || written.IsDeclined) {
 				return response, errRepeatedAfterSplit
 			}
 			if _, isSplitting := errors.AsType[splitRequest](context.Cause(l.lifetime)); err == nil || !isSplitting || call.Err() != nil {

@@ -143,7 +143,7 @@ func (l *leader) sweepVersionPage(scan protocol.TableScan) (next []byte, _ error
 			request := protocol.TableWrite{GarbageTag: protocol.ExpiredVersionsTag + hex.EncodeToString(row.Key), GuardKey: objectKey}
 			binary.BigEndian.PutUint64(request.ID.Nonce[:], drawNonzeroID())
 			queued := l.newGarbageRow(request, nil)
-			queued.HashRange = row.HashRange
+			queued.HashRange = protocol.HashTableKey(objectKey).GetRange()
 			return next, l.commitOwnRows([]protocol.TableRow{queued}, 1)
 		}
 	}

@@ -33,6 +33,11 @@ type leader struct {
 	garbage    garbageQueue
 	timers     timerQueue
 	writeMarks *writeMarks
+	// reservations precede locks in a gateway's write. A delegation holds its key there, so that the import can lock it.
+	reservations *lockTable
+	imports      importProgress
+	awaited      awaitedWrites
+	waiters      responseWaiters
 	// isCaughtUp is set once this epoch has all entries of the peer's outbox that an earlier one may have confirmed.
 	isCaughtUp atomic.Bool
 	// isPeerFull and isPeerReserveFull are from the other site's last response.
@@ -65,7 +70,7 @@ func (m *member) getWallVersion() uint64 {
 
 // leadEpoch takes and returns why the previous epoch has ended. It commits a rollback or a split with its first command.
 func (m *member) leadEpoch(term context.Context, previousCause error) error {
-	l := &leader{member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm, locks: newLockTable(), writeMarks: newWriteMarks()}
+	l := &leader{member: m, epoch: drawNonzeroID(), branchTerm: m.group.GetStatus().BranchTerm, locks: newLockTable(), reservations: newLockTable(), writeMarks: newWriteMarks()}
 	l.garbage.limiter = rate.NewLimiter(maxGarbageIDsPerSecond, maxGarbageIDsPerSecond)
 	l.timers.limiter = rate.NewLimiter(maxTimersPerSecond, maxTimersPerSecond)
 	l.peerAnsweredAt.Store(new(time.Now()))

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // limits bound the memory and the CPU that the table takes from the directory in its process.
 type limits struct {
 	// A request that finds no permit of these is refused.
-	pendingReads, pendingScans, pendingWrites *semaphore.Weighted
+	pendingReads, pendingScans, pendingWrites, pendingAwaits *semaphore.Weighted
 	// A request waits for a permit of these before it reads the database.
 	activeLookups, activeScans *semaphore.Weighted
 }
@@ -27,7 +29,7 @@ func newLimits() limits {
 	processorCount := int64(runtime.GOMAXPROCS(0))
 	return limits{
 		pendingReads: semaphore.NewWeighted(maxPendingReads), pendingScans: semaphore.NewWeighted(maxPendingScans),
-		pendingWrites: semaphore.NewWeighted(maxPendingWrites),
+		pendingWrites: semaphore.NewWeighted(maxPendingWrites), pendingAwaits: semaphore.NewWeighted(maxPendingWrites),
 		activeLookups: semaphore.NewWeighted(max(processorCount, 4)), activeScans: semaphore.NewWeighted(max(processorCount/4, 1)),
 	}
 }
@@ -64,10 +66,34 @@ func (t *lockTable) lockKeys(ctx context.Context, hashes ...uint64) (unlock func
 		t.unlockKeys(hashes, released)
 		return nil, err
 	}
+	return t.newUnlock(hashes, released), nil
+}
+
+// lockWrite locks the keys of batch, or the group.
+func (t *lockTable) lockWrite(ctx context.Context, batch protocol.TableBatch) (unlock func(), _ error) {
+	if batch.Write.IsExclusive {
+		return t.lockGroup(ctx)
+	}
+	return t.lockKeys(ctx, listLockedHashes(batch)...)
+}
+
+// tryLockKey does not wait. unlock has no effect after a failure.
+func (t *lockTable) tryLockKey(hash uint64) (unlock func(), isLocked bool) {
+	hashes, released := []uint64{hash}, make(chan struct{})
+	if t.tryLockKeys(hashes, released) != nil {
+		return func() {}, false
+	} else if !t.group.TryAcquire(1) {
+		t.unlockKeys(hashes, released)
+		return func() {}, false
+	}
+	return t.newUnlock(hashes, released), true
+}
+
+func (t *lockTable) newUnlock(hashes []uint64, released chan struct{}) func() {
 	return func() {
 		t.group.Release(1)
 		t.unlockKeys(hashes, released)
-	}, nil
+	}
 }
 
 // tryLockKeys returns nil on success, and otherwise the channel of a holder.

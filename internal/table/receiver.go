@@ -71,6 +71,9 @@ func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none 
 	if err == nil && push.NeedsLog { // outlasts the call, in case the sender is lost for good
 		response.LogResult = l.logRows(context.WithoutCancel(ctx), push.Rows, redundantLogTimeout)
 	}
+	if err == nil {
+		l.recordImport(push, response.LogResult)
+	}
 	return response, err
 }
 

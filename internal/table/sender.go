@@ -39,7 +39,8 @@ func (l *leader) OpenSession(ctx context.Context) (session pair.Session, _ error
 		session.FirstSequence, session.PreparePush = start, func(next uint64) (pair.Push, error) {
 			status := l.sender.GetStatus()
 			isCaughtUp := start == end || status.ConfirmedBy.History == peer.Receiver.Epoch && status.ConfirmedEnd >= end
-			return l.preparePush(protocol.TablePush{ReceiverEpoch: peer.Receiver.Epoch, IsCaughtUp: isCaughtUp}, next)
+			position := protocol.PushPosition{Session: protocol.OutboxInterval{Start: start, End: end}}
+			return l.preparePush(protocol.TablePush{ReceiverEpoch: peer.Receiver.Epoch, IsCaughtUp: isCaughtUp, Position: position}, next)
 		}
 	}
 	return session, err
@@ -87,7 +88,7 @@ func callPeer[Request, Response any](ctx context.Context, l *leader, method prot
 // sendPage returns the start of the next page of the full scan, or nil after the last.
 func (l *leader) sendPage(ctx context.Context, peerEpoch uint64, start []byte) (next []byte, _ error) {
 	push := protocol.TablePush{ReceiverEpoch: peerEpoch, Page: &protocol.TablePage{Start: start}}
-	err := l.fillPush(&push, func(view state.View) (err error) {
+	err := l.fillPush(&push, func(view state.View, _ state.Meta) (err error) {
 		push.Rows, push.Page.End, err = view.ReadFullScanPage(start, pair.MaxPageBytes)
 		return err
 	})
@@ -99,16 +100,21 @@ func (l *leader) sendPage(ctx context.Context, peerEpoch uint64, start []byte) (
 
 func (l *leader) preparePush(push protocol.TablePush, start uint64) (pair.Push, error) {
 	end := start
-	err := l.fillPush(&push, func(view state.View) (err error) {
-		push.Rows, end, err = view.ReadOutbox(start, pair.MaxPushBytes)
-		return err
+	err := l.fillPush(&push, func(view state.View, meta state.Meta) (err error) {
+		if push.Rows, end, err = view.ReadOutbox(start, pair.MaxPushBytes); err != nil {
+			return err
+		}
+		if push.Position.Entries = (protocol.OutboxInterval{Start: start, End: end}); end == start {
+			return nil
+		}
+		return l.addResponses(&push, view, meta)
 	})
 	push.HasEntries = end > start
 	return pair.Push{End: end, Send: func(ctx context.Context) (pair.Position, error) { return l.sendPush(ctx, push) }}, err
 }
 
 // fillPush sets push.Sender to the mark of the view from which readRows reads.
-func (l *leader) fillPush(push *protocol.TablePush, readRows func(state.View) error) error {
+func (l *leader) fillPush(push *protocol.TablePush, readRows func(state.View, state.Meta) error) error {
 	return l.viewState(func(view state.View) error {
 		meta, err := view.GetMeta()
 		if err != nil {
@@ -121,7 +127,7 @@ func (l *leader) fillPush(push *protocol.TablePush, readRows func(state.View) er
 		if push.NeedsLog = push.Page == nil; push.Page != nil {
 			push.Page.IsIncomplete = !meta.IsMerged() && !meta.HasKnownLoss
 		}
-		return readRows(view)
+		return readRows(view, meta)
 	})
 }
 

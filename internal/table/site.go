@@ -87,10 +87,7 @@ type logRotation struct {
 }
 
 func (t *Table) logNameRows(ctx context.Context, rows []protocol.TableRow) protocol.NameLogResult {
-	gateways := t.orders.Load().Gateways
-	if t.options.Directory != nil {
-		gateways = t.options.Directory.SampleLogGateways()
-	}
+	gateways := t.listLogGateways()
 	if len(gateways) == 0 {
 		return protocol.NameLogSkipped
 	}
@@ -107,4 +104,11 @@ func (t *Table) logNameRows(ctx context.Context, rows []protocol.TableRow) proto
 		t.logRotation.Store(&logRotation{sample, slices.Concat(gateways[index:], gateways[:index])})
 	}
 	return protocol.NameLogSynced
+}
+
+func (t *Table) listLogGateways() []cluster.Endpoint {
+	if t.options.Directory != nil {
+		return t.options.Directory.SampleLogGateways()
+	}
+	return t.orders.Load().Gateways
 }

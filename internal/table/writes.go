@@ -26,9 +26,14 @@ func (l *leader) writeRows(ctx context.Context, request protocol.TableWrite) (pr
 	return l.writeBatch(ctx, protocol.TableBatch{Write: request})
 }
 
-// writeBatch serves protocol.WriteTableBatch. A refusal commits too: its receipt keeps a delayed repetition from taking
+// writeBatch serves protocol.WriteTableBatch.
+func (l *leader) writeBatch(ctx context.Context, request protocol.TableBatch) (protocol.TableWriteResponse, error) {
+	return l.executeWrite(ctx, request, nil)
+}
+
+// executeWrite takes the delegation of a write whose home is the other site. A refusal commits too: its receipt keeps a delayed repetition from taking
 // effect, and its confirmation shows that the other site has the rows on which it depends.
-func (l *leader) writeBatch(ctx context.Context, request protocol.TableBatch) (response protocol.TableWriteResponse, _ error) {
+func (l *leader) executeWrite(ctx context.Context, request protocol.TableBatch, delegation *protocol.DelegatedWrite) (response protocol.TableWriteResponse, _ error) {
 	if err := cmp.Or(l.checkWrite(request.Write), l.checkBatch(request)); err != nil {
 		return response, err
 	}
@@ -46,29 +51,46 @@ func (l *leader) writeBatch(ctx context.Context, request protocol.TableBatch) (r
 	if err := cmp.Or(l.sender.CheckLink(), l.checkLease(), l.checkFence()); err != nil {
 		return response, err
 	}
+	if err := l.awaitCatchUp(ctx); err != nil {
+		return response, err
+	}
 	l.load.recordRequest(request.Write.Key, writeCost)
-	write, meta, err := l.commitWrite(ctx, request)
-	response = protocol.TableWriteResponse{Outcome: write.Outcome, Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}, Bounds: meta.Bounds}
-	response.Continuity = l.getContinuity(meta)
+	if remote := request.Write.Append; remote != nil && remote.Site != l.options.Endpoint.Site {
+		return l.delegateWrite(ctx, request.Write)
+	}
+	write, meta, err := l.commitWrite(ctx, request, delegation)
+	response = l.describePosition(meta)
+	response.Outcome = write.Outcome
 	if response.IsBaseStale, response.ExceedsRange = errors.Is(err, errStaleBase), errors.Is(err, errExceedsRange); response.IsBaseStale || response.ExceedsRange {
 		return response, nil
 	} else if err != nil {
 		return response, err
 	}
-	response.SharedVersion = meta.RowVersion
 	if err := cmp.Or(l.sender.AwaitConfirmedEnd(ctx, meta.OutboxEnd), l.checkFence()); err != nil {
 		return response, err
 	}
-	if len(write.Rows) > 0 {
-		response.LatestWrite = protocol.TableWriteMark{Mark: meta.Mark, Version: meta.Version}
-		l.writeMarks.recordAcknowledgement(response.LatestWrite)
-	}
+	describeConfirmation(&response, meta, len(write.Rows) > 0)
+	l.writeMarks.recordAcknowledgement(response.LatestWrite)
 	return response, nil
+}
+
+func (l *leader) describePosition(meta state.Meta) protocol.TableWriteResponse {
+	return protocol.TableWriteResponse{Base: protocol.WriteBase{Incarnation: meta.Mark.Incarnation, Sequence: meta.OutboxEnd}, Continuity: l.getContinuity(meta), Bounds: meta.Bounds}
+}
+
+// describeConfirmation adds what holds once the peer has the outbox of meta.
+func describeConfirmation(response *protocol.TableWriteResponse, meta state.Meta, hasRows bool) {
+	if response.SharedVersion = meta.RowVersion; hasRows {
+		response.LatestWrite = protocol.TableWriteMark{Mark: meta.Mark, Version: meta.RowVersion}
+	}
 }
 
 func (l *leader) checkWrite(request protocol.TableWrite) error {
 	if slices.ContainsFunc(request.Rows, func(row protocol.TableRow) bool { return len(row.Key) == 0 }) {
 		return errcode.Errorf(errcode.Invalid, "a row of the write has an empty key")
+	}
+	if request.Append != nil && (request.IsExclusive || request.Cancellation != nil) {
+		return errcode.Errorf(errcode.Invalid, "a write with an Append is exclusive or a cancellation")
 	}
 	if home := request.Hash.GetHomeSite(); home != l.options.Endpoint.Site {
 		return errcode.Errorf(errcode.NotHeld, "the write's home is site %s", home)
@@ -80,14 +102,17 @@ func (l *leader) checkWrite(request protocol.TableWrite) error {
 }
 
 // commitWrite returns the write, or only the outcome of its earlier execution, and a Meta that includes it.
-func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch) (_ state.Write, meta state.Meta, err error) {
+func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch, delegation *protocol.DelegatedWrite) (_ state.Write, meta state.Meta, err error) {
 	request := batch.Write
-	var unlock func()
-	if request.IsExclusive {
-		unlock, err = l.locks.lockGroup(ctx)
-	} else {
-		unlock, err = l.locks.lockKeys(ctx, listLockedHashes(batch)...)
+	canExecute := request.Append == nil || l.canExecuteOffer(ctx, *request.Append, delegation)
+	if delegation == nil { // otherwise the exclusive writes of both groups could wait for each other
+		release, err := l.reservations.lockWrite(ctx, batch)
+		if err != nil {
+			return state.Write{}, meta, err
+		}
+		defer release()
 	}
+	unlock, err := l.locks.lockWrite(ctx, batch)
 	if err != nil {
 		return state.Write{}, meta, err
 	}
@@ -105,17 +130,29 @@ func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch) (_ 
 		case request.ID.Base.Incarnation != meta.Mark.Incarnation || request.ID.Base.Sequence < meta.MinReceiptSequence:
 			return errStaleBase
 		}
-		if err := checkRowVersion(meta, requiredVersion); err != nil {
+		if err := cmp.Or(checkRowVersion(meta, requiredVersion), l.checkCatchUp(meta)); err != nil {
 			return err
 		}
 		if write.Outcome, hasReceipt, err = view.GetReceipt(request.ID); err != nil || hasReceipt {
 			return err
 		}
-		write, err = l.planBatch(view, batch)
+		switch {
+		case !canExecute:
+			write.Outcome.FailedCondition = protocol.AppendIsUnconfirmed
+		case delegation != nil:
+			write, err = l.planDelegatedWrite(view, *delegation)
+		default:
+			write, err = l.planBatch(view, batch)
+		}
 		return err
 	})
-	if err == nil && !hasReceipt {
-		meta, err = l.commitLinkedWrite(ctx, write)
+	if err != nil || hasReceipt {
+		return write, meta, err
+	} else if request.IsAwaited {
+		l.awaited.addWrite(write)
+	}
+	if meta, err = l.commitLinkedWrite(ctx, write); err != nil {
+		l.awaited.removeWrite(write.ID)
 	}
 	return write, meta, err
 }

@@ -36,7 +36,9 @@ var SeedFlag = flag.Uint64("seed", 1, "seed of the load and of the random faults
 
 // Options are what tests vary. The zero value is the released binary with three nodes per site.
 type Options struct {
-	Build *Build
+	// RoundTrip, unless zero, replaces LinkRoundTrip.
+	RoundTrip time.Duration
+	Build     *Build
 	// LaterBuilds are those to which the test switches.
 	LaterBuilds         []*Build
 	NodesPerSite        int
@@ -88,7 +90,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		DisksPerNode:        options.DisksPerNode,
 		HasFlash:            options.HasFlash,
 		RackCount:           options.RackCount,
-		RoundTrip:           LinkRoundTrip,
+		RoundTrip:           cmp.Or(options.RoundTrip, LinkRoundTrip),
 		VolumeSize:          cmp.Or(options.VolumeSize, 64*units.MiB),
 		Assignments:         options.Settings,
 		GetEnvironment:      func(name string) []string { return []string{faults.PlanVariable + "=" + c.GetPlanPath(name)} },

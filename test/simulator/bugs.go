@@ -80,6 +80,9 @@ var seededBugs = map[string][]overlay.Mutation{
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
 	"name-acknowledged-in-one-site": {replaceText("internal/table/writes.go", "if err := cmp.Or(l.sender.AwaitConfirmedEnd(", "if BUG { return response, nil }; if err := cmp.Or(l.sender.AwaitConfirmedEnd(")},
+	"offer-skips-stores":            {replaceText("internal/table/offers.go", "return confirmedCount == requiredReplicaCount", "return BUG && len(remote.Replicas) > 0 || confirmedCount == requiredReplicaCount")},
+	"seal-drops-offered-needle":     {replaceText("internal/gateway/writer/discards.go", "return entry.GetStatus().IsOffered", "return !BUG && entry.GetStatus().IsOffered")},
+	"delegation-frees-key":          {replaceText("internal/table/offers.go", "	results := make(chan *protocol.TableWriteResponse, 1)\n	go func() {", "if BUG { release(); release = func() {} }; results := make(chan *protocol.TableWriteResponse, 1); go func() {")},
 	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
 	"name-update-ignores-version":   {replaceText("internal/gateway/names/objects.go", "	condition.IfVersion = object.Version", "if !BUG { condition.IfVersion = object.Version }")},
 	"name-update-queues-its-id":     {replaceText("internal/table/writes.go", "			previous.ObjectIDs, hasLargerRow =", "if BUG { replacedIDs = append(replacedIDs, row.ObjectIDs...) }; previous.ObjectIDs, hasLargerRow =")},

@@ -96,7 +96,9 @@ func (s *simulation) connectNameLoad(load *nameLoad, site cluster.Site) {
 	}
 	leaseClock := clock.Clock{ReadInstant: func() clock.Instant { return clock.Instant(time.Since(s.startedAt)) }}
 	load.directories[site] = newDirectory(site)
-	load.Tables[site] = load.newTable(names.NewClient(names.Options{Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer()), Clock: &leaseClock}))
+	load.Tables[site] = load.newTable(names.NewClient(names.Options{
+		Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer()), Clock: &leaseClock, GetLinkRoundTrip: func() time.Duration { return 2 * linkDelay },
+	}))
 }
 
 // getNameSession exempts a read that may have gone to the other site, or to a group that loses an unacknowledged write.

@@ -48,6 +48,8 @@ type simulation struct {
 	client *history.Client
 	admin  *admin.Client
 	live   liveObjects
+	// s3 is nil without s3PutsKind.
+	s3 *s3Load
 	// names is nil without namesKind.
 	names *nameLoad
 	// status is the latest answer to "haystore status", which was requested at statusRequestedAt.
@@ -116,16 +118,18 @@ func (s *simulation) runScenario() {
 	go s.monitorStatus()
 	go s.monitorAvailability()
 	s.waitForCondition("the cluster starts", s.checkHealth)
-	stopLoad, stopNameLoad := s.startLoad(), s.startNameLoad()
+	stopLoad, stopNameLoad, stopS3Load := s.startLoad(), s.startNameLoad(), s.startS3Load()
 	s.startTableServers()
 	time.Sleep(warmUpTime)
 	s.injectFaults()
 	s.logf("all faults have ended")
 	stopLoad()
 	stopNameLoad()
+	stopS3Load()
 	s.requireNoViolations()
 	s.requireConvergence()
 	s.requireConvergedNames()
+	s.requireS3History()
 }
 
 func (s *simulation) listGatewayURLs() (sites [][]string) {

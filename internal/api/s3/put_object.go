@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -133,7 +134,10 @@ func (r *request) commitUpload() error {
 	}
 	r.conn.BeginUpload(upload.GetFailure)
 	target := names.Target{BucketName: r.bucket.Name, Name: r.key, UploadID: r.upload.uploadID, PartNumber: r.upload.partNumber}
-	err = r.named.StoreAndBind(r.ctx, upload, target, r.upload.content, r.conn.IsClientGone, func(id objectid.ID) error {
+	requestCtx := r.ctx
+	err = r.named.StoreAndOffer(requestCtx, upload, target, r.upload.content, r.conn.IsClientGone, func(ctx context.Context, id objectid.ID) error {
+		r.ctx = ctx
+		defer func() { r.ctx = requestCtx }()
 		r.loggedIDs, r.upload.storedAt = []objectid.ID{id}, r.server.Objects.ExpiryClock.GetUploadTime()
 		return r.upload.bind(id)
 	})

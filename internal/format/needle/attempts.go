@@ -28,6 +28,14 @@ func (h Header) GetAttempt(salt uint32) Attempt {
 	return Attempt{Key: h.Key, HeaderChecksum: endian.Uint32(encoded[headerSumStart:])}
 }
 
+// GetHeaderChecksum returns the Attempt.HeaderChecksum of an unverified record, or zero if that is truncated.
+func GetHeaderChecksum(record []byte) uint32 {
+	if len(record) < HeaderSize {
+		return 0
+	}
+	return endian.Uint32(record[headerSumStart:])
+}
+
 // EncodeAttempts appends attempts to encoded.
 func EncodeAttempts(encoded []byte, attempts ...Attempt) []byte {
 	for _, attempt := range attempts {

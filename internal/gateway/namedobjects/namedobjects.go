@@ -51,26 +51,39 @@ func (s *Service) RunWrite(ctx context.Context, write func(context.Context) erro
 // If the process dies first, the directory has the binding cancelled, so bind must write the ID to no other row than target.
 // body must verify itself before it returns io.EOF. An empty one needs no needle, and gets the zero ID.
 func (s *Service) StoreAndBind(ctx context.Context, upload *objects.Upload, target names.Target, body io.Reader, isAbandoned func() bool, bind func(objectid.ID) error) error {
+	return s.storeAndBind(upload, target, objects.Content{Body: body, IsAbandoned: isAbandoned}, &binder{ctx: ctx, bind: func(_ context.Context, id objectid.ID) error { return bind(id) }})
+}
+
+// StoreAndOffer is StoreAndBind in one round trip of the link. It may first call bind on another goroutine, during the append,
+// and then again if that returns names.ErrOfferDeclined. bind must write the ID with the context that it gets.
+func (s *Service) StoreAndOffer(ctx context.Context, upload *objects.Upload, target names.Target, body io.Reader, isAbandoned func() bool, bind func(context.Context, objectid.ID) error) error {
+	content, b := objects.Content{Body: body, IsAbandoned: isAbandoned}, &binder{ctx: ctx, bind: bind}
+	if s.TakesOffers() {
+		content.Offer = b.startOffer
+	}
+	return s.storeAndBind(upload, target, content, b)
+}
+
+func (s *Service) storeAndBind(upload *objects.Upload, target names.Target, content objects.Content, b *binder) error {
 	defer upload.Close()
-	input := bufio.NewReaderSize(body, 0) // the minimum, so that reads bypass the buffer
+	input := bufio.NewReaderSize(content.Body, 0) // the minimum, so that reads bypass the buffer
 	if _, err := input.Peek(1); errors.Is(err, io.EOF) {
 		_ = upload.Close()
-		return bind(objectid.ID{})
+		return b.finishBinding(objectid.ID{})
 	} else if err != nil {
 		return err
 	}
-	id, err := upload.StoreObject(objects.Content{
-		Body: input, IsNamed: true, Binding: s.PrepareBinding(ctx, target), IsAbandoned: isAbandoned, VerifyBody: func(uint32) error { return nil },
-	})
+	content.Body, content.IsNamed, content.Binding, content.VerifyBody = input, true, s.PrepareBinding(b.ctx, target), func(uint32) error { return nil }
+	id, err := upload.StoreObject(content)
 	if err != nil {
 		return err
 	}
 	entry, isBound := upload.DeferOutcome(), false
 	defer func() { entry.RecordOutcome(isBound) }()
 	_ = upload.Close() // a slow table must not hold the admission of native uploads
-	err = bind(id)
+	err = b.finishBinding(id)
 	if isBound = err == nil; isRefusal(err) {
-		s.Resolver.discardObject(ctx, id)
+		s.Resolver.discardObject(b.ctx, id)
 	} else if pending, isPending := errors.AsType[*names.PendingWriteError](err); isPending {
 		s.Resolver.AddBinding(id, pending)
 	}

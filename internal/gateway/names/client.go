@@ -55,6 +55,8 @@ type Options struct {
 	GetClusterVersion func() cluster.Version
 	// GetTime dates multipart uploads and sweeps. If it is nil, the client uses time.Now.
 	GetTime func() time.Time
+	// GetLinkRoundTrip, unless nil, enables the calls that save a round trip on a long link.
+	GetLinkRoundTrip func() time.Duration
 }
 
 // Client implements Table. It caches only buckets.
@@ -69,8 +71,9 @@ type Client struct {
 	commitLinks              func(context.Context, []metadata.CopyLink) error
 	getClusterVersion        func() cluster.Version
 	getTime                  func() time.Time
-	// buckets may be nil.
-	buckets *bucketCache
+	// getLinkRoundTrip and buckets may be nil.
+	getLinkRoundTrip func() time.Duration
+	buckets          *bucketCache
 }
 
 var _ Table = (*Client)(nil)
@@ -83,6 +86,7 @@ func NewClient(options Options) *Client {
 		lookupPolicy:    hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 10 * time.Millisecond, Percent: 5, Burst: 20},
 		scanPolicy:      hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 100 * time.Millisecond, Percent: 5, Burst: 5},
 		retriesLinkDown: options.RetriesLinkDown, commitLinks: options.CommitLinks, getClusterVersion: options.GetClusterVersion,
+		getLinkRoundTrip: options.GetLinkRoundTrip,
 	}
 	c.groups[c.site], c.groups[c.site.GetPeer()] = rangemap.New(options.Directory, newGroup), rangemap.New(options.PeerDirectory, newGroup)
 	if options.Clock != nil {
@@ -146,19 +150,29 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, bat
 		return none, &PendingWriteError{cause: fmt.Errorf("wait to write the name table: %w", err)}
 	}
 	defer c.writes.Release(1)
-	plan := callPlan{key: request.Key, groups: c.groups[request.Hash.GetHomeSite()], retriesLinkDown: c.retriesLinkDown}
 	request.WitnessedKey, request.RequiredVersion = c.witness.findRequirement(request.Key)
+	request.Append = findOfferedAppend(ctx, request.Rows)
+	executors := c.groups[getExecutedWrite(request).Hash.GetHomeSite()]
 	_, _ = rand.Read(request.ID.Nonce[:]) // never fails
-	for request.ID.Base = *plan.groups.FindGroup(plan.key).State.base.Load(); ; {
-		response, isOnlyAttempt, err := callWrite(ctx, plan, request, batch)
-		if err != nil {
-			return none, c.newPendingWriteError(err, request)
+	request.ID.Base = *executors.FindGroup(request.Key).State.base.Load()
+	for isRefusing := false; ; {
+		result := c.callWrite(ctx, request, batch)
+		response, isOnlyAttempt := result.response, result.isOnlyAttempt && !isRefusing
+		if result.err != nil {
+			return none, c.newPendingWriteError(result.err, getExecutedWrite(request))
 		}
-		plan.groups.FindGroup(plan.key).State.recordPosition(response)
-		if err := c.witness.recordWrite(ctx, response); err != nil && !response.IsBaseStale && response.Outcome.HasEffect() {
-			return none, c.newPendingWriteError(err, request)
+		if c.groups[request.Hash.GetHomeSite()].FindGroup(request.Key).State.recordPosition(response); response.DelegateBase.Incarnation != 0 {
+			executors.FindGroup(request.Key).State.base.Store(new(response.DelegateBase))
+		}
+		if err := c.witness.recordWrite(ctx, response); err != nil && !response.IsBaseStale && !response.IsDeclined && response.Outcome.HasEffect() {
+			return none, c.newPendingWriteError(err, getExecutedWrite(request))
 		}
 		switch {
+		case response.IsDeclined && !isOnlyAttempt:
+			request, isRefusing = newOfferRefusal(request), true
+			continue
+		case response.IsDeclined, response.Outcome.FailedCondition == protocol.AppendIsUnconfirmed:
+			return none, NewUnsentWriteError(ErrOfferDeclined)
 		case response.Outcome.IsTableFull:
 			return none, ErrTableFull
 		case response.Outcome.FailedCondition == protocol.BindingIsCancelled:
@@ -170,13 +184,31 @@ func (c *Client) sendWrite(ctx context.Context, request protocol.TableWrite, bat
 		case !isOnlyAttempt && request.ID.Base.Incarnation != 0:
 			return none, ErrReceiptLost
 		}
-		request.ID.Base = response.Base
+		request.ID.Base = cmp.Or(response.DelegateBase, response.Base)
 	}
 }
 
-func callWrite(ctx context.Context, plan callPlan, request protocol.TableWrite, batch []protocol.TableWrite) (_ protocol.TableWriteResponse, isOnlyAttempt bool, _ error) {
-	if len(batch) == 0 {
-		return callGroup(ctx, plan, protocol.WriteTable, request)
+// writeResult has the results of callGroup.
+type writeResult struct {
+	response      protocol.TableWriteResponse
+	isOnlyAttempt bool
+	err           error
+}
+
+func (c *Client) callWrite(ctx context.Context, request protocol.TableWrite, batch []protocol.TableWrite) writeResult {
+	home := request.Hash.GetHomeSite()
+	plan := callPlan{key: request.Key, groups: c.groups[home], retriesLinkDown: c.retriesLinkDown}
+	request.IsAwaited = home != c.site && c.TakesOffers()
+	call := func(ctx context.Context) (result writeResult) {
+		if len(batch) == 0 {
+			result.response, result.isOnlyAttempt, result.err = callGroup(ctx, plan, protocol.WriteTable, request)
+		} else {
+			result.response, result.isOnlyAttempt, result.err = callGroup(ctx, plan, protocol.WriteTableBatch, protocol.TableBatch{Write: request, Transactions: batch})
+		}
+		return result
 	}
-	return callGroup(ctx, plan, protocol.WriteTableBatch, protocol.TableBatch{Write: request, Transactions: batch})
+	if request.IsAwaited {
+		return c.awaitEitherSite(ctx, request, call)
+	}
+	return call(ctx)
 }

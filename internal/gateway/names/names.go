@@ -213,6 +213,8 @@ type Table interface {
 
 	// GetObject normally reads only the range of name. With ErrObjectNotFound it returns the bucket too.
 	GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error)
+	// TakesOffers reports whether WithOffer is permitted, and would save time.
+	TakesOffers() bool
 	// PrepareBinding precedes the append of an object for target. It returns nil if that object cannot be cancelled.
 	PrepareBinding(ctx context.Context, target Target) Binding
 	PutObject(ctx context.Context, bucket Bucket, object Object, condition Condition) error

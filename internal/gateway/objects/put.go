@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/firstattempts"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/panics"
 )
 
@@ -35,6 +36,8 @@ type Content struct {
 	IsNamed bool
 	// Binding, unless empty, is stored as the needle.AttributeBinding of the object's own needle.
 	Binding []byte
+	// Offer, unless nil, is a writer.Offer for a permanent object without parts. Unless it is declined, StoreObject returns that ID.
+	Offer func(objectid.ID, protocol.RemoteAppend) (isDeclined <-chan bool)
 	// VerifyBody may refuse the complete body, given its CRC32C.
 	VerifyBody func(checksum uint32) error
 	// IsAbandoned reports whether the client is certain not to receive a response.
@@ -68,6 +71,8 @@ type Upload struct {
 	// stored lists the needles that are durable.
 	stored      []cluster.NeedleKey
 	expiresUnix atomic.Uint32
+	// wasOffered is set once a row may have the ID, so that nothing may discard it.
+	wasOffered bool
 	uploadOutcome
 }
 
@@ -144,10 +149,10 @@ func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 		u.storedMediaType = content.MediaType
 	}
 	id, err := u.storeNeedles()
-	if err == nil {
+	if err == nil && !u.wasOffered {
 		_, err = u.getExpiry() // the last append may have outlasted the TTL
 	}
-	if err == nil && content.IsAbandoned() {
+	if err == nil && !u.wasOffered && content.IsAbandoned() {
 		err = ErrAbandoned
 	}
 	if err == nil && u.firstAttempt != nil {
@@ -231,10 +236,21 @@ func (u *Upload) appendNeedle(builder *needle.RecordBuilder) (receipt writer.Rec
 	builder.Header.UploadUnixMilli = u.service.ExpiryClock.GetUploadTime().UnixMilli()
 	ctx, cancel := u.newAppendContext(builder.Header.ExpiresUnix)
 	defer cancel()
-	if receipt, err = u.appendWithLedger(ctx, builder); err != nil {
+	if receipt, err = u.appendWithLedger(u.addOffer(ctx, builder.Header), builder); err != nil {
 		if _, expiryErr := u.getExpiry(); errors.Is(expiryErr, ErrExpiredDuringUpload) {
 			err = expiryErr
 		}
 	}
 	return receipt, err
+}
+
+func (u *Upload) addOffer(ctx context.Context, header needle.Header) context.Context {
+	if u.content.Offer == nil || header.Kind != needle.KindObject || header.ExpiresUnix != 0 {
+		return ctx
+	}
+	id := objectid.FromHeader(header)
+	return writer.WithOffer(ctx, func(receipt writer.Receipt, remote protocol.RemoteAppend) <-chan bool {
+		id.Needle, u.wasOffered = receipt.Needle, true
+		return u.content.Offer(receipt.Signer.Sign(id), remote)
+	})
 }

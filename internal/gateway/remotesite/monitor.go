@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	pollInterval = 200 * time.Millisecond
+	// roundTripGrowthDivisor bounds the share by which one slow reply raises the estimate of the round trip.
+	roundTripGrowthDivisor = 8
+	pollInterval           = 200 * time.Millisecond
 	// demandPolls is how long probing continues after the last use. An idle gateway sends no probes.
 	demandPolls = int32(40 * time.Second / pollInterval)
 	// standbyInterval replaces pollInterval from activePolls after the last use, for as long as the probes are answered.
@@ -50,6 +52,8 @@ type Monitor struct {
 	isAnswered atomic.Bool
 	// lastAnsweredAt is the timestamp of the latest request that a node of the other site has answered.
 	lastAnsweredAt, directoryAnsweredAt atomic.Int64
+	// roundTrip is a time.Duration.
+	roundTrip atomic.Int64
 	// down is cancelled during an outage, and replaced afterwards.
 	down atomic.Pointer[outageSignal]
 	// peers is ordered with the failed nodes last. Neither it nor probers is modified in place.
@@ -145,7 +149,15 @@ func (m *Monitor) hasOutage() bool {
 // only this site's direction is cut, a reply may answer a request from before the cut.
 func (m *Monitor) RecordRoundTrip(sentAt time.Time) { m.recordReply(sentAt.Sub(m.startedAt)) }
 
+// GetRoundTrip returns about the least of the recent round trips to the other site, or zero before the first.
+func (m *Monitor) GetRoundTrip() time.Duration { return time.Duration(m.roundTrip.Load()) }
+
 func (m *Monitor) recordReply(sentAt time.Duration) {
+	sample, previous := int64(m.getTimestamp()-sentAt), m.roundTrip.Load()
+	if previous > 0 {
+		sample = min(sample, previous+previous/roundTripGrowthDivisor+1)
+	}
+	m.roundTrip.Store(sample)
 	for {
 		latest := m.lastAnsweredAt.Load()
 		if int64(sentAt) <= latest || m.lastAnsweredAt.CompareAndSwap(latest, int64(sentAt)) {

@@ -160,13 +160,14 @@ func (d *discardingDirectory) CommitManifest(ctx context.Context, count metadata
 }
 
 // discardAndSeal is SealVolume for a log with aborted entries. The writer's length excludes those only if the directory
-// has verified that the stores have no other needles under their keys.
+// has verified that the stores have no other needles under their keys, and if none is offered.
 func (d *discardingDirectory) discardAndSeal(ctx context.Context, request protocol.SealVolumeRequest, aborted []*replication.Entry) error {
-	areAllDiscarded, err := d.discardEntries(ctx, append(d.listEntries(isCommitted), aborted...))
+	discardable := slices.DeleteFunc(slices.Clone(aborted), func(entry *replication.Entry) bool { return entry.GetStatus().IsOffered })
+	areAllDiscarded, err := d.discardEntries(ctx, append(d.listEntries(isCommitted), discardable...))
 	if err != nil {
 		return err
 	}
-	if !areAllDiscarded {
+	if !areAllDiscarded || len(discardable) < len(aborted) {
 		request.AppendedCount = 0
 	}
 	return d.SealVolume(ctx, request)

@@ -43,6 +43,8 @@ type upload struct {
 	builder    *needle.RecordBuilder
 	changed    wakeup.Signal
 	attempts   []*attempt
+	// offer is nil once it has been called.
+	offer Offer
 	// progressAt is when the upload began, or when it or those ahead of it last advanced.
 	startedAt, progressAt time.Time
 	// pendingAt is when the upload last had an attempt that could be committed.
@@ -62,7 +64,7 @@ type attempt struct {
 	isLosing bool
 }
 
-// waitForWinner returns the last attempt once it is committed.
+// waitForWinner returns the last attempt once it is committed, or its offer may have been taken.
 func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 	outage := u.volumePool.options.Link.WatchLink()
 	timer := time.NewTimer(progressTimeout)
@@ -73,6 +75,12 @@ func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 		winner, latest := u.refreshAttempts()
 		if winner != nil {
 			return winner, nil
+		}
+		if u.canOffer(latest) {
+			if u.runOffer(latest) {
+				return latest, nil
+			}
+			continue
 		}
 		delay := u.startDueAttempt(ctx, latest, now)
 		if delay == 0 {
@@ -310,7 +318,9 @@ func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []clus
 	l := u.volumePool
 	for _, a := range slices.Backward(u.attempts) {
 		if a == winner {
-			receipt = Receipt{Needle: a.entry.Key, Signer: a.volume.signer, Stores: a.volume.endpoints}
+			if receipt = a.getReceipt(); !isCommitted(a.status) {
+				continue
+			}
 			l.recordCommit(a.status)
 			lagging := a.volume.listStores(a.status.Unconfirmed)
 			l.recordStores(slices.DeleteFunc(a.volume.listStores(allReplicas), func(store cluster.Node) bool {
@@ -325,6 +335,10 @@ func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []clus
 		}
 	}
 	return receipt, orphans
+}
+
+func (a *attempt) getReceipt() Receipt {
+	return Receipt{Needle: a.entry.Key, Signer: a.volume.signer, Stores: a.volume.endpoints}
 }
 
 // discardAttempts follows a failure. The orphan file outlasts a crash but gets no verification, so it takes only the

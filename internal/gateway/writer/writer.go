@@ -158,14 +158,14 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 		defer w.expiring.releasePool(pool)
 		target = pool.volumePool
 	}
-	u := &upload{volumePool: target, builder: builder, changed: wakeup.NewSignal(), startedAt: now, progressAt: now}
+	u := &upload{volumePool: target, builder: builder, changed: wakeup.NewSignal(), startedAt: now, progressAt: now, offer: w.selectOffer(ctx, target, now)}
 	winner, err := u.waitForWinner(ctx)
 	requesttrace.RecordStage(ctx, now, u.describeAttempts)
 	receipt, orphans := u.recordOutcome(winner)
-	if err == nil {
+	if err == nil && isCommitted(winner.status) {
 		w.durableCounts.recordWinner(winner)
 	}
-	if winner != nil && len(orphans) > 0 && w.losers.memory != nil {
+	if winner != nil && (len(orphans) > 0 || !isCommitted(winner.status)) && w.losers.memory != nil {
 		w.losers.addLosers(u)
 	}
 	if err == nil && builder.Header.Kind == needle.KindManifest {

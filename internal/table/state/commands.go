@@ -48,12 +48,15 @@ type AcceptPeer struct {
 	Origin cluster.Incarnation `cbor:"Origin,omitempty"`
 }
 
-// Write stores a receipt and rows of a range whose home is this site, and appends an outbox entry.
+// Write stores a receipt and rows whose home is this site or has delegated them, and appends an outbox entry.
 type Write struct {
 	ID            protocol.WriteID      `cbor:"ID"`
 	Outcome       protocol.WriteOutcome `cbor:"Outcome"`
 	Rows          []protocol.TableRow   `cbor:"Rows"`
 	AddedRowCount int64                 `cbor:"AddedRowCount"`
+	// PeerEpoch, unless zero, has delegated the write, and must still be that of Meta.PeerMark. The rows exceed PeerVersion.
+	PeerEpoch   uint64 `cbor:"PeerEpoch,omitempty" since:"6"`
+	PeerVersion uint64 `cbor:"PeerVersion,omitempty" since:"6"`
 }
 
 // Import stores rows that the peer had at Sender, and that are newer than this group's.
@@ -109,6 +112,9 @@ func (t *transaction) applyCommand(c Command) bool {
 		}
 		t.meta.PeerMark, t.meta.PeerOrigin, t.meta.PeerGroup = c.AcceptPeer.Mark, c.AcceptPeer.Origin, c.AcceptPeer.Group
 	case c.Write != nil:
+		if c.Write.PeerEpoch != 0 && c.Write.PeerEpoch != t.meta.PeerMark.Epoch {
+			return false
+		}
 		t.applyWrite(*c.Write)
 	case c.Import != nil:
 		return t.applyImport(*c.Import)
@@ -154,7 +160,7 @@ func (t *transaction) beginEpoch(epoch uint64, c BeginEpoch) {
 }
 
 func (t *transaction) applyWrite(c Write) {
-	t.meta.Version = max(t.meta.Version, t.meta.RequiredVersion) + 1
+	t.meta.Version = max(t.meta.Version, t.meta.RequiredVersion, c.PeerVersion) + 1
 	for index := range c.Rows {
 		c.Rows[index].Version = t.meta.Version
 		t.storeRow(c.Rows[index])

@@ -234,3 +234,9 @@ func (m *Member) Start() {
 	})
 	p.t.Cleanup(m.Stop)
 }
+
+// StartNode serves the methods that register adds, with the certificate of a node.
+func (p *Pair) StartNode(site cluster.Site, register func(*rpc.Server)) cluster.Endpoint {
+	endpoint, _ := p.network.StartServer(site, cluster.NodeRole, register)
+	return endpoint
+}

@@ -89,6 +89,8 @@ type Entry struct {
 	log     *Log
 	changed wakeup.Signal
 	status  EntryStatus
+	// isWatched notifies changed of each confirmation once a site has the record.
+	isWatched bool
 }
 
 // EntryStatus has the zero time for each step that is still to come.
@@ -104,6 +106,8 @@ type EntryStatus struct {
 	Unconfirmed ReplicaSet
 	// IsAborted means that the entry will never be committed.
 	IsAborted bool
+	// IsOffered means that the name table may bind the needle on the evidence of its stores, even if it is aborted.
+	IsOffered bool
 }
 
 // LogStatus is a snapshot of a Log.
@@ -223,6 +227,9 @@ func (l *Log) RecordProgress(site cluster.Site, position int, durableCount clust
 		if entry.status.DurableAt[site].IsZero() {
 			entry.status.DurableAt[site] = now
 		}
+		if entry.isWatched {
+			entry.changed.Notify()
+		}
 	}
 	l.commitEntriesLocked(min(l.getDurableCountLocked(cluster.SiteA), l.getDurableCountLocked(cluster.SiteB)), now)
 	l.releaseLaggingLocked(l.getReplicatedCountLocked())
@@ -321,6 +328,21 @@ func (l *Log) ListUncommitted() []*Entry {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.pending)
+}
+
+// WatchProgress adds notifications about the confirmations that make the record durable in one site, and about later ones.
+func (e *Entry) WatchProgress() {
+	e.log.mutex.Lock()
+	defer e.log.mutex.Unlock()
+	e.isWatched = true
+}
+
+// SetOffered ends WatchProgress. It returns false, and offers nothing, once the log has ended, since its seal may be under way.
+func (e *Entry) SetOffered(isOffered bool) bool {
+	e.log.mutex.Lock()
+	defer e.log.mutex.Unlock()
+	e.isWatched, e.status.IsOffered = false, isOffered && e.log.failure == nil
+	return e.status.IsOffered
 }
 
 // GetAttempt identifies the entry's record.
