@@ -61,7 +61,9 @@ func (r *request) authorizeBucket(bucket names.Bucket, isPublic func() bool) (er
 	if r.settings, err = decodeSettings(bucket.Settings); err != nil {
 		return fmt.Errorf("decode the settings of bucket %s: %w", bucket.Name, err)
 	}
-	r.bucket, r.conn.BucketName = bucket, bucket.Name
+	if r.bucket = bucket; r.conn != nil { // the source of a copy has none
+		r.conn.BucketName = bucket.Name
+	}
 	if !r.isBucketTenant() {
 		if !isPublic() {
 			return errAccessDenied
