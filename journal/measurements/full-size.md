@@ -96,3 +96,10 @@ One run with three write replicas served 24,700 requests/s with p99s of 62 ms fo
 1. Make a dark site and its return cheap. Since `ab090f2a`, refused writes stay at the upload gateways; its effect is not measured.
 2. Find out whether the client's limit leaves the servers idle, with generators that are not starved.
 3. Run the small cluster on the same machines.
+
+## Follow-up on 2 x 16 machines
+
+Questions that one machine cannot answer, because its generators share the servers' cores and no network separates them:
+
+1. With the full run's load for each generator, which of the client's limits binds at saturation, and do the servers idle because of it?
+2. Where do the generators' CPU time and sockets go while a site is dark, and why does goodput fall when it returns?
