@@ -232,6 +232,9 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 	var inFlightCount atomic.Int64
 	arrivals := rand.New(rand.NewPCG(g.random.Uint64(), 0))
 	var operations []operation
+	// A new goroutine for each request would spend a tenth of the CPU time on growing its stack.
+	idleWorkers := make(chan func())
+	defer close(idleWorkers)
 	for arrival := recorder.start.Add(-g.config.Warmup); ; {
 		arrival = arrival.Add(time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)))
 		if arrival.After(recorder.end) {
@@ -248,11 +251,20 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 				continue
 			}
 			inFlightCount.Add(1)
-			tasks.Go(func() {
+			task := func() {
 				defer inFlightCount.Add(-1)
 				lag := time.Since(start)
 				recorder.recordOutcome(op.class, start, lag, g.executeWithRetries(op, recorder.end))
-			})
+			}
+			select {
+			case idleWorkers <- task:
+			default:
+				tasks.Go(func() {
+					for ; task != nil; task = <-idleWorkers {
+						task()
+					}
+				})
+			}
 		}
 	}
 }

@@ -52,6 +52,7 @@ func newRouter(config Config, target Target) (*router, error) {
 			if clients, usesClients := target.(*GoClientTarget); usesClients {
 				server.goClient = clients.findClient(url)
 			}
+			server.s3Target, _ = target.(*S3Target)
 			if !server.isAvoided.Load() {
 				gateways = append(gateways, server)
 			}

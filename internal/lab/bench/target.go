@@ -101,11 +101,15 @@ func (t *HaystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 }
 
 func (t *HaystoreTarget) Delete(servers Servers, object Reference) error {
+	return callAnyGateway(servers, Request{Method: http.MethodDelete, Path: object.Path, Header: t.header})
+}
+
+func callAnyGateway(servers Servers, request Request) error {
 	gateway, err := servers.PickGateway()
 	if err != nil {
 		return err
 	}
-	return gateway.Call(Request{Method: http.MethodDelete, Path: object.Path, Header: t.header}, nil)
+	return gateway.Call(request, nil)
 }
 
 func (t *HaystoreTarget) Locate(_ Servers, gateway *Server, path string) (response locations.Response, err error) {

@@ -61,7 +61,9 @@ type Server struct {
 	// isAvoided is set while the server is excluded or fails health checks.
 	isAvoided atomic.Bool
 	// goClient, if set, sends the requests instead, to gateways of its choice.
-	goClient     *client.Client
+	goClient *client.Client
+	// s3Target, if set, signs the requests.
+	s3Target     *S3Target
 	dialer       Dialer
 	uploadTokens uploadtoken.Pool
 
@@ -132,6 +134,13 @@ func (b *limitedBuffer) Write(data []byte) (int, error) {
 func (s *Server) send(request Request, handleHeader headerHandler) error {
 	if s.goClient != nil {
 		return s.sendThroughClient(request, handleHeader)
+	}
+	if s.s3Target != nil {
+		signature, err := s.s3Target.formatSignature(request.Method, s.URL+request.Path)
+		if err != nil {
+			return err
+		}
+		request.Header += signature
 	}
 	now := time.Now()
 	connection, err := s.takeConnection(now)

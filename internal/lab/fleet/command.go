@@ -16,7 +16,7 @@ import (
 
 type options struct {
 	fleetDirectory, resultDirectory, dataDirectory string
-	haystorePath, host, runName                    string
+	haystorePath, host, runName, api               string
 	nodeSettings, directorySettings                []string
 	uploadKind                                     bench.UploadKind
 	startUnix, sizeDivisor                         int64
@@ -97,6 +97,7 @@ func (o *options) addStartFlag(flags *pflag.FlagSet) {
 }
 
 func (o *options) addLoadFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.api, "api", nativeAPI, "`API` of the load: native, through the Go client, or s3, with one attempt at a random gateway of the generator's site")
 	flags.Var(&o.uploadKind, "uploads", bench.UploadKindUsage+"; the Go client sends plain as token")
 	flags.Int64Var(&o.sizeDivisor, "size-divisor", 1, "divides the sizes of all objects")
 	flags.DurationVar(&o.requestTimeout, "timeout", 5*time.Second, "timeout of a request, including the client's retries")

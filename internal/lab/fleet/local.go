@@ -123,7 +123,7 @@ func (l *localRun) runRoles(ctx context.Context, stepTexts []string) (err error)
 		return err
 	}
 	steps, stepErr := parseSteps(stepTexts, 2*l.generatorsPerSite)
-	if err := errors.Join(stepErr, validation.CheckRange("profile-step", l.profiledStep, 0, len(stepTexts))); err != nil {
+	if err := errors.Join(stepErr, l.validateAPI(), validation.CheckRange("profile-step", l.profiledStep, 0, len(stepTexts))); err != nil {
 		return err
 	}
 	if l.executablePath, err = os.Executable(); err != nil {
@@ -169,7 +169,7 @@ func (l *localRun) runRoles(ctx context.Context, stepTexts []string) (err error)
 	start := time.Now().Add(startDelay).Truncate(time.Second)
 	var tasks errgroup.Group
 	for _, m := range l.layout.listMachines(generatorRole, 0, 1) {
-		tasks.Go(l.buildCommand(ctx, m, append([]string{"load", "--name", l.runName, fmt.Sprint("--start-at=", start.Unix()),
+		tasks.Go(l.buildCommand(ctx, m, append([]string{"load", "--name", l.runName, "--api", l.api, fmt.Sprint("--start-at=", start.Unix()),
 			fmt.Sprint("--size-divisor=", l.sizeDivisor), fmt.Sprint("--uploads=", l.uploadKind), fmt.Sprint("--timeout=", l.requestTimeout)}, stepTexts...)...).Run)
 	}
 	if index := l.profiledStep - 1; index >= 0 {
