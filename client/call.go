@@ -22,7 +22,7 @@ const (
 // call chooses gateways and paces attempts for one Put, Get, Head or Delete. It is not safe for concurrent use.
 type call struct {
 	client   *Client
-	holders  []string // in the nearest site
+	holders  [siteCount][]string
 	usedURLs []string
 	isWrite  bool
 	// pinnedSite, if set, may have stored the upload.
@@ -34,12 +34,12 @@ type call struct {
 	failureCount int
 	// answerCount is the client's at the last refusal of a batch call.
 	answerCount uint64
-	// fallbackStreak counts the latest consecutive picks in the fallback site.
+	// fallbackStreak counts the latest consecutive picks of configured gateways in the fallback site.
 	fallbackStreak int
 	// hasFreeRetry is set after a reroute or the failure of a location hint, which use up no attempt.
 	hasFreeRetry bool
-	// isRerouted keeps a read in the site whose gateway has referred it to another.
-	isRerouted bool
+	// reroutedSite, if set, keeps a read in the site whose gateway has referred it to another.
+	reroutedSite *int
 	// writeHedges is nil unless the call is a write that may be hedged, which it has been hedgeCount times.
 	writeHedges *writeHedges
 	hedgeCount  int
@@ -50,6 +50,8 @@ type call struct {
 	queue    *callQueue
 	hasSlot  bool
 	queuedAt time.Time
+	// hasOutageSlot is set while the call has one of linkHealth.slots.
+	hasOutageSlot bool
 }
 
 // clone returns a copy that another goroutine may read.
@@ -71,19 +73,26 @@ func (c *call) pickGateway() gateway {
 		pinned := gateways.pickInSite(*c.pinnedSite, c.isWrite, nil, c.usedURLs)
 		return c.markUsed(pinned)
 	}
-	preferred := gateways.pickInSite(nearestSite, c.isWrite, c.holders, c.usedURLs)
+	preferred := gateways.pickInSite(nearestSite, c.isWrite, c.holders[nearestSite], c.usedURLs)
 	if len(gateways.urls[fallbackSite]) == 0 {
 		return c.markUsed(preferred)
 	}
-	other := gateways.pickInSite(fallbackSite, c.isWrite, nil, c.usedURLs)
+	other := gateways.pickInSite(fallbackSite, c.isWrite, c.holders[fallbackSite], c.usedURLs)
 	isPreferredHealthy, isOtherHealthy := preferred.state == stateHealthy, other.state == stateHealthy
 	share, count := c.client.getNearestShare(), len(c.usedURLs)
 	// A dark site with many gateways always has an untried one, which looks healthy.
 	if !c.isWrite && c.fallbackStreak >= 2 && c.notBefore[fallbackSite].IsZero() && c.getDelay(preferred) <= maxBackoff {
 		return c.markUsed(preferred)
 	}
-	isOtherHealthy = isOtherHealthy && (share == 0 || c.client.getSiteShare(fallbackSite) > 0)
-	if share == 0 || count == 0 && !c.isRerouted && (rand.Float64() >= share || !c.client.sites[nearestSite].hasRoom(share)) || count > 0 && count%2 == 0 {
+	isFallbackDown := c.client.getSiteShare(fallbackSite) == 0
+	if c.isWrite && (share == 0) != isFallbackDown { // a write gains nothing from a site that is down, and the probes find its return
+		if isFallbackDown {
+			return c.markUsed(preferred)
+		}
+		return c.markUsed(other)
+	}
+	isOtherHealthy = isOtherHealthy && (share == 0 || !isFallbackDown)
+	if share == 0 || count == 0 && !c.startsInNearestSite(share) || count > 0 && count%2 == 0 {
 		preferred, isPreferredHealthy, other, isOtherHealthy = other, isOtherHealthy, preferred, isPreferredHealthy && share > 0
 	}
 	if isOtherHealthy && (!isPreferredHealthy || c.getDelay(other) < c.getDelay(preferred)) {
@@ -92,10 +101,19 @@ func (c *call) pickGateway() gateway {
 	return c.markUsed(preferred)
 }
 
+func (c *call) startsInNearestSite(share float64) bool {
+	if c.reroutedSite != nil {
+		return *c.reroutedSite == nearestSite
+	}
+	return share == 1 || c.client.admitToReturnedSite(share)
+}
+
 func (c *call) markUsed(picked gateway) gateway {
 	c.usedURLs, picked.queue = append(c.usedURLs, picked.url), c.queue
-	if c.fallbackStreak++; picked.site == nearestSite {
+	if picked.site == nearestSite {
 		c.fallbackStreak = 0
+	} else if !picked.isHint {
+		c.fallbackStreak++
 	}
 	return picked
 }
@@ -109,7 +127,7 @@ func (c *call) getDelay(gateway gateway) time.Duration {
 func (c *call) recordOutcome(gateway gateway, err error) error {
 	if gateway.isHint && err != nil && !errors.Is(err, context.Canceled) {
 		// A hint can lead to any server, so its failure says nothing about the site. A configured gateway is next.
-		c.holders, c.hasFreeRetry = nil, true
+		c.holders[gateway.site], c.hasFreeRetry = nil, true
 		if !errors.Is(err, errHintNotFound) {
 			c.client.gateways.health.recordError(gateway.getHealthKey(), err)
 		}
@@ -119,13 +137,16 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 	if isStatus && status.RetryAfter > 0 {
 		c.notBefore[gateway.site] = time.Now().Add(status.RetryAfter)
 	}
+	if c.isWrite && c.client.link.recordWrite(err) {
+		c.client.gateways.health.removeFailures(func(key healthKey) bool { return key.isForWrites })
+	}
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, errOverdue):
 	case err == nil || isStatus && !isRetryable(err):
 		c.client.answerCount.Add(1)
 		c.client.retries.RecordSuccess()
 		c.client.gateways.health.recordSuccess(gateway.getHealthKey())
-		c.client.sites[gateway.site].recordSuccess()
+		c.client.recordSiteSuccess(gateway.site)
 	case isRetryable(err):
 		// Both sites refuse writes while the link is down.
 		if c.client.gateways.health.recordError(gateway.getHealthKey(), err); !isStatus || !c.isWrite {
@@ -142,9 +163,12 @@ func (c *call) retry(ctx context.Context, attempt func(context.Context, gateway)
 		c.queue = c.writeHedges.queue
 	}
 	defer c.releaseSlot()
+	defer c.releaseOutageSlot()
 	var err error
 	if c.isWrite && !c.mayBeComplete { // a resumable upload that has begun is not refused
-		err = c.waitAmongReads(ctx)
+		if err = c.admitWrite(ctx); err == nil {
+			err = c.waitAmongReads(ctx)
+		}
 	}
 	if err == nil {
 		err = c.acquireSlot(ctx)

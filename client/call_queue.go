@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
 	"sync"
 	"time"
 
@@ -13,9 +12,11 @@ import (
 )
 
 const (
-	defaultMaxRequestsInFlight = 1024
-	// Beyond queuedCallsPerSlot waiting for each slot, a call whose deadline is within maxRefusedTimeout fails at once.
+	// With 1,024 reads, a client of 20,000 a second left the servers idle once its own machine delayed them by 50 ms.
+	defaultMaxReadCount, defaultMaxWriteCount = 4096, 1024
+	// Beyond queuedCallsPerSlot waiting for each slot, or maxQueuedCount, a call whose deadline is within maxRefusedTimeout fails at once.
 	queuedCallsPerSlot = 16
+	maxQueuedCount     = 16384
 	maxRefusedTimeout  = time.Minute
 	// The newest call goes first once the queue has grown for minGrowthTime, and during an overload.
 	minGrowthTime   = 200 * time.Millisecond
@@ -43,7 +44,7 @@ const (
 )
 
 var (
-	errQueueFull  = finalError{fmt.Errorf("%w: the client has queued %d times MaxRequestsInFlight calls", ErrUnavailable, queuedCallsPerSlot)}
+	errQueueFull  = finalError{fmt.Errorf("%w: the client has queued %d times MaxRequestsInFlight calls, or %d", ErrUnavailable, queuedCallsPerSlot, maxQueuedCount)}
 	errOverloaded = finalError{fmt.Errorf("%w: the call was queued for %v because the gateways are overloaded", ErrUnavailable, maxOverloadWait)}
 )
 
@@ -95,7 +96,7 @@ func (q *callQueue) takeOrEnqueue(now time.Time, isRefusable func() bool) *queue
 	}
 	added := &queuedCall{queuedAt: now, grantCount: q.grantCount, isRefusable: isRefusable(), outcome: make(chan error, 1)}
 	added.element = q.waiters.PushBack(added)
-	if q.waiters.Len() <= queuedCallsPerSlot*q.maxLimit {
+	if q.waiters.Len() <= min(queuedCallsPerSlot*q.maxLimit, maxQueuedCount) {
 		return added
 	}
 	for _, refused := range [...]*queuedCall{q.waiters.Front().Value.(*queuedCall), added} {
@@ -163,12 +164,9 @@ func (q *callQueue) grantSlotsLocked() {
 	}
 }
 
-// recordResponse takes the header of the response to a request that was sent at sentAt. q may be nil.
-func (q *callQueue) recordResponse(header http.Header, sentAt time.Time) {
-	if q == nil {
-		return
-	}
-	now, delay := time.Now(), backlog.ParseQueueDelay(header.Get(backlog.HeaderServerTiming))
+// recordResponse takes the time for which a request that was sent at sentAt has waited for its gateway's CPU.
+func (q *callQueue) recordResponse(delay time.Duration, sentAt time.Time) {
+	now := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.delaySum += delay
@@ -211,6 +209,13 @@ func (q *callQueue) isCongested() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return time.Since(q.congestedAt) <= congestionTime
+}
+
+// hasBacklog reports whether a call has been queued for minOverloadWait.
+func (q *callQueue) hasBacklog() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.waiters.Len() > 0 && time.Since(q.waiters.Front().Value.(*queuedCall).queuedAt) >= minOverloadWait
 }
 
 func (q *callQueue) startRoundLocked(now time.Time, limit int) {

@@ -47,12 +47,12 @@ type Options struct {
 	// StallTimeout ends an attempt during which the server neither takes nor sends a byte. The default is 10 s.
 	// To bound a whole call, use its context.
 	StallTimeout time.Duration
-	// DisableDirectReads sends reads to URLs only. Set it if the application cannot reach the individual nodes.
+	// DisableDirectReads sends reads to URLs and FallbackURLs only. Set it if the application cannot reach the individual nodes.
 	DisableDirectReads bool
 	// DisableHedging never has two reads in flight for one call, and never repeats a write only because it is slow.
 	DisableHedging bool
 	// MaxRequestsInFlight bounds the reads that wait for a response, and separately the deletes, and the uploads of
-	// up to 1 MiB. Further ones are queued. The default is 1,024.
+	// up to 1 MiB. Further ones are queued. The default is 4,096 for reads, and 1,024 for each kind of write.
 	MaxRequestsInFlight int
 	// TLSConfig configures HTTPS, for example to trust a private certificate authority. It excludes Transport.
 	TLSConfig *tls.Config
@@ -75,10 +75,11 @@ type Client struct {
 	options  Options
 	http     *http.Client
 	gateways *gatewaySet
-	direct   *directReads
+	direct   [siteCount]*directReads
 	reads    *callQueue
 	hedges   hedge.Policy
 	sites    [siteCount]siteHealth
+	link     linkHealth
 	// site and otherSiteClient are set with Options.RouteReadsFromSite.
 	site            cluster.Site
 	otherSiteClient *Client
@@ -104,14 +105,14 @@ func New(options Options) (*Client, error) {
 		return nil, errors.New("client options TLSConfig and Transport are both set, expected at most one")
 	}
 	options.MaxAttempts = cmp.Or(options.MaxAttempts, 8)
-	options.MaxRequestsInFlight = cmp.Or(options.MaxRequestsInFlight, defaultMaxRequestsInFlight)
 	options.StallTimeout = cmp.Or(options.StallTimeout, 10*time.Second)
 	if options.Transport == nil {
 		options.Transport = newDefaultTransport(options)
 	}
 	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: checkRedirect}}
-	c.gateways = &gatewaySet{isConfigured: map[string]bool{}, health: newGatewayHealth(c.sendProbe), countReads: c.countReads}
-	c.uploadHedges, c.deleteHedges = newWriteHedges(options.MaxRequestsInFlight), newWriteHedges(options.MaxRequestsInFlight)
+	c.gateways = &gatewaySet{isConfigured: map[string]bool{}, health: newGatewayHealth(c.sendProbe), getCost: c.getGatewayCost}
+	maxWriteCount := cmp.Or(options.MaxRequestsInFlight, defaultMaxWriteCount)
+	c.uploadHedges, c.deleteHedges = newWriteHedges(maxWriteCount), newWriteHedges(maxWriteCount)
 	c.hedges = hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
 	c.retries = hedge.Policy{Percent: retryPercent, Burst: retryBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
@@ -121,13 +122,12 @@ func New(options Options) (*Client, error) {
 				return nil, err
 			}
 			c.gateways.urls[site] = append(c.gateways.urls[site], parsed.String())
+			c.gateways.isConfigured[parsed.String()] = true
 		}
-	}
-	for _, url := range c.gateways.urls[nearestSite] {
-		c.gateways.isConfigured[url] = true
+		c.direct[site] = newDirectReads()
 	}
 	c.gateways.sortURLs()
-	c.direct, c.reads = newDirectReads(), newCallQueue(options.MaxRequestsInFlight)
+	c.reads, c.link.slots = newCallQueue(cmp.Or(options.MaxRequestsInFlight, defaultMaxReadCount)), make(semaphore, outageWriteCount)
 	if err := c.addReadRouting(); err != nil {
 		return nil, err
 	}

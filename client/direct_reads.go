@@ -32,7 +32,7 @@ const (
 	hintSuspension = 10 * time.Second
 )
 
-// directReads is what a client has learned about holders. See journal/decisions/gateway/direct-reads.md.
+// directReads is what a client has learned about the holders in one site. See journal/decisions/gateway/direct-reads.md.
 type directReads struct {
 	holders  *locations.Table
 	hotUntil *otter.Cache[cluster.NeedleKey, time.Time]
@@ -101,21 +101,30 @@ func checkRedirect(next *http.Request, previous []*http.Request) error {
 	return validation.CheckRedirect(next, previous)
 }
 
+func (r *Reader) loadHolders() {
+	r.rerouteBudget = maxRerouteCount
+	for site, direct := range r.call.client.direct {
+		r.call.holders[site], r.isDirect[site] = direct.findHolders(r.needle)
+	}
+}
+
 // mayReroute reports whether target may refer the next request to another gateway. If the known holders are being
 // avoided, a redirect would only name them again.
 func (r *Reader) mayReroute(target gateway) bool {
-	return r.rerouteBudget > 0 && target.site == nearestSite && (len(r.call.holders) == 0 || slices.Contains(r.call.holders, target.url))
+	holders := r.call.holders[target.site]
+	return r.rerouteBudget > 0 && r.isDirect[target.site] && (len(holders) == 0 || slices.Contains(holders, target.url))
 }
 
 // updateRoute learns from the outcome of requests that began with the given holders. Only a holder's redirect refutes them:
 // after a timeout, the redirects that restore them would add to the overload.
-func (r *Reader) updateRoute(holders []string) {
-	direct, source, err := r.call.client.direct, r.attempt.gateway, r.attempt.err
+func (r *Reader) updateRoute(holdersBySite [siteCount][]string) {
+	source, err := r.attempt.gateway, r.attempt.err
+	direct, holders := r.call.client.direct[source.site], holdersBySite[source.site]
 	reroute, isRerouted := errors.AsType[*rerouteError](err)
 	switch isHolder := slices.Contains(holders, source.url); {
 	case isHolder && isRerouted && !reroute.isHot:
 		direct.holders.RemoveVolume(r.needle.Volume)
-	case !isHolder && len(holders) > 0 && err == nil && source.site == nearestSite: // they may be gone for good
+	case !isHolder && len(holders) > 0 && err == nil: // they may be gone for good
 		direct.holders.LimitLifetime(r.needle, bypassedLifetime)
 	}
 	if !isRerouted {
@@ -123,7 +132,8 @@ func (r *Reader) updateRoute(holders []string) {
 		return
 	}
 	r.rerouteBudget--
-	r.call.holders, r.call.usedURLs, r.call.hasFreeRetry, r.call.isRerouted = nil, nil, true, true
+	r.call.holders[source.site], r.call.usedURLs, r.call.fallbackStreak = nil, nil, 0
+	r.call.hasFreeRetry, r.call.reroutedSite = true, new(source.site)
 	// A hint must not move the token or the ID from HTTPS to plain HTTP.
 	isDowngrade := strings.HasPrefix(source.url, "https:") &&
 		slices.ContainsFunc(reroute.redirect.URLs, func(url string) bool { return !strings.HasPrefix(url, "https:") })
@@ -136,7 +146,7 @@ func (r *Reader) updateRoute(holders []string) {
 		r.rerouteBudget = 0
 		direct.recordHintOutcome(false)
 	default:
-		r.call.holders = reroute.redirect.URLs
+		r.call.holders[source.site] = reroute.redirect.URLs
 		direct.needsToken.CompareAndSwap(false, reroute.redirect.NeedsToken)
 		direct.holders.StoreHolders(r.needle, reroute.redirect.Response, locationLifetime)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/latency/backlog"
 )
 
 var (
@@ -202,6 +203,28 @@ func TestUnreachableNodesSuspendDirectReads(t *testing.T) {
 	})
 }
 
+func TestReadsAreDirectInTheOtherSiteIfItsNodesAreReachable(t *testing.T) {
+	for _, areNodesUnreachable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute) // probes have to end within the test
+			site := &virtualSite{usedAt: map[string]time.Time{}, lostURL: "http://dark", areNodesUnreachable: areNodesUnreachable}
+			store, err := New(Options{URLs: []string{site.lostURL}, FallbackURLs: []string{balancerURL}, Transport: site})
+			require.NoError(t, err)
+			const readCount, interval = 200, 100 * time.Millisecond
+			workload, start := newSkewedWorkload(), time.Now()
+			for range readCount {
+				_, err := store.Head(t.Context(), ID(objectid.ID{Needle: workload(), MediaCode: 1}.String()))
+				require.NoError(t, err)
+				time.Sleep(interval)
+			}
+			require.Less(t, time.Since(start)-readCount*interval, 2*time.Second)
+			site.mutex.Lock()
+			defer site.mutex.Unlock()
+			require.Equal(t, !areNodesUnreachable, site.counts.direct > readCount*9/10, "%+v", site.counts)
+		})
+	}
+}
+
 func TestRedirectFromHTTPSToHTTPIsNotFollowed(t *testing.T) {
 	runInVirtualSite(t, "https://balancer", func(t *testing.T, _ *virtualSite, readNeedles readFunc) {
 		require.Equal(t, 10, readNeedles(10, time.Second, getStripedNeedle).proxied)
@@ -242,5 +265,38 @@ func TestReadsPreferTheHolderThatAnswersSooner(t *testing.T) {
 		}
 		reads.Wait()
 		require.Less(t, site.slowCount.Load(), int64(readCount/4))
+	})
+}
+
+// busyHolderSite answers at once, but reports that the requests to busyURL have waited for its CPU.
+type busyHolderSite struct {
+	virtualSite
+	busyURL   string
+	busyCount int
+}
+
+func (s *busyHolderSite) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.virtualSite.RoundTrip(request)
+	if "http://"+request.Host == s.busyURL {
+		s.busyCount++
+		response.Header.Set(backlog.HeaderServerTiming, string(backlog.AppendQueueDelay(nil, 20*time.Millisecond)))
+	}
+	return response, err
+}
+
+func TestReadsAvoidAHolderThatOtherClientsOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 1000
+		site, needle := &busyHolderSite{virtualSite: virtualSite{usedAt: map[string]time.Time{}}}, cluster.NeedleKey{Volume: 1}
+		site.busyURL = site.locateNeedle(needle).URLs[1]
+		store, err := New(Options{URLs: []string{balancerURL}, Transport: site})
+		require.NoError(t, err)
+		for range readCount {
+			_, err := store.Head(t.Context(), ID(objectid.ID{Needle: needle, MediaCode: 1}.String()))
+			require.NoError(t, err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Less(t, site.busyCount, readCount/20)
+		require.Greater(t, site.busyCount, 5, "the holder is tried again")
 	})
 }

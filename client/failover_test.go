@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/latency/backlog"
 	"github.com/mipic/haystore/internal/testing/fakegateway"
 )
 
@@ -29,8 +30,10 @@ type virtualFleet struct {
 	nearestCount, refusedCount atomic.Int64
 	// nearestDelay is added to the reads of the hosts a-N.
 	nearestDelay atomic.Int64
-	store        *client.Client
-	screenSize   int
+	// isFallbackOverloaded makes the reads of the hosts b-N wait for the CPU.
+	isFallbackOverloaded atomic.Bool
+	store                *client.Client
+	screenSize           int
 }
 
 func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -61,6 +64,10 @@ func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	case isRead && r.Host[0] == 'a':
 		f.nearestCount.Add(1)
 		time.Sleep(time.Duration(f.nearestDelay.Load()))
+	case isRead && f.isFallbackOverloaded.Load():
+		const delay = 15 * time.Millisecond
+		time.Sleep(delay)
+		response.Header.Set(backlog.HeaderServerTiming, string(backlog.AppendQueueDelay(nil, delay)))
 	}
 	return response, nil
 }
@@ -69,17 +76,23 @@ type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
+// listFleetURLs returns options with the hosts a-N and b-N.
+func listFleetURLs(gatewayCount int) (options client.Options) {
+	for index := range gatewayCount {
+		options.URLs = append(options.URLs, fmt.Sprint("http://a-", index))
+		options.FallbackURLs = append(options.FallbackURLs, fmt.Sprint("http://b-", index))
+	}
+	return options
+}
+
 // runOnFleet gives test a function that loads a screen every 100 ms for a duration, and returns the longest wait.
 func runOnFleet(t *testing.T, gatewayCount int, test func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration)) {
 	for _, screenSize := range screenSizes {
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(time.Minute) // probes have to end within the test
 			fleet := &virtualFleet{screenSize: screenSize}
-			options := client.Options{Transport: fleet, DisableDirectReads: true}
-			for index := range gatewayCount {
-				options.URLs = append(options.URLs, fmt.Sprint("http://a-", index))
-				options.FallbackURLs = append(options.FallbackURLs, fmt.Sprint("http://b-", index))
-			}
+			options := listFleetURLs(gatewayCount)
+			options.Transport, options.DisableDirectReads = fleet, true
 			store, err := client.New(options)
 			require.NoError(t, err)
 			fleet.store = store
@@ -141,6 +154,28 @@ func TestSiteThatReturnsGetsReadsOnlyAsFastAsItAnswers(t *testing.T) {
 		}
 		require.Less(t, fleet.nearestCount.Load(), int64(100), "its share by time is 200")
 		reads.Wait()
+	})
+}
+
+func TestSiteThatReturnsRelievesAnOverloadedOneAtOnce(t *testing.T) {
+	runOnFleet(t, 100, func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration) {
+		fleet.darkPrefix.Store("a")
+		loadScreens(time.Minute)
+		fleet.darkPrefix.Store("none")
+		fleet.isFallbackOverloaded.Store(true)
+		loadScreens(2 * time.Second)
+		fleet.nearestCount.Store(0)
+		const readCount = 1000
+		var reads sync.WaitGroup
+		for range readCount {
+			reads.Go(func() {
+				_, err := fleet.store.Head(t.Context(), client.ID(fakegateway.FormatID(0, nil)))
+				assert.NoError(t, err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		reads.Wait()
+		require.Greater(t, fleet.nearestCount.Load(), int64(readCount/2), "its share by time is an eighth")
 	})
 }
 

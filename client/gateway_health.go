@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -30,6 +31,7 @@ const (
 // healthKey separates reads from writes, because a gateway that refuses writes may still serve reads.
 type healthKey struct {
 	url         string
+	site        int
 	isForWrites bool
 }
 
@@ -104,6 +106,14 @@ func (h *gatewayHealth) recordSuccess(key healthKey) {
 		defer h.mutex.Unlock()
 		delete(h.failures, key)
 	}
+}
+
+// removeFailures follows an outage, whose failures say nothing about single gateways. The first few to pass a probe would
+// otherwise get all calls, for up to maxAvoidance.
+func (h *gatewayHealth) removeFailures(isOutdated func(healthKey) bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	maps.DeleteFunc(h.failures, func(key healthKey, _ failure) bool { return isOutdated(key) })
 }
 
 // startProbe returns the running probe of the gateway, or a new one.

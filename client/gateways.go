@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,6 +16,9 @@ const (
 	fallbackSite
 	siteCount
 )
+
+// maxCandidateCount bounds the CPU time of a pick among thousands of gateways that have all failed.
+const maxCandidateCount = 16
 
 type gateway struct {
 	url  string
@@ -29,17 +33,17 @@ type gateway struct {
 	queue *callQueue
 }
 
-func (g gateway) getHealthKey() healthKey { return healthKey{g.url, g.isForWrites} }
+func (g gateway) getHealthKey() healthKey { return healthKey{g.url, g.site, g.isForWrites} }
 
 // gatewaySet holds the configured gateways, and which gateways or holders have failed lately.
 type gatewaySet struct {
 	// urls is in the order of sortURLs.
 	urls         [siteCount][]string
-	isConfigured map[string]bool // for the nearest site
+	isConfigured map[string]bool
 	health       *gatewayHealth
 	keys         keyGenerator
-	// countReads returns the small reads that a gateway has yet to answer.
-	countReads func(url string) int64
+	// getCost is that of gatewayLoad. A slow gateway would otherwise get its full share of the calls, which would take all slots.
+	getCost func(url string) time.Duration
 }
 
 // sortURLs orders the gateways by a hash, so that all clients write through the same ones, which are spread over the racks.
@@ -49,23 +53,8 @@ func (s *gatewaySet) sortURLs() {
 	}
 }
 
-// findLeastBusy returns the index of the URL with the fewest reads in flight, preferring first. A slow holder would otherwise
-// get half of its volumes' reads, and those would take all slots of the client.
-func (s *gatewaySet) findLeastBusy(urls []string, first int) int {
-	if len(urls) < 2 {
-		return first
-	}
-	leastCount := s.countReads(urls[first])
-	for index := 0; index < len(urls) && leastCount > 0; index++ {
-		if count := s.countReads(urls[index]); count < leastCount {
-			first, leastCount = index, count
-		}
-	}
-	return first
-}
-
-// pickInSite returns the least busy holder or else a random gateway, among those in the best state. It starts at most one
-// probe of a gateway whose avoidance has ended.
+// pickInSite returns the holder with the least cost, or else the cheaper of two random gateways, among those in the best
+// state. It starts at most one probe of a gateway whose avoidance has ended.
 func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) gateway {
 	configured, hasProbed := s.urls[site], false
 	picked := gateway{url: configured[rand.IntN(len(configured))], site: site, isForWrites: isForWrites, state: stateUsed}
@@ -74,30 +63,28 @@ func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []
 		writers = configured[:min(len(configured), cluster.MaxUploadGateways)]
 	}
 	for listIndex, urls := range [...][]string{holders, writers, configured} {
-		first := rand.IntN(max(len(urls), 1))
-		if listIndex == 0 {
-			first = s.findLeastBusy(urls, first)
-		}
-		for offset := range urls {
-			key := healthKey{urls[(first+offset)%len(urls)], isForWrites}
+		isHolder, first, candidateCount := listIndex == 0, rand.IntN(max(len(urls), 1)), 0
+		for offset := 0; offset < len(urls) && candidateCount < maxCandidateCount; offset++ {
+			key := healthKey{urls[(first+offset)%len(urls)], site, isForWrites}
 			if slices.Contains(usedURLs, key.url) {
 				continue
 			}
 			state, needsProbe := s.health.getState(key)
-			if needsProbe && !hasProbed {
+			if candidateCount++; needsProbe && !hasProbed {
 				hasProbed = true
 				s.health.startProbe(key)
 			}
-			if state <= picked.state {
-				picked.url, picked.isHint, picked.state = key.url, listIndex == 0 && !s.isConfigured[key.url], state
+			areBothHealthy := state == stateHealthy && picked.state == stateHealthy
+			if state <= picked.state && (!areBothHealthy || s.getCost(key.url) < s.getCost(picked.url)) {
+				picked.url, picked.isHint, picked.state = key.url, isHolder && !s.isConfigured[key.url], state
 			}
-			if state == stateHealthy {
-				return picked
+			if areBothHealthy && !isHolder {
+				break
 			}
 		}
 		// All writers refuse while the link is down. Writes that went on to the other gateways would connect to each, and
 		// make each open volumes and relays when the link returns.
-		if listIndex == 1 && isForWrites && picked.state == stateRefusing {
+		if picked.state == stateHealthy || listIndex == 1 && isForWrites && picked.state == stateRefusing {
 			break
 		}
 	}

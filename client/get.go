@@ -79,6 +79,8 @@ type Reader struct {
 	needle      cluster.NeedleKey
 	// rerouteBudget is how often gateways may still refer the read to another.
 	rerouteBudget int
+	// isDirect is set for the sites in which the read should go to a holder.
+	isDirect [siteCount]bool
 }
 
 func (c *Client) openReader(ctx context.Context, method string, id ID, offset, end int64) (*Reader, error) {
@@ -91,8 +93,8 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 	// The route is chosen after the wait, with what the reads ahead have learned.
 	queueError := r.call.acquireSlot(ctx)
 	defer r.call.releaseSlot()
-	if holders, isDirect := c.direct.findHolders(r.needle); isDirect && !c.options.DisableDirectReads && !decoded.IsManifest {
-		r.call.holders, r.rerouteBudget = holders, maxRerouteCount
+	if !c.options.DisableDirectReads && !decoded.IsManifest {
+		r.loadHolders()
 	}
 	if end-offset == r.Size {
 		r.checksum = newChecksum()

@@ -200,11 +200,12 @@ func (h *hedgedRead) abandonSilentHints() bool {
 	if slices.ContainsFunc(h.pending, func(attempt *readAttempt) bool { return !attempt.gateway.isHint }) {
 		return false
 	}
-	direct := h.call.client.direct
+	site := h.pending[0].gateway.site
+	direct := h.call.client.direct[site]
 	if direct.recordHintOutcome(false); !direct.isSuspended() {
 		return false
 	}
-	h.call.holders = nil
+	h.call.holders[site] = nil
 	return true
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -37,7 +36,7 @@ func (s semaphore) release() { <-s }
 func (c *Client) getGatewayLimit(url string) *gatewayLimit {
 	found, isKnown := c.gatewayLimits.Load(url)
 	if !isKnown {
-		created := &gatewayLimit{slots: make(semaphore, max(c.options.MaxRequestsInFlight, initialGatewayLimit)), limit: initialGatewayLimit}
+		created := &gatewayLimit{slots: make(semaphore, max(c.reads.maxLimit, initialGatewayLimit)), limit: initialGatewayLimit}
 		for range cap(created.slots) - initialGatewayLimit {
 			created.slots.tryAcquire()
 		}
@@ -46,18 +45,10 @@ func (c *Client) getGatewayLimit(url string) *gatewayLimit {
 	return found.(*gatewayLimit)
 }
 
-func (c *Client) countReads(url string) int64 {
-	if found, isKnown := c.gatewayLimits.Load(url); isKnown {
-		return found.(*gatewayLimit).readCount.Load()
-	}
-	return 0
-}
-
 // gatewayLimit holds all of its slots but limit itself.
 type gatewayLimit struct {
+	gatewayLoad
 	slots semaphore
-	// readCount reads have a slot or wait for one.
-	readCount atomic.Int64
 
 	mutex                             sync.Mutex
 	limit, waiterCount, idleTickCount int

@@ -179,6 +179,9 @@ func (m *overdueMonitor) checkAttempt() {
 // findReplacement returns an unused gateway that has answered a probe, unless suspect takes at most probeLag longer for one.
 // The comparison tells a failed gateway from a slow network or a stalled client.
 func (c *call) findReplacement(suspect gateway, probeLag time.Duration) *gateway {
+	if c.client.getGatewayLimit(suspect.url).hasRespondedWithin(minProbeLag / 2) { // an overload would add probes to each call
+		return nil
+	}
 	gateways := c.client.gateways
 	other := gateways.pickInSite(suspect.site, c.isWrite, nil, c.usedURLs)
 	if otherSite := siteCount - 1 - suspect.site; len(gateways.urls[otherSite]) > 0 && (other.state >= stateUnresponsive || probeLag > minProbeLag) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/api/locations"
+	"github.com/mipic/haystore/internal/latency/backlog"
 )
 
 // expectContinueSize is the upload size from which the gateway is asked for permission first. That costs a round
@@ -70,7 +71,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	if hasBatchPriority(ctx) {
 		httpRequest.Header.Set("Priority", "u=7")
 	}
-	if c.options.Token != "" && !r.isAnonymous && (!gateway.isHint || c.direct.needsToken.Load()) {
+	if c.options.Token != "" && !r.isAnonymous && (!gateway.isHint || c.direct[gateway.site].needsToken.Load()) {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
 	if r.size != 0 {
@@ -82,7 +83,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	sentAt := time.Now()
 	response, err := c.http.Do(httpRequest)
 	if gateway.isHint && !errors.Is(err, context.Canceled) {
-		c.direct.recordHintOutcome(err == nil)
+		c.direct[gateway.site].recordHintOutcome(err == nil)
 	}
 	if err != nil {
 		if urlError, ok := errors.AsType[*url.Error](err); ok {
@@ -94,7 +95,10 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		cancel(nil)
 		return nil, fmt.Errorf("%s %s: %w", r.method, gateway.url, err)
 	}
-	gateway.queue.recordResponse(response.Header, sentAt)
+	delay := backlog.ParseQueueDelay(response.Header.Get(backlog.HeaderServerTiming))
+	if c.getGatewayLimit(gateway.url).recordDelay(delay); gateway.queue != nil {
+		gateway.queue.recordResponse(delay, sentAt)
+	}
 	body := &responseBody{source: response.Body, timer: timer, cancel: cancel}
 	if response.Body = body; r.method == http.MethodGet && gateway.site == nearestSite && !r.isAnonymous {
 		body.stopWatchingSite = c.sites[nearestSite].callWhenDown(func() { cancel(errSiteDown) })

@@ -30,6 +30,11 @@ func (c *call) takeAttempt(ctx context.Context, lastError error) bool {
 	if c.failureCount++; c.failureCount >= c.client.options.MaxAttempts {
 		return false
 	}
-	// An upload that may be stored needs its retry to learn the ID.
-	return !isOverload || isBatch || c.pinnedSite != nil || c.mayBeComplete || c.client.retries.TakeTokens(1)
+	switch {
+	case c.pinnedSite != nil || c.mayBeComplete: // an upload that may be stored needs its retry to learn the ID
+		return true
+	case isStatus && status.Code == codeLinkDown && c.isWrite:
+		return c.mayRetryInOutage(ctx)
+	}
+	return !isOverload || isBatch || c.client.retries.TakeTokens(1)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,12 +18,16 @@ const (
 	rampDuration = 20 * time.Second
 	// Meanwhile it gets no call while it has minRampReadCount reads in flight, plus its share of maxRampReadCount.
 	minRampReadCount, maxRampReadCount = 4, 256
+	// While reads are delayed, it gets up to as many in flight as the other site: one more for each successesPerRead answers.
+	successesPerRead = 8
 )
 
 // siteHealth learns that a whole site is down, which trying its gateways one by one would take minutes to show.
 type siteHealth struct {
 	// readCount reads have been sent to the site, or are queued for one of its gateways, and have no response.
 	readCount atomic.Int64
+	// successCount requests have succeeded since recoveredAt.
+	successCount atomic.Int64
 
 	mutex sync.Mutex
 	// unansweredCount requests have failed or been overdue since unansweredSince, which follows the last success.
@@ -45,11 +50,23 @@ func (h *siteHealth) callWhenDown(abort func()) (stop func() bool) {
 	return context.AfterFunc(h.uptime, abort)
 }
 
-func (h *siteHealth) recordSuccess() {
+// recordSuccess reports whether the site was down.
+func (h *siteHealth) recordSuccess() (wasDown bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.unansweredCount = 0; h.isDown {
+	if wasDown = h.isDown; wasDown {
 		h.isDown, h.recoveredAt = false, time.Now()
+		h.successCount.Store(0)
+	}
+	h.unansweredCount = 0
+	h.successCount.Add(1)
+	return wasDown
+}
+
+func (c *Client) recordSiteSuccess(site int) {
+	if c.sites[site].recordSuccess() {
+		c.gateways.health.removeFailures(func(key healthKey) bool { return key.site == site })
+		c.direct[site].recordHintOutcome(true)
 	}
 }
 
@@ -79,9 +96,17 @@ func (h *siteHealth) getShare(hedgeDelay time.Duration) (share float64, needsPro
 	return 0, needsProbe
 }
 
-// hasRoom keeps a site that has returned to the rate at which it answers, so that its reads do not take all slots.
-func (h *siteHealth) hasRoom(share float64) bool {
-	return share == 1 || float64(h.readCount.Load()) < minRampReadCount+share*maxRampReadCount
+// admitToReturnedSite reports whether a call starts in the nearest site, whose share is below 1. It keeps that site to the
+// rate at which it answers, so that its reads do not take all slots.
+func (c *Client) admitToReturnedSite(share float64) bool {
+	site := &c.sites[nearestSite]
+	readCount := site.readCount.Load()
+	if rand.Float64() < share && float64(readCount) < minRampReadCount+share*maxRampReadCount {
+		return true
+	}
+	// The writes resume with the site, so the other one may not bear all reads for the whole ramp.
+	return readCount < minRampReadCount+site.successCount.Load()/successesPerRead && readCount <= c.sites[fallbackSite].readCount.Load() &&
+		(c.reads.isCongested() || c.reads.hasBacklog())
 }
 
 // getNearestShare returns the share of calls that start in the nearest site. They return to it gradually only while
@@ -110,6 +135,6 @@ func (c *Client) probeSite(site int) {
 	gateway := c.gateways.pickInSite(site, false, nil, nil)
 	probe := c.gateways.health.startProbe(gateway.getHealthKey())
 	if <-probe.done; probe.state == stateHealthy {
-		c.sites[site].recordSuccess()
+		c.recordSiteSuccess(site)
 	}
 }

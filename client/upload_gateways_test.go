@@ -32,7 +32,7 @@ func TestClientsOfALargeSiteWriteThroughTheSameFewGateways(t *testing.T) {
 		require.NotContains(t, isWriter, picked.url)
 
 		for url := range isWriter {
-			c.gateways.health.recordFailure(healthKey{url, true}, stateRefusing, time.Hour)
+			c.gateways.health.recordFailure(healthKey{url, nearestSite, true}, stateRefusing, time.Hour)
 		}
 		require.Contains(t, isWriter, c.gateways.pickInSite(nearestSite, true, nil, nil).url, "a refusal by all writers is that of the site")
 	}

@@ -73,7 +73,7 @@ func (u *upload) recordTokenFailure(err error, isUnsent bool) {
 	}
 	switch status, isStatus := errors.AsType[*StatusError](err); {
 	case errors.Is(err, errOverdue): // a new slot may lead to a faster gateway
-	case isStatus && status.Code == codeOverloaded, !isRetryable(err):
+	case isStatus && (status.Code == codeOverloaded || status.Code == codeLinkDown), !isRetryable(err):
 		pool.ReturnSlot(t.slot)
 	default:
 		pool.DropSlots()

@@ -24,6 +24,7 @@ import (
 
 func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 	const token, noToken, lost, overloaded, refused = "token", "no token", "lost", "overloaded", "idempotency_key_unavailable"
+	const codeLinkDown = "link_down"
 	const none, first, retry = "", "token=T, first=N", "token=T, first=N, retry"
 	for name, test := range map[string]struct {
 		options []client.PutOption
@@ -33,6 +34,7 @@ func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 		"gateway of version 5":         {nil, []string{noToken, lost, noToken, noToken}, []string{none, none, none, none}},
 		"lost responses":               {nil, []string{token, lost, lost, token, token}, []string{none, first, retry, retry, none}},
 		"overloaded first attempt":     {nil, []string{token, overloaded, token, token}, []string{none, first, retry, first}},
+		"first attempt in a link cut":  {nil, []string{token, codeLinkDown, token, token}, []string{none, first, retry, first}},
 		"overloaded retry":             {nil, []string{token, lost, overloaded, token}, []string{none, first, retry, retry}},
 		"refused key of a retry":       {nil, []string{token, lost, refused, token}, []string{none, first, retry, retry}},
 		"refused key":                  {nil, []string{token, refused, token}, []string{none, first, retry}},
@@ -56,7 +58,7 @@ func TestPutSendsATokenOnlyWhereARetryStaysSafe(t *testing.T) {
 				switch reply := test.replies[len(attempts)-1]; reply {
 				case lost:
 					panic(http.ErrAbortHandler)
-				case overloaded, refused:
+				case overloaded, refused, codeLinkDown:
 					writeInjectedError(w, http.StatusServiceUnavailable, reply)
 					return
 				case token:

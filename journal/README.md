@@ -178,6 +178,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 |---|---|
 | [operator-interface](decisions/tools/operator-interface.md) | How do status, listing and restore work while parts are down? |
 | [retry-budgets](decisions/tools/retry-budgets.md) | Which retries do the client and the balancers give up in an overload? |
+| [site-failover](decisions/tools/site-failover.md) | Why did a dark site and its return cost the Go client most of its goodput? |
 | [client-read-cost](decisions/tools/client-read-cost.md) | Why did the Go client collapse under a backlog, and what does a read cost it? |
 | [client-write-hedging](decisions/tools/client-write-hedging.md) | When does the Go client replace an overdue upload or delete? |
 | [bulk-transfers](decisions/tools/bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	codeLinkDown = "link_down"
+	// An outage of the link is lasting once gateways have reported it for minOutageTime, and no write has succeeded.
+	// After outageExpiry without a report, the next one begins another outage.
+	minOutageTime = time.Second
+	outageExpiry  = 5 * time.Second
+	// While a lasting outage has been reported within maxReportAge, at most outageWriteCount writes wait for its end.
+	maxReportAge     = 500 * time.Millisecond
+	outageWriteCount = 64
+)
+
+var errWritesResuming = finalError{fmt.Errorf("%w: the write was not sent, because the gateways are overloaded after an outage of the link", ErrUnavailable)}
+
+// linkHealth bounds the writes during an outage of the link, and after it. Their retries would take the reads' CPU time, and
+// then overload both sites, since a retry costs several first attempts. See journal/decisions/tools/site-failover.md.
+type linkHealth struct {
+	// slots has outageWriteCount elements.
+	slots semaphore
+
+	mutex sync.Mutex
+	// report is the latest refusal, or nil after a successful write.
+	report                                   *StatusError
+	firstReportAt, lastReportAt, recoveredAt time.Time
+}
+
+func (h *linkHealth) isLastingLocked() bool {
+	return h.report != nil && h.lastReportAt.Sub(h.firstReportAt) >= minOutageTime
+}
+
+// recordWrite takes the outcome of a write's attempt, and reports whether that has ended a lasting outage.
+func (h *linkHealth) recordWrite(err error) (hasRecovered bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err == nil {
+		if hasRecovered, h.report = h.isLastingLocked(), nil; hasRecovered {
+			h.recoveredAt = time.Now()
+		}
+	} else if status, isStatus := errors.AsType[*StatusError](err); isStatus && status.Code == codeLinkDown {
+		now := time.Now()
+		if h.report == nil || now.Sub(h.lastReportAt) > outageExpiry {
+			h.firstReportAt = now
+		}
+		h.report, h.lastReportAt = status, now
+	}
+	return hasRecovered
+}
+
+// getOutage returns the current report of a lasting outage or nil, and whether one has ended within rampDuration.
+func (h *linkHealth) getOutage() (report *StatusError, isResuming bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isLastingLocked() && time.Since(h.lastReportAt) <= maxReportAge {
+		return h.report, false
+	}
+	return nil, time.Since(h.recoveredAt) < rampDuration
+}
+
+// admitWrite returns the error of a new write that exceeds the budget. After an outage, the writes have to open
+// connections and volumes while one site still serves most reads, so they get only the capacity that those leave.
+func (c *call) admitWrite(ctx context.Context) error {
+	switch report, isResuming := c.client.link.getOutage(); {
+	case report != nil && !c.takeOutageSlot(ctx):
+		return finalError{fmt.Errorf("%w: the write was not sent, because %w", ErrUnavailable, report)}
+	case isResuming && c.client.reads.hasBacklog() && !c.takeOutageSlot(ctx):
+		return errWritesResuming
+	}
+	return nil
+}
+
+// mayRetryInOutage reports whether the budget allows a retry after codeLinkDown.
+func (c *call) mayRetryInOutage(ctx context.Context) bool {
+	report, _ := c.client.link.getOutage()
+	return report == nil || c.takeOutageSlot(ctx)
+}
+
+// takeOutageSlot also succeeds for batch traffic, which is meant to wait. The slot is kept until the call ends.
+func (c *call) takeOutageSlot(ctx context.Context) bool {
+	if hasBatchPriority(ctx) {
+		return true
+	}
+	c.hasOutageSlot = c.hasOutageSlot || c.client.link.slots.tryAcquire()
+	return c.hasOutageSlot
+}
+
+func (c *call) releaseOutageSlot() {
+	if c.hasOutageSlot {
+		c.hasOutageSlot = false
+		c.client.link.slots.release()
+	}
+}

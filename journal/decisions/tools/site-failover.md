@@ -1,0 +1,34 @@
+# The Go client while a site is dark, and when it returns
+
+## Problem
+
+At 70% of the capacity of [2 x 500 nodes](../../measurements/full-size.md), goodput fell to a third while a site was dark, and to a seventh when it returned.
+2 x 16 machines reproduced the fall at the return, with a client that printed its attempts and queues in each second. Rates below are those of one generator, which offered 15,500 requests/s, 1,270 of them writes.
+
+## Causes
+
+| measured | cause | change |
+|---|---|---|
+| The surviving site forwarded a third of its reads, and the dark site's clients got 10,000 of their 14,200 reads/s. | Reads were direct only in the nearest site. | The client keeps locations for each site. A volume's first read there costs a second round trip. |
+| 2,700 write attempts/s, of which 700 dialled the dark site | Retries alternated between the sites, even to one that was known to be down. | A write skips that site. |
+| 2,000 to 2,600 probes/s | A gateway holds refusals beyond 100 a second. Each held write became overdue, and probed two gateways. | No probe goes to a gateway that has responded within 50 ms. |
+| At the return, 9 of 10 uploads used a register. A machine made 4,000 calls/s for 250 writes/s, and 156 handshakes/s. Reads fell to 620/s. | Five seconds of writes were waiting to retry, and a retry cannot use its token. `link_down` also dropped the gateway's other tokens. | At most 64 writes wait in a lasting outage, and the tokens stay. |
+| For 20 s the surviving site was saturated, while the other had over a core of four idle. | Calls returned by the clock. The writes resume at once, so one site had them and nearly all reads. | While reads are delayed, the returned site gets as many in flight as the other. |
+| Reads still fell to a third for 3 s. | The writes open their relays and volumes, and after a restart the site's gateways start later than its stores. | For 20 s, writes keep the bound of 64 while reads are queued. |
+
+Two more were read in the code, and grow with the site. A pick examined every gateway of a site whose gateways had all failed; it now examines 16.
+Gateways were avoided for up to 16 s after the outage, so the first few to pass a probe got all calls; the outage's end now removes those failures.
+
+## Options for the writes
+
+| option | verdict |
+|---|---|
+| the existing retry budget | rejected by argument: reads refill it, with nearly three retries for each write |
+| a token bucket that only writes refill | rejected by argument: a job with 32 workers would no longer outlast a cut of a few seconds |
+| all writes wait in the client for a probe | rejected by argument: that keeps the backlog at the return |
+| 10 new writes a second after the first second | run 1 below. That second's writes kept retrying for five, at 1,700 attempts/s. |
+| **64 writes wait, after the first second** | chosen. A short outage, a closed loop of up to 64 and batch traffic lose nothing. |
+
+The bound is for each client, so it does little for thousands of clients with a few writes a second each. Balancers and S3 clients have none.
+
+
