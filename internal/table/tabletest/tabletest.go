@@ -97,6 +97,12 @@ func StartPairAtVersion(t testing.TB, network *rpctest.Cluster, memberCount int,
 		p.BootstrapSite(site)
 	}
 	p.AwaitService()
+	for _, members := range p.NewDirectoryClients(cluster.SiteA) {
+		waittest.WaitUntil(t, "maxVersion is committed", func() bool {
+			site, err := rpc.CallDirectory(t.Context(), members, protocol.GetSiteStatus, protocol.SiteStatusRequest{})
+			return err == nil && site.Versions.Committed == maxVersion
+		})
+	}
 	return p
 }
 

@@ -32,18 +32,21 @@ func (b *bottleneck) transferBytes(byteCount int) (queueDelay time.Duration) {
 }
 
 // startRepairs makes four nodes fetch pieces until the test ends. A piece takes roundCount windows of windowBytes.
+// Its short sleeps fix the order in which pings and pieces enter the link.
 func (b *bottleneck) startRepairs(t *testing.T, roundCount, windowBytes int) (workers *sync.WaitGroup, repairedBytes *atomic.Int64) {
 	workers, repairedBytes = &sync.WaitGroup{}, &atomic.Int64{}
 	t.Cleanup(func() {
 		workers.Wait()
 		time.Sleep(2 * epochLength)
 	})
-	for range 4 {
+	for nodeIndex := range 4 {
 		budget := NewBudget(func(context.Context, cluster.Endpoint) error { b.transferBytes(0); return nil })
 		for range 48 {
 			workers.Go(func() {
+				time.Sleep(time.Duration(nodeIndex) * time.Microsecond)
 				for t.Context().Err() == nil {
 					if permit, err := budget.Acquire(t.Context(), cluster.Endpoint{}, roundCount*windowBytes, Bulk); err == nil {
+						time.Sleep(time.Nanosecond)
 						for range roundCount {
 							b.transferBytes(windowBytes)
 							repairedBytes.Add(int64(windowBytes))
