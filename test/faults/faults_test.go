@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/sys/socket"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -35,6 +37,21 @@ func TestPowerLossUndoesOnlyUnsyncedWrites(t *testing.T) {
 	content, err := os.ReadFile(oldPath + "-renamed")
 	require.NoError(t, err)
 	require.Equal(t, "synced", string(content))
+}
+
+func TestBlockedSocketIsNotWritable(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	wrapped := socket.Wrap(&faultySocket{Conn: connection, address: "peer"})
+	require.True(t, wrapped.IsWritable())
+
+	plan := &getProcessPlanFile().plan
+	defer plan.Store(plan.Swap(&Plan{BlockedSends: []string{"peer"}}))
+	require.False(t, wrapped.IsWritable())
 }
 
 func TestSavedPlanAppliesAtOnce(t *testing.T) {

@@ -110,6 +110,9 @@ func (r faultyRawSocket) Read(read func(descriptor uintptr) bool) error {
 	return r.socket.delayReceive()
 }
 
+// IsWriteBlocked keeps callers from writing on their own goroutine. The kernel's buffer would never block such a write.
+func (r faultyRawSocket) IsWriteBlocked() bool { return r.socket.isSendBlocked() }
+
 func (r faultyRawSocket) Write(write func(descriptor uintptr) bool) error {
 	if err := r.socket.waitUntilUnblocked(r.socket.isSendBlocked); err != nil {
 		return err

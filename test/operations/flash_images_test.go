@@ -53,6 +53,20 @@ func TestImagesOutlastClipsOnFlashAndSurviveARacksFlashDisks(t *testing.T) {
 			c.UpdatePlan(node, func(plan *faults.Plan) { plan.FlashBytes = int64(size) })
 		}
 	}
+	// enlargeFlash ends all demotions, also those for the fullness of the real file system.
+	enlargeFlash := func() {
+		setFlashSize(units.GiB)
+		for _, process := range nodes {
+			harness.WaitUntil(t, "the leader knows the size of the flash disk", func() error {
+				var node admin.Node
+				require.NoError(t, json.Unmarshal([]byte(c.GetShell().RunCommand("admin", "node", process.Name, "--json")), &node))
+				if !slices.ContainsFunc(node.Disks, func(disk admin.Disk) bool { return disk.IsFlash && disk.CapacityBytes == int64(units.GiB) }) {
+					return fmt.Errorf("node %s has the disks %+v", process.Name, node.Disks)
+				}
+				return nil
+			})
+		}
+	}
 	uploadObjects := func(count int, sizeBytes int64) (volumes []cluster.VolumeID) {
 		for index := range count {
 			id, err := objectid.Parse(c.UploadObject(nodes[index%len(nodes)].URL, sizeBytes).ID)
@@ -79,22 +93,12 @@ func TestImagesOutlastClipsOnFlashAndSurviveARacksFlashDisks(t *testing.T) {
 	}
 
 	// Each flash disk gets 0.8 MB of images and then 4.4 MB of clips on average, and keeps 4.8 MB.
-	setFlashSize(units.GiB)
-	for _, process := range nodes { // the real file system may be full enough for demotions
-		harness.WaitUntil(t, "the leader knows the size of the flash disk", func() error {
-			var node admin.Node
-			require.NoError(t, json.Unmarshal([]byte(c.GetShell().RunCommand("admin", "node", process.Name, "--json")), &node))
-			if !slices.ContainsFunc(node.Disks, func(disk admin.Disk) bool { return disk.IsFlash && disk.CapacityBytes == int64(units.GiB) }) {
-				return fmt.Errorf("node %s has the disks %+v", process.Name, node.Disks)
-			}
-			return nil
-		})
-	}
+	enlargeFlash()
 	images, clips := uploadObjects(32, 100_000), uploadObjects(16, 1_100_000)
 	setFlashSize(12 * units.MiB)
 	awaitTiers(clips, "HHHHHH")
 	requireDataOnFlash(images)
-	setFlashSize(units.GiB)
+	enlargeFlash()
 	c.GetShell().ConvertAll()
 	awaitTiers(images, "FFFFHH")
 

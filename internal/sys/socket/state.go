@@ -58,8 +58,12 @@ func (c *Conn) HasInput() bool {
 	return c.getQueueLength(unix.SIOCINQ) > 0
 }
 
-// IsWritable reports whether the kernel would take a packet's worth of bytes at once. It is false for a connection in memory.
+// IsWritable reports whether the kernel would take a packet's worth of bytes at once. It is false for a connection in memory,
+// and while a wrapper of the descriptor blocks writes.
 func (c *Conn) IsWritable() (isWritable bool) {
+	if wrapper, canBlock := c.raw.(interface{ IsWriteBlocked() bool }); canBlock && wrapper.IsWriteBlocked() {
+		return false
+	}
 	_ = c.raw.Control(func(descriptor uintptr) {
 		var timeout unix.Timespec
 		request := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLOUT}

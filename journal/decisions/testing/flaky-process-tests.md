@@ -75,3 +75,10 @@ It and `TestClientPassesDeadAndSilentNodes` now dial port 0, on which nothing ca
 | `TestSiteOnDisksFromBeforeASplitSplitsAgainAndMerges` | 2 of 30 | **A bug.** A group from before a split took the directory's versions of its lower half, and passed them on to its upper half. Both sites then refused that range as lost. | A group takes no versions from an order with narrower bounds. The marks still reveal its rollback. |
 | `TestRestartedServersServeWithoutThePeerUnlessTheyLackTheDirectorysMark` | 5 of 180 | The servers held an election after the snapshot, so the intended restart was a rollback, and rightly refused. | They stop before the snapshot: 0 of 180. |
 | `TestStatusNamesANodeThatCannotReachTheOtherSite` | once | A node of the other site was suspected first, and the test took that evidence for the blocked node's. | It waits for that node's. Why the healthy one was suspected is not diagnosed. |
+
+## Found by repeating the process tests at a load average of 100
+
+| test | failures | cause, by reading | change |
+|---|---|---|---|
+| `TestWritesResumeWhenTheLeaderIsPartlyCutOff` | 1 of 3 | A call writes its small frame on its own goroutine if the socket has room. The injected cut blocked that write for good, which a kernel never does. If the leader's probe was the first writer, it never handed over. | A blocked socket reports that it has no room. The test is unchanged. |
+| `TestImagesOutlastClipsOnFlashAndSurviveARacksFlashDisks` | 1 of 3 | It enlarged the flash disks and converted at once, while the leader still took them for full. | It waits until the leader knows the size, as it did at its start. |
