@@ -9,7 +9,6 @@ import (
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // wideStripesKind gives each site enough racks for wide stripes, two of which have a third machine.
@@ -30,7 +29,11 @@ func (s *simulation) listRackNodes(site cluster.Site, racks ...string) []*machin
 func hitRacks(f *fault) {
 	picked := f.pickNodes(1)[0]
 	if drawChance(0.5) {
-		stopRackAndOtherSite(f, picked)
+		if f.activeCount > 1 || f.hasCorruption || drawChance(0.5) {
+			stopRackAndOtherSite(f, picked, f.waitForRepair)
+		} else {
+			f.runExclusively(func() { stopRackAndOtherSite(f, picked, f.requireReads) })
+		}
 		return
 	}
 	nodes := f.listRackNodes(picked.site, picked.rack, pickElement(f.listNodes(picked.site)).rack)
@@ -43,23 +46,23 @@ func hitRacks(f *fault) {
 	}
 }
 
-func stopRackAndOtherSite(f *fault, picked *machine) {
-	wasSettled := f.activeCount == 1 && f.isSettled()
+func stopRackAndOtherSite(f *fault, picked *machine, runDuringOutage func()) {
 	targets := slices.Concat(f.addTargets(f.listRackNodes(picked.site, picked.rack)...), f.addSiteTargets(picked.site.GetPeer()))
 	defer f.beginPartition()()
 	for _, m := range targets {
 		defer m.keepStopped((*machine).cutPower)()
 	}
-	f.recordChange("has stopped %s of site %s, and the other site", picked.rack, picked.site)
-	stoppedAt := f.changedAt
-	wakeup.Sleep(f.faultPhase, settlingTime)
-	isOnlyFault := func() bool { return wasSettled && f.changedAt.Equal(stoppedAt) && f.faultPhase.Err() == nil }
-	for _, gateway := range f.listMachines(func(m *machine) bool { return m.isNode() && m.isWritable() }) {
-		if isOnlyFault() {
-			f.probeRead(gateway, isOnlyFault)
-		}
+	runDuringOutage()
+}
+
+// requireReads reads from every volume. No other fault may be active.
+func (f *fault) requireReads() {
+	time.Sleep(settlingTime)
+	gateways := f.listMachines(func(m *machine) bool { return m.isNode() && m.isWritable() })
+	for _, f.focus = range slices.Sorted(maps.Keys(f.listLiveNeedles())) {
+		f.probeRead(pickElement(gateways), func() bool { return true })
 	}
-	f.waitForRepair()
+	f.changedAt = time.Now()
 }
 
 // checkWideStripes requires every stripe with a live needle to be wide, and to survive the loss of any rack.
