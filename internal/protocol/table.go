@@ -79,6 +79,8 @@ type TableRow struct {
 	OwnerKey []byte `cbor:"14,keyasint,omitempty" since:"6"`
 	// LoggedBounds is set only in the name log, if the row has no owner key. They are those of the range that has written it.
 	LoggedBounds *RangeBounds `cbor:"20,keyasint,omitempty" since:"6"`
+	// IsTrimmable is set by the home group in a tombstone that means nothing but the absence of its row.
+	IsTrimmable bool `cbor:"21,keyasint,omitempty" since:"6"`
 }
 
 // GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.

@@ -21,6 +21,8 @@ const (
 	LossAcceptanceKey = "\xffaccepted-loss"
 	// RestoredVersionKey has the highest version at the start of a backup, and in a table the highest of a restore.
 	RestoredVersionKey = "\xffrestored"
+	// TrimmedVersionKey is only in a backup, which has the outcome of every write up to that version, but maybe not its tombstone.
+	TrimmedVersionKey = "\xfftrimmed"
 	// IncompleteRestoreKey replaces RestoredVersionKey if the restore may lack acknowledged writes.
 	IncompleteRestoreKey = "\xffrestored-incompletely"
 )

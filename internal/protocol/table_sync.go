@@ -124,6 +124,10 @@ type TablePush struct {
 	// IsCaughtUp is set once the receiver's epoch has confirmed every entry that an earlier one may have.
 	IsCaughtUp bool       `cbor:"IsCaughtUp,omitempty"`
 	Page       *TablePage `cbor:"Page,omitempty"`
+	// IsRepair makes the receiver import rows that it lacks although they are below its trimmed version.
+	IsRepair bool `cbor:"IsRepair,omitempty"`
+	// ConfirmedVersion is below that of every row which the sender has yet to push, now or later.
+	ConfirmedVersion uint64 `cbor:"ConfirmedVersion,omitempty"`
 	// NeedsLog makes the receiver call LogNameRows after its commit.
 	NeedsLog bool `cbor:"NeedsLog,omitempty"`
 	// RowVersion is the highest version of the sender's rows, and RequiredVersion the least with which a group may serve.
@@ -142,6 +146,8 @@ type TablePage struct {
 	End   []byte `cbor:"End"`
 	// IsIncomplete is set if the sender is new or rolled back too, unless a required version already measures the loss.
 	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
+	// TrimmedVersion is the sender's. The rows up to it that the page lacks are deleted.
+	TrimmedVersion uint64 `cbor:"TrimmedVersion,omitempty" since:"6"`
 }
 
 // TablePushResponse confirms a TablePush.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/pair"
@@ -34,6 +36,7 @@ func (l *leader) scanWholeTable(ctx context.Context, position []byte) (protocol.
 
 // scanRows serves protocol.ScanTableRange. It needs no verified history, as the directory's backup does not.
 func (l *leader) scanRows(ctx context.Context, scan protocol.RangeScan) (page protocol.TableBackupPage, err error) {
+	l.backupScannedAt.Store(new(time.Now()))
 	if err := l.confirmLeadership(ctx); err != nil {
 		return page, err
 	}
@@ -67,6 +70,9 @@ func readBackupPage(view state.View, start []byte, confirmedEnd uint64) (page pr
 	page.Rows = slices.DeleteFunc(page.Rows, func(row protocol.TableRow) bool { return row.CoveredMark.Epoch != 0 || !meta.Bounds.OwnsRow(row) })
 	if len(start) == 0 && meta.RowVersion > 0 {
 		page.Rows = append(page.Rows, protocol.TableRow{Key: []byte(protocol.RestoredVersionKey), Version: meta.RowVersion, IsDeleted: true})
+	}
+	if len(start) == 0 && meta.ClusterVersion >= cluster.Version6 {
+		page.Rows = append(page.Rows, protocol.TableRow{Key: []byte(protocol.TrimmedVersionKey), Version: meta.TrimmedVersion, IsDeleted: true})
 	}
 	if page.ListsUnconfirmedRows = err == nil && len(page.End) == 0; page.ListsUnconfirmedRows {
 		page.UnconfirmedRows, err = readUnconfirmedRows(view, meta.Bounds, confirmedEnd, meta.OutboxEnd)

@@ -103,10 +103,10 @@ func (l *leader) repairRows(rows []protocol.TableRow) error {
 		return err
 	}
 	l.options.Logger.Error("the sites' name tables differ; copying the newer rows", "missing_here", len(missingHere), "missing_in_other_site", len(missingInPeer))
-	if _, err := l.commitNewerRows(l.lifetime, state.Import{Sender: peerMark}, missingHere); err != nil {
+	if _, err := l.commitNewerRows(l.lifetime, state.Import{Sender: peerMark}, missingHere, true); err != nil {
 		return err
 	}
 	// Index zero does not advance the peer's mark of this group.
-	_, err = l.sendPush(l.lifetime, protocol.TablePush{Sender: protocol.TableMark{Epoch: l.epoch}, ReceiverEpoch: peerMark.Epoch, Rows: missingInPeer, HasEntries: true})
+	_, err = l.sendPush(l.lifetime, protocol.TablePush{Sender: protocol.TableMark{Epoch: l.epoch}, ReceiverEpoch: peerMark.Epoch, Rows: missingInPeer, HasEntries: true, IsRepair: true})
 	return err
 }

@@ -17,6 +17,8 @@ type Config struct {
 	// journal/decisions/directory/ranges.md.
 	RangeSize units.Bytes `toml:"range_size"`
 	RangeLoad int         `toml:"range_load"`
+	// TrimInterval separates the passes that remove the tombstones which both sites have. Zero means never.
+	TrimInterval units.Duration `toml:"trim_interval"`
 	// CacheSize bounds the block cache that the process's replicas share.
 	CacheSize units.Bytes `toml:"cache_size"`
 	// GarbageDelay is how long the object of a replaced or deleted name stays, for the downloads in progress.
@@ -32,5 +34,6 @@ func DefaultConfig() Config {
 func (c Config) Validate() error {
 	return errors.Join(validation.CheckMinimum("max_size", c.MaxSize, 1), validation.CheckMinimum("cache_size", c.CacheSize, units.MiB),
 		validation.Check(c.RangeSize == 0 || c.RangeSize >= 256*units.KiB && c.RangeSize < c.MaxSize, "range_size", c.RangeSize, "0, or at least 256KiB and below max_size"),
-		validation.CheckMinimum("range_load", c.RangeLoad, 0))
+		validation.CheckMinimum("range_load", c.RangeLoad, 0),
+		validation.Check(c.TrimInterval == 0 || c.TrimInterval >= units.Duration(time.Second), "trim_interval", c.TrimInterval, "0, or at least 1s"))
 }

@@ -55,6 +55,10 @@ type leader struct {
 	// firstOrderAt is when the directory first passed on marks, or nil. nodeContact is a time.Duration for runVerification.
 	firstOrderAt atomic.Pointer[time.Time]
 	nodeContact  atomic.Int64
+	// peerConfirmedVersion is the last protocol.TablePush.ConfirmedVersion.
+	peerConfirmedVersion atomic.Uint64
+	// backupScannedAt is when a backup last read a page, or nil.
+	backupScannedAt atomic.Pointer[time.Time]
 	// hasAwaitedNodes is set once the running nodes have had the time to present their marks.
 	hasAwaitedNodes atomic.Bool
 	// awaitsConfirmation is set while the group needs the other site or an operator.
@@ -107,6 +111,7 @@ func (m *member) leadEpoch(term context.Context, previousCause error) error {
 	loops.Go(l.runVersionSweep)
 	loops.Go(l.runComparison)
 	loops.Go(l.runRecount)
+	loops.Go(l.runTombstoneTrimming)
 	loops.Go(l.runAutomaticSplits)
 	loops.Wait()
 	return context.Cause(l.lifetime)

@@ -60,10 +60,11 @@ func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none 
 		return none, state.ErrEpochEnded
 	}
 	l.requiredVersion.RaiseTo(max(push.RequiredVersion, min(push.RowVersion, meta.RowVersion)))
-	if push.HasEntries || push.Page != nil {
-		meta, err = l.commitNewerRows(ctx, state.Import{Sender: push.Sender, Page: push.Page}, push.Rows)
+	if err = l.deleteTrimmedRows(ctx, push); err == nil && (push.HasEntries || push.Page != nil) {
+		meta, err = l.commitNewerRows(ctx, state.Import{Sender: push.Sender, Page: push.Page}, push.Rows, push.IsRepair)
 	}
 	if err == nil && push.IsCaughtUp {
+		l.peerConfirmedVersion.Store(push.ConfirmedVersion)
 		l.isCaughtUp.Store(true)
 		err = l.commitVerification(drawNonzeroID())
 	}
@@ -77,8 +78,8 @@ func (l *leader) importRows(ctx context.Context, push protocol.TablePush) (none 
 	return response, err
 }
 
-// commitNewerRows commits command with those of rows that are newer than this group's.
-func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows []protocol.TableRow) (state.Meta, error) {
+// commitNewerRows commits command with those of rows that are newer than this group's. isRepair is as in protocol.TablePush.
+func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows []protocol.TableRow, isRepair bool) (state.Meta, error) {
 	var hashes []uint64
 	var distinctRows []protocol.TableRow
 	indexByDigest := map[string]int{}
@@ -104,12 +105,14 @@ func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows
 	}
 	defer unlock()
 	err = l.viewWithPermit(ctx, func(view state.View) error {
+		meta, err := l.machine.ReadMeta(view)
 		for _, row := range distinctRows {
-			if err := addIfNewer(view, l.bounds, &command, row); err != nil {
-				return err
+			isSettled := row.Version <= meta.TrimmedVersion && (!row.IsDeleted || row.IsTrimmable) && !isRepair
+			if err == nil && !isSettled {
+				err = addIfNewer(view, l.bounds, &command, row)
 			}
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return state.Meta{}, err

@@ -235,6 +235,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 			isBound[id] = true
 		}
 	}
+	l.markTrimmableRows(request, write.Rows)
 	unusedParts := listUnusedPartLinks(partIDs, isBound)
 	write.Outcome.RepeatLinks = append(write.Outcome.RepeatLinks, unusedParts...)
 	if err := linkUploadGroup(view, request, unusedParts, &write); err != nil {
@@ -246,6 +247,7 @@ func (l *leader) planWrite(view state.View, request protocol.TableWrite) (write 
 	if err != nil || isGrowing && !request.IsExclusive && !l.hasSpaceFor(write.Rows) || l.lacksSpaceForTimers(request, timerRows) {
 		return state.Write{ID: request.ID, Outcome: protocol.WriteOutcome{IsTableFull: true}}, err
 	}
+	l.markTrimmableRows(request, timerRows)
 	write.Rows = append(write.Rows, timerRows...)
 	if replacedIDs = slices.DeleteFunc(replacedIDs, func(id string) bool { return isBound[id] }); len(replacedIDs) > 0 || request.GarbageTag != "" {
 		replaceRow(protocol.TableRow{}, l.newGarbageRow(request, replacedIDs))

@@ -33,7 +33,9 @@ type loggingGateway struct {
 	nameLogStartUnix atomic.Int64
 	// omitsAcceptances makes its pages those of a gateway that did not get the rows of accepted losses.
 	omitsAcceptances atomic.Bool
-	queuedDiscard    atomic.Pointer[cluster.NeedleKey]
+	// omitsDeletions does the same for those of objects.
+	omitsDeletions atomic.Bool
+	queuedDiscard  atomic.Pointer[cluster.NeedleKey]
 }
 
 func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *loggingGateway {
@@ -62,6 +64,9 @@ func (p directoryPair) startLoggingGateway(site cluster.Site, name string) *logg
 			page.NameLogStartUnix = g.nameLogStartUnix.Load()
 			if needle := g.queuedDiscard.Load(); needle != nil {
 				page.QueuedDiscards = []cluster.NeedleKey{*needle}
+			}
+			if g.omitsDeletions.Load() {
+				page.NameRows = slices.DeleteFunc(page.NameRows, func(row protocol.TableRow) bool { return row.IsDeleted && row.Key[0] == protocol.ObjectRowPrefix })
 			}
 			if g.omitsAcceptances.Load() {
 				page.NameRows = slices.DeleteFunc(page.NameRows, func(row protocol.TableRow) bool { return string(row.Key) == protocol.LossAcceptanceKey })

@@ -43,6 +43,24 @@ type rangeReplay struct {
 	unconfirmed unconfirmedWrites
 	// restoredVersion is the highest of the visited rows.
 	restoredVersion uint64
+	// trimmedVersion, unless nil, is the least of the scans that have read rows of the range. A split may have caused two.
+	trimmedVersion *uint64
+}
+
+// takeTrimmedVersion returns the other rows of a page of the backup.
+func (r *rangeReplay) takeTrimmedVersion(rows []protocol.TableRow) []protocol.TableRow {
+	return slices.DeleteFunc(rows, func(row protocol.TableRow) bool {
+		isVersion := string(row.Key) == protocol.TrimmedVersionKey
+		if isVersion && (r.trimmedVersion == nil || row.Version < *r.trimmedVersion) {
+			r.trimmedVersion = &row.Version
+		}
+		return isVersion
+	})
+}
+
+// omitTrimmedRows takes rows of the logs, which may lack the deletion whose tombstone the backup lacks too.
+func (r *rangeReplay) omitTrimmedRows(rows []protocol.TableRow) []protocol.TableRow {
+	return slices.DeleteFunc(rows, func(row protocol.TableRow) bool { return r.trimmedVersion != nil && row.Version <= *r.trimmedVersion })
 }
 
 // routeRows calls visit with the rows of each range. A row without an owner key goes to all ranges that overlap the one
@@ -165,7 +183,7 @@ func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewa
 	err := r.visitBackupRows(func(page tablePage, rows []protocol.TableRow) error {
 		return r.nameReplay.routeRows(rows, &protocol.RangeBounds{FirstKey: page.FirstKey, End: page.EndKey}, func(replayed *rangeReplay, rows []protocol.TableRow) error {
 			replayed.losses.addBackupRows(rows)
-			return visit(replayed, rows)
+			return visit(replayed, replayed.takeTrimmedVersion(rows))
 		})
 	})
 	if err != nil {
@@ -182,7 +200,7 @@ func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewa
 			}
 			err = r.nameReplay.routeRows(page.NameRows, nil, func(replayed *rangeReplay, rows []protocol.TableRow) error {
 				replayed.unconfirmed.addLoggedRows(rows)
-				return cmp.Or(replayed.losses.addLoggedRows(rows), visit(replayed, replayed.losses.omitAbandonedRows(rows)))
+				return cmp.Or(replayed.losses.addLoggedRows(rows), visit(replayed, replayed.omitTrimmedRows(replayed.losses.omitAbandonedRows(rows))))
 			})
 			if err != nil {
 				return err

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
@@ -94,4 +96,32 @@ func TestAcceptedLossOmitsOnlyTheWritesOfItsOwnRange(t *testing.T) {
 	require.NoError(t, errors.Join(err, filter.addLoggedRows([]protocol.TableRow{acceptance})))
 	require.True(t, filter.resolveLosses())
 	require.Equal(t, []protocol.TableRow{lower}, filter.omitAbandonedRows([]protocol.TableRow{lower, upper}))
+}
+
+func TestRestoreRevivesNoNameWhoseTombstoneIsTrimmed(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, gateways, client, bucket := startLoggingPair(t)
+		p.Config.TrimInterval = units.Duration(5 * time.Second)
+		for site := range cluster.Site(2) {
+			p.StopSite(site)
+			p.StartSite(site)
+			p.heartbeatSenders[metadata.SkippedStore{Site: site, Name: fmt.Sprint("gateway-", site)}]()
+			p.AwaitService()
+		}
+		for _, name := range []string{"kept", "deleted"} {
+			require.NoError(t, client.PutObject(t.Context(), bucket, names.Object{Name: name}, names.Condition{}))
+		}
+		earlierFile := p.saveBackup()
+		require.NoError(t, client.DeleteObject(t.Context(), bucket, "deleted", names.Condition{}))
+		time.Sleep(90 * time.Second)
+		file := p.saveBackup()
+		client, _ = p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(earlierFile)})
+		require.Equal(t, map[string]string{"kept": ""}, listETags(t, client, bucket))
+
+		for _, gateway := range gateways { // as if gateways that were removed before the backup had logged it
+			gateway.omitsDeletions.Store(true)
+		}
+		client, _ = p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(file)})
+		require.Equal(t, map[string]string{"kept": ""}, listETags(t, client, bucket))
+	})
 }

@@ -10,15 +10,16 @@ import (
 // Command is one entry of the log. At most one of its pointers is set.
 type Command struct {
 	// Epoch must be the current one, except with BeginEpoch.
-	Epoch       uint64       `cbor:"Epoch"`
-	BeginEpoch  *BeginEpoch  `cbor:"BeginEpoch,omitempty"`
-	AcceptPeer  *AcceptPeer  `cbor:"AcceptPeer,omitempty"`
-	Write       *Write       `cbor:"Write,omitempty"`
-	Import      *Import      `cbor:"Import,omitempty"`
-	FinishMerge *FinishMerge `cbor:"FinishMerge,omitempty"`
-	Verify      *Verify      `cbor:"Verify,omitempty"`
-	Trim        *Trim        `cbor:"Trim,omitempty"`
-	Prune       *Prune       `cbor:"Prune,omitempty" since:"6"`
+	Epoch          uint64          `cbor:"Epoch"`
+	BeginEpoch     *BeginEpoch     `cbor:"BeginEpoch,omitempty"`
+	AcceptPeer     *AcceptPeer     `cbor:"AcceptPeer,omitempty"`
+	Write          *Write          `cbor:"Write,omitempty"`
+	Import         *Import         `cbor:"Import,omitempty"`
+	FinishMerge    *FinishMerge    `cbor:"FinishMerge,omitempty"`
+	Verify         *Verify         `cbor:"Verify,omitempty"`
+	Trim           *Trim           `cbor:"Trim,omitempty"`
+	Prune          *Prune          `cbor:"Prune,omitempty" since:"6"`
+	TrimTombstones *TrimTombstones `cbor:"TrimTombstones,omitempty" since:"6"`
 	// RequiredVersion raises Meta.RequiredVersion.
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
 	// IsFenced sets Meta.IsFenced.
@@ -126,13 +127,15 @@ func (t *transaction) applyCommand(c Command) bool {
 			t.meta.RequiredVersion = max(t.meta.RequiredVersion, t.meta.RowVersion+1)
 		}
 		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.IsMergeIncomplete, t.meta.HasKnownLoss = c.FinishMerge.Incarnation, nil, false, false
-		t.meta.IsNew = false
+		t.meta.IsNew, t.meta.TrimmedVersion, t.meta.MergedTrimmedVersion = false, max(t.meta.TrimmedVersion, t.meta.MergedTrimmedVersion), 0
 	case c.Verify != nil:
 		t.meta.VerifiedBranch, t.meta.ContinuityID = &c.Verify.BranchTerm, c.Verify.ContinuityID
 	case c.Trim != nil:
 		return t.applyTrim(*c.Trim)
 	case c.Prune != nil:
 		t.applyPrune(*c.Prune)
+	case c.TrimTombstones != nil:
+		t.applyTombstoneTrim(*c.TrimTombstones)
 	}
 	return true
 }
@@ -199,6 +202,10 @@ func (t *transaction) applyImport(c Import) bool {
 		if t.meta.MergePosition = c.Page.End; len(c.Page.End) == 0 {
 			t.meta.MergePosition = scanEndPosition
 		}
+		if len(c.Page.Start) > 0 && c.Page.TrimmedVersion != t.meta.MergedTrimmedVersion { // earlier pages have left rows whose tombstones are gone
+			t.meta.MergePosition = nil
+		}
+		t.meta.MergedTrimmedVersion = c.Page.TrimmedVersion
 	}
 	if !t.advancePeerMark(c.Sender) {
 		return false

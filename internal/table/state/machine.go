@@ -159,7 +159,7 @@ func (t *transaction) storeRow(row protocol.TableRow) {
 	}
 	// Rows that are written once share one tombstone, which carries RowVersion to a merge.
 	if t.meta.HasCoverage() && protocol.IsWrittenOnce(row.Key) {
-		row.Key, row.Version = row.Key[:1], t.meta.RowVersion
+		row.Key, row.Version, row.IsTrimmable = row.Key[:1], t.meta.RowVersion, false
 	}
-	t.setRecord(makeKey(prefixTombstone, GetKeyDigest(row)), protocol.TableRow{Version: row.Version, HashRange: row.HashRange})
+	t.setRecord(makeKey(prefixTombstone, GetKeyDigest(row)), protocol.TableRow{Version: row.Version, HashRange: row.HashRange, IsTrimmable: row.IsTrimmable})
 }

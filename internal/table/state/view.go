@@ -25,7 +25,7 @@ const (
 	prefixMeta      = 'm' // Meta
 	prefixOutbox    = 'o' // sequence number: []protocol.TableRow
 	prefixRow       = 'r' // key: protocol.TableRow without Key
-	prefixTombstone = 's' // digest of the key: protocol.TableRow with Version and HashRange
+	prefixTombstone = 's' // digest of the key: protocol.TableRow with Version, HashRange and IsTrimmable
 	prefixCoverage  = 't' // epoch of either group, index: an empty protocol.TableRow
 )
 
@@ -68,6 +68,10 @@ type Meta struct {
 	// RowVersion is the highest version of a row or tombstone. The group serves nothing while it is below RequiredVersion.
 	RowVersion      uint64 `cbor:"RowVersion,omitempty"`
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	// The state has the outcome of every write up to TrimmedVersion, and may lack their tombstones.
+	TrimmedVersion uint64 `cbor:"TrimmedVersion,omitempty" since:"6"`
+	// MergedTrimmedVersion is that of all pages of the current merge.
+	MergedTrimmedVersion uint64 `cbor:"MergedTrimmedVersion,omitempty" since:"6"`
 	// MinReceiptSequence is the least protocol.WriteBase.Sequence whose receipts are kept.
 	MinReceiptSequence uint64 `cbor:"MinReceiptSequence"`
 	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
@@ -139,8 +143,13 @@ func (v View) GetRow(key []byte) (protocol.TableRow, error) {
 
 // GetTombstoneVersion returns zero if the key of row has no tombstone.
 func (v View) GetTombstoneVersion(row protocol.TableRow) (uint64, error) {
-	tombstone, _, err := getRecord[protocol.TableRow](v, makeKey(prefixTombstone, GetKeyDigest(row)))
+	tombstone, err := v.getTombstone(row)
 	return tombstone.Version, err
+}
+
+func (v View) getTombstone(row protocol.TableRow) (protocol.TableRow, error) {
+	tombstone, _, err := getRecord[protocol.TableRow](v, makeKey(prefixTombstone, GetKeyDigest(row)))
+	return protocol.TableRow{Version: tombstone.Version, IsDeleted: true, IsTrimmable: tombstone.IsTrimmable}, err
 }
 
 // GetLossVersion returns the version of the last accepted loss of names, or zero.
@@ -151,9 +160,9 @@ func (v View) GetLossVersion() (uint64, error) {
 // GetRowOrTombstone returns the newer of the two, without its key. It returns a tombstone of version zero for neither.
 func (v View) GetRowOrTombstone(key []byte) (protocol.TableRow, error) {
 	row, rowErr := v.GetRow(key)
-	tombstoneVersion, tombstoneErr := v.GetTombstoneVersion(protocol.TableRow{Key: key})
-	if tombstoneVersion >= row.Version {
-		row = protocol.TableRow{Version: tombstoneVersion, IsDeleted: true}
+	tombstone, tombstoneErr := v.getTombstone(protocol.TableRow{Key: key})
+	if tombstone.Version >= row.Version {
+		row = tombstone
 	}
 	return row, errors.Join(rowErr, tombstoneErr)
 }
@@ -263,10 +272,10 @@ func (v View) FindDeletedRows(start []byte, maxBytes int) (deletions []protocol.
 		return nil, nil, err
 	}
 	for _, row := range rows {
-		if version, err := v.GetTombstoneVersion(row); err != nil {
+		if tombstone, err := v.getTombstone(row); err != nil {
 			return nil, nil, err
-		} else if version > row.Version {
-			deletions = append(deletions, protocol.TableRow{Key: row.Key, Version: version, HashRange: row.HashRange, IsDeleted: true})
+		} else if tombstone.Key, tombstone.HashRange = row.Key, row.HashRange; tombstone.Version > row.Version {
+			deletions = append(deletions, tombstone)
 		}
 	}
 	return deletions, end, nil
