@@ -2,7 +2,10 @@ package table_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +33,7 @@ func (r *modelRange) newReport(name string, index uint64) protocol.ReplicaReport
 	if r.members[0].Name == name {
 		report.Leader = &protocol.LeaderReport{Bounds: r.bounds, Term: 1, MembershipVersion: r.version, IsVerified: true, Status: protocol.TableStatus{Leader: name}}
 		report.Leader.Witness.Mark = protocol.TableMark{Incarnation: 1, Epoch: 1, Index: index}
+		report.Leader.Witness.SharedVersion, report.Leader.Witness.LatestWrite = index, protocol.TableWriteMark{Mark: report.Leader.Witness.Mark, Version: index}
 		for _, member := range r.members {
 			report.Leader.Status.Members = append(report.Leader.Status.Members, protocol.DirectoryMember{Name: member.Name, Address: member.Address, Voter: true, Live: true})
 		}
@@ -38,7 +42,7 @@ func (r *modelRange) newReport(name string, index uint64) protocol.ReplicaReport
 }
 
 // BenchmarkDirectoryWithManyRanges has models of 4,100 table servers in 100 racks report 3,300 ranges to a directory of one
-// member. The CPU time includes the callers'. Run it with -benchtime 1x.
+// member, and then as many nodes witness them. The CPU time includes the callers'. Run it with -benchtime 1x.
 func BenchmarkDirectoryWithManyRanges(b *testing.B) {
 	const serverCount, rangeCount, rackCount = 4100, 3300, 100
 	pair := tabletest.StartPair(b, rpctest.NewMemoryCluster(b), 1)
@@ -121,4 +125,63 @@ func BenchmarkDirectoryWithManyRanges(b *testing.B) {
 	b.ReportMetric(float64(moveCount), "moves")
 	b.ReportMetric(float64(maxReplicaCount), "max-replicas")
 	b.ReportMetric(roundCPUTime.Seconds(), "cpu-s/round")
+
+	nodes := newModelNodes(b, pair, serverCount)
+	measureHeartbeats := func(phase string) {
+		startCPUTime := getCPUTime()
+		nodes.sendHeartbeats(b)
+		b.ReportMetric((getCPUTime() - startCPUTime).Seconds(), phase+"-heartbeats-cpu-s")
+	}
+	measureHeartbeats("idle")
+	for _, listed := range ordered {
+		leader := listed.members[0].Name
+		server, err := strconv.Atoi(strings.TrimPrefix(leader, protocol.TableServerPrefix))
+		require.NoError(b, err)
+		_, err = sendReport(server, []protocol.ReplicaReport{listed.newReport(leader, 1<<20)})
+		require.NoError(b, err)
+	}
+	measureHeartbeats("busy")
+	witnessCounts, maxRangeCount := map[string]int{}, 0
+	for _, response := range nodes.responses {
+		maxRangeCount = max(maxRangeCount, len(response.Marks))
+		for _, marks := range response.Marks {
+			witnessCounts[string(marks.FirstKey)]++
+		}
+	}
+	require.Len(b, witnessCounts, rangeCount)
+	b.ReportMetric(float64(slices.Min(slices.Collect(maps.Values(witnessCounts)))), "min-witnesses")
+	b.ReportMetric(float64(maxRangeCount), "max-ranges/node")
+}
+
+// modelNodes keep only the last response to each one's heartbeat.
+type modelNodes struct {
+	directory *rpc.DirectoryClient
+	responses []protocol.RangeWitnesses
+}
+
+// newModelNodes returns once all have registered, and have the marks of their shards.
+func newModelNodes(b *testing.B, pair *tabletest.Pair, count int) *modelNodes {
+	nodes := &modelNodes{directory: pair.NewDirectoryClients(cluster.SiteA)[cluster.SiteA], responses: make([]protocol.RangeWitnesses, count)}
+	for range 3 {
+		nodes.sendHeartbeats(b)
+		time.Sleep(2 * protocol.HeartbeatInterval)
+	}
+	return nodes
+}
+
+func (n *modelNodes) sendHeartbeats(b *testing.B) {
+	var calls errgroup.Group
+	calls.SetLimit(64)
+	for index, previous := range n.responses {
+		calls.Go(func() error {
+			name := fmt.Sprint("node-", index)
+			response, err := rpc.CallDirectory(b.Context(), n.directory, protocol.Heartbeat, protocol.HeartbeatRequest{
+				Node:  cluster.Node{Name: name, Process: 1, Machine: name, Endpoint: cluster.Endpoint{Address: name + ":1"}},
+				Build: cluster.GetBuild(), TableRanges: protocol.RangeWitnesses{Session: previous.Session, Cursor: previous.Cursor},
+			})
+			n.responses[index] = response.TableRanges
+			return err
+		})
+	}
+	require.NoError(b, calls.Wait())
 }

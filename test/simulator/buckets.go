@@ -12,7 +12,7 @@ import (
 // runBucketChanges takes new buckets through their changes, until isStopped. An unknown outcome ends that of one bucket.
 func (s *simulation) runBucketChanges(load *nameLoad, isStopped *bool) {
 	for number := 0; !*isStopped; number++ {
-		_ = s.changeBucket(load, fmt.Sprint("changing-", number)) // only an answer can be wrong
+		load.runRequests(func() { _ = s.changeBucket(load, fmt.Sprint("changing-", number)) }) // only an answer can be wrong
 		time.Sleep(drawDuration(time.Millisecond, 3*time.Second))
 	}
 }

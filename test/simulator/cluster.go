@@ -198,6 +198,9 @@ func (s *simulation) getDirectoryConfig(m *machine) node.DirectoryConfig {
 	config := node.DefaultDirectoryConfig()
 	config.ProcessConfig = s.getProcessConfig(m, cluster.DirectoryRole)
 	config.Table.GarbageDelay = units.Duration(1000 * time.Hour) // the IDs of the name load have no objects
+	if slices.Contains(s.kinds, trimmingKind) {
+		config.Table.TrimInterval = units.Duration(trimInterval)
+	}
 	settings := &config.Directory
 	settings.MemberNames = mapMachines(s.listSiteMembers(m), (*machine).String)
 	settings.VolumeSize, settings.ConvertMinSize = s.layout.volumeSize, 16*units.KiB

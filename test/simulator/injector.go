@@ -69,6 +69,9 @@ var faultKinds = map[string]func(*fault){
 	s3PutsKind:             interruptPuts,
 	tableServersKind:       hitTableServers,
 	splitsKind:             splitRange,
+	trimmingKind:           rollBackTrimmedNames,
+	rangeRollbackKind:      rollBackAllRanges,
+	restoreKind:            restoreBackup,
 	returningDisksKind:     returnCurrentDisks,
 
 	flashCacheKind:   fillFlashCaches,
@@ -153,7 +156,7 @@ func drawKinds(list string) []string {
 	}
 	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
 		return kind == laggingReplicaKind || kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind ||
-			kind == tableServersKind || kind == splitsKind || kind == s3PutsKind || kind == wideStripesKind
+			kind == tableServersKind || kind == splitsKind || kind == trimmingKind || kind == rangeRollbackKind || kind == restoreKind || kind == s3PutsKind || kind == wideStripesKind
 	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))

@@ -16,14 +16,20 @@ const takenDownPrefix = "taken-down/"
 // runNameTakedowns takes empty objects down and keeps their rows, until isStopped. No listing may have one whose
 // takedown both sites have confirmed.
 func (s *simulation) runNameTakedowns(load *nameLoad, isStopped *bool) {
-	confirmedAt := map[string]time.Time{}
+	confirmedAt, restoreCount := map[string]time.Time{}, 0
 	for number := 0; !*isStopped; number++ {
-		if name := fmt.Sprint(takenDownPrefix, number); load.takeDownEmptyObject(name) {
-			confirmedAt[name] = time.Now()
-		}
+		load.runRequests(func() {
+			if name := fmt.Sprint(takenDownPrefix, number); load.takeDownEmptyObject(name) {
+				confirmedAt[name] = time.Now()
+			}
+		})
 		time.Sleep(drawDuration(time.Millisecond, 5*time.Second))
 		site, startedAt := pickElement(bothSites), time.Now()
 		page, _ := load.Tables[site].ListObjects(context.Background(), load.Bucket, names.ListQuery{Prefix: takenDownPrefix, Limit: names.MaxPageSize}) // empty after an error
+		if restoreCount != load.restoreCount || restoreCount%2 == 1 {                                                                                   // no gateway has logged these takedowns
+			restoreCount = load.restoreCount
+			clear(confirmedAt)
+		}
 		for _, object := range page.Items {
 			if at, isConfirmed := confirmedAt[object.Name]; isConfirmed {
 				s.failf("site %s lists %s %s after its takedown", site, object.Name, startedAt.Sub(at))

@@ -29,15 +29,51 @@ const namesKind = "names"
 type nameLoad struct {
 	namehistory.Load
 	directories [2]*rpc.DirectoryClient
+	probes      nameProbes
+	// restoreCount rises at the start and at the end of each restore.
+	restoreCount int
+	isPaused     bool
+	activeCount  int
+}
+
+// runRequests calls run, unless the load is paused.
+func (l *nameLoad) runRequests(run func()) {
+	if !l.isPaused {
+		l.activeCount++
+		run()
+		l.activeCount--
+	}
+}
+
+// pauseRequests returns once none is in progress.
+func (l *nameLoad) pauseRequests() (resume func()) {
+	for l.isPaused = true; l.activeCount > 0; {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return func() { l.isPaused = false }
 }
 
 func (s *simulation) newNodeClient(site cluster.Site) *rpc.Client {
+	return s.newClient(site, cluster.NodeRole)
+}
+
+func (s *simulation) newDirectoryClient(client *rpc.Client, site cluster.Site) *rpc.DirectoryClient {
+	return rpc.NewDirectoryClient(client, site, mapMachines(s.listMembers(site), (*machine).getRPCAddress))
+}
+
+// newNameClient returns one without a cache or a witness.
+func (s *simulation) newNameClient(site cluster.Site) *names.Client {
+	own := s.names.directories[site]
+	return names.NewClient(names.Options{Directory: own, PeerDirectory: s.newDirectoryClient(own.Client, site.GetPeer())})
+}
+
+func (s *simulation) newClient(site cluster.Site, role cluster.Role) *rpc.Client {
 	readSecret := func(name string) []byte {
 		content, err := vfs.ReadFile(s.secrets, "/"+name)
 		s.requireNoError(err)
 		return content
 	}
-	name, host := fmt.Sprintf("%s-%s", formatSite(site, s.listMembers(site)[0].generation), cluster.NodeRole), s.network.AddHost(int(site))
+	name, host := fmt.Sprintf("%s-%s", formatSite(site, s.listMembers(site)[0].generation), role), s.network.AddHost(int(site))
 	credentials, err := identity.NewCredentials(readSecret("authority"), identity.KeyPair{Certificate: readSecret(name + ".crt"), PrivateKey: readSecret(name + ".key")})
 	s.requireNoError(err)
 	credentials.RaisePeerGeneration(&s.listMembers(site.GetPeer())[0].generation)
@@ -48,10 +84,10 @@ func (s *simulation) newNodeClient(site cluster.Site) *rpc.Client {
 
 func (s *simulation) startNameLoad() (stop func()) {
 	source := s.newNameSource()
-	if source == nil && !slices.ContainsFunc([]string{namesKind, returningDisksKind, tableServersKind, splitsKind}, func(kind string) bool { return slices.Contains(s.kinds, kind) }) {
+	if source == nil && !slices.ContainsFunc([]string{namesKind, returningDisksKind, tableServersKind, splitsKind, trimmingKind, rangeRollbackKind, restoreKind}, func(kind string) bool { return slices.Contains(s.kinds, kind) }) {
 		return func() {}
 	}
-	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt, Source: source}}
+	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt, Source: source}, probes: nameProbes{isLive: map[string]bool{}}}
 	for _, site := range bothSites {
 		s.connectNameLoad(load, site)
 	}
@@ -74,7 +110,9 @@ func (s *simulation) startNameLoad() (stop func()) {
 	requests.Go(func() {
 		for ; !isStopped; time.Sleep(drawDuration(time.Millisecond, 400*time.Millisecond)) {
 			runRequest := pickElement(requestKinds)
-			requests.Go(func() { _ = runRequest(context.Background(), pickElement(bothSites)) }) // the history has the outcome
+			requests.Go(func() {
+				load.runRequests(func() { _ = runRequest(context.Background(), pickElement(bothSites)) }) // the history has the outcome
+			})
 		}
 	})
 	return func() {
@@ -91,13 +129,10 @@ func (s *simulation) connectNameLoad(load *nameLoad, site cluster.Site) {
 		return
 	}
 	client := s.newNodeClient(site)
-	newDirectory := func(site cluster.Site) *rpc.DirectoryClient {
-		return rpc.NewDirectoryClient(client, site, mapMachines(s.listMembers(site), (*machine).getRPCAddress))
-	}
 	leaseClock := clock.Clock{ReadInstant: func() clock.Instant { return clock.Instant(time.Since(s.startedAt)) }}
-	load.directories[site] = newDirectory(site)
+	load.directories[site] = s.newDirectoryClient(client, site)
 	load.Tables[site] = load.newTable(names.NewClient(names.Options{
-		Directory: load.directories[site], PeerDirectory: newDirectory(site.GetPeer()), Clock: &leaseClock, GetLinkRoundTrip: func() time.Duration { return 2 * linkDelay },
+		Directory: load.directories[site], PeerDirectory: s.newDirectoryClient(client, site.GetPeer()), Clock: &leaseClock, GetLinkRoundTrip: func() time.Duration { return 2 * linkDelay },
 	}))
 }
 
@@ -147,7 +182,10 @@ func (s *simulation) probeNames() {
 	for _, site := range bothSites {
 		var err error
 		if s.names != nil && !waitUntil(probeTimeout, time.Second, func() bool {
-			err = cmp.Or(s.names.WriteName(context.Background(), site), s.names.ReadName(context.Background(), site))
+			err = nil
+			s.names.runRequests(func() {
+				err = cmp.Or(s.names.WriteName(context.Background(), site), s.names.ReadName(context.Background(), site))
+			})
 			return err == nil || !isSettled()
 		}) {
 			s.failf("names are unavailable for %s in site %s: %v", probeTimeout, site, err)
@@ -168,6 +206,7 @@ func (s *simulation) requireConvergedNames() {
 		return
 	}
 	s.waitForCondition("all ranges are complete", s.checkRanges)
+	s.awaitProbes()
 	var referenceCounts [2]map[string]int
 	s.waitForCondition("both sites have the same names", func() (err error) {
 		for _, site := range bothSites {

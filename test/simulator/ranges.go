@@ -136,17 +136,18 @@ func (f *fault) rollBackRanges(site cluster.Site, change func()) {
 	})
 }
 
+func (f *fault) requestSplit(site cluster.Site, key string) {
+	if f.splitCount++; f.splitCount <= maxSplitCount {
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		f.recordChange("splits at %s in site %s: error %v", key, site, f.admin.SplitTableRange(ctx, site, key))
+	}
+}
+
 // splitRange splits among the names in use. A cut or a crash may interrupt it, or a site return to its disks from before.
 func splitRange(f *fault) {
 	site := pickElement(bothSites)
-	requestSplit := func() {
-		if f.splitCount++; f.splitCount <= maxSplitCount {
-			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-			defer cancel()
-			key := f.names.Bucket.Name + "/" + f.names.PickActiveName()
-			f.recordChange("splits at %s in site %s: error %v", key, site, f.admin.SplitTableRange(ctx, site, key))
-		}
-	}
+	requestSplit := func() { f.requestSplit(site, f.names.Bucket.Name+"/"+f.names.PickActiveName()) }
 	switch rand.N(6) {
 	case 0, 1:
 		f.rollBackRanges(pickElement(bothSites), requestSplit)
