@@ -148,3 +148,36 @@ func TestRangeThatBothSitesHaveLostContinuesOnceItIsGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestBucketThatIsCreatedAgainAfterItsLossHasNoNameOfTheLostOne(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		f.SplitRange(f.bucket.Name, "")
+		f.putNames("lost")
+		key, lost := append([]byte{protocol.BucketRowPrefix}, f.bucket.Name...), f.bucket
+		removal := protocol.TableWrite{Hash: protocol.HashTableKey(key), Rows: []protocol.TableRow{{Key: key, IsDeleted: true}}}
+		for range 2 { // the first attempt gets the base
+			response, err := tabletest.CallRange(f.Pair, removal.Hash.GetHomeSite(), nil, protocol.WriteTable, removal)
+			require.NoError(t, err)
+			removal.ID.Base = response.Base
+		}
+		var err error
+		f.bucket, err = f.clients[0].CreateBucket(t.Context(), names.Bucket{Name: f.bucket.Name})
+		require.NoError(t, err)
+		clear(f.expectedETags)
+		for index := range 9 {
+			name := fmt.Sprint(index, "/new")
+			require.NoError(t, f.clients[0].PutObject(t.Context(), f.bucket, names.Object{Name: name, ETag: "new"}, names.Condition{}))
+			f.expectedETags[name] = "new"
+		}
+		page, err := f.clients[1].ListObjects(t.Context(), f.bucket, names.ListQuery{Limit: 8})
+		require.NoError(t, err)
+		require.Len(t, page.Items, 8)
+		require.Equal(t, "7/new", page.NextAfter)
+		f.requireNames(cluster.SiteB)
+		_, _, err = tabletest.NewClients(f.Pair)[1].GetObject(t.Context(), f.bucket.Name, "7/7")
+		require.ErrorIs(t, err, names.ErrObjectNotFound)
+		require.ErrorIs(t, f.clients[0].DeleteBucket(t.Context(), f.bucket), names.ErrBucketNotEmpty)
+		_, err = f.clients[0].ListObjects(t.Context(), lost, names.ListQuery{Limit: 100})
+		require.ErrorContains(t, err, "deleted and created again")
+	})
+}

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -54,15 +55,35 @@ func listPage[Item any](ctx context.Context, c *Client, mapping protocol.KeyMapp
 	return page, nil
 }
 
-// ListObjects implements Table. The objects lack Attributes and Tags.
-func (c *Client) ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (Page[Object], error) {
-	return listPage(ctx, c, mapBucketRows(makeObjectKey(bucket.Name, ""), bucket), false, query, func(name, _ string, row protocol.TableRow) (Object, error) {
-		object, bucketID, err := decodeObject(name, row)
-		if err == nil && bucketID != bucket.ID {
-			err = errBucketReplaced
+// ListObjects implements Table. The objects lack Attributes and Tags. It omits those of an earlier bucket of that name,
+// which a loss in one range can leave in the others.
+func (c *Client) ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (page Page[Object], _ error) {
+	for {
+		isForeign := map[string]bool{}
+		part, err := listPage(ctx, c, mapBucketRows(makeObjectKey(bucket.Name, ""), bucket), false, query, func(name, _ string, row protocol.TableRow) (Object, error) {
+			object, bucketID, err := decodeObject(name, row)
+			if bucketID != bucket.ID {
+				isForeign[name] = true
+			}
+			return object, err
+		})
+		if err == nil && len(isForeign) > 0 {
+			if _, _, err = c.refreshBucket(ctx, bucket); errors.Is(err, ErrBucketNotFound) {
+				err = errBucketReplaced
+			}
 		}
-		return object, err
-	})
+		if err != nil {
+			return Page[Object]{}, err
+		}
+		part.Items = slices.DeleteFunc(part.Items, func(object Object) bool { return isForeign[object.Name] })
+		if len(page.Items)+len(page.CommonPrefixes) > 0 {
+			part.Items, part.CommonPrefixes = append(page.Items, part.Items...), append(page.CommonPrefixes, part.CommonPrefixes...)
+		}
+		if page = part; len(isForeign) == 0 || !page.IsTruncated {
+			return page, nil
+		}
+		query.After, query.Limit = page.NextAfter, len(isForeign)
+	}
 }
 
 // ListUploads implements Table.
