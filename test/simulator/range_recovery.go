@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rangemap"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/test/simulator/network"
 )
@@ -91,6 +92,15 @@ func (s *simulation) checkProbes(site cluster.Site) error {
 	return nil
 }
 
+// isProbeAbsent reads only the range of name, whose answer a refusal by that of the buckets would hide.
+func (s *simulation) isProbeAbsent(site cluster.Site, name string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	key := []byte(string(protocol.ObjectRowPrefix) + probeBucketName + "\x00" + name)
+	response, err := rangemap.Call(ctx, rangemap.NewPlain(s.names.directories[site]), key, protocol.ReadTable, protocol.TableRead{Key: key, Keys: [][]byte{key}})
+	return err == nil && response.Rows[0].Version == 0
+}
+
 func (s *simulation) awaitProbes() {
 	for _, site := range bothSites {
 		s.waitForCondition("the probes are readable", func() error { return s.checkProbes(site) })
@@ -150,7 +160,7 @@ func rollBackAllRanges(f *fault) {
 			}()
 			for deadline := time.Now().Add(30 * time.Second); len(lostNames) > 0 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 				site, name := pickElement(bothSites), pickElement(lostNames)
-				if _, _, err := f.newNameClient(site).GetObject(context.Background(), probeBucketName, name); errors.Is(err, names.ErrObjectNotFound) {
+				if f.isProbeAbsent(site, name) {
 					f.failf("site %s has the probe %s: false, although nobody has accepted its loss", site, name)
 				}
 			}
