@@ -84,6 +84,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [batch-pacing](decisions/gateway/batch-pacing.md) | Why did bursts and backfills with production sizes still hurt ordinary requests? |
 | [overload-profiles](decisions/gateway/overload-profiles.md) | Where does the CPU go after a restart under load, and beside batch traffic? |
 | [short-queues](decisions/gateway/short-queues.md) | Why did a starved node refuse requests with few clients? |
+| [balancer-tls](decisions/gateway/balancer-tls.md) | What do TLS and HTTP/2 gain and cost in the shipped balancers? |
 | [direct-reads](decisions/gateway/direct-reads.md) | How do clients and balancers reach a holder among 4,100 nodes, without a map? |
 | [dark-site](decisions/gateway/dark-site.md) | What does an app see when its site drops every packet? |
 | [slow-clients](decisions/gateway/slow-clients.md) | How do thousands of slow transfers fit into the memory limit? |

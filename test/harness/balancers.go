@@ -26,21 +26,31 @@ func ReadDeployFile(t testing.TB, fileName string) string {
 
 // StartBalancer runs a shipped configuration with the addresses of gateways, and returns its URL.
 func StartBalancer(t testing.TB, gateways []clusterfile.Process, program, fileName string, replacements ...string) string {
-	return startBalancer(t, gateways, program, ReadDeployFile(t, fileName), replacements)
+	return startBalancer(t, gateways, program, ReadDeployFile(t, fileName), UsesTLS, replacements)
+}
+
+// StartTLSBalancer is StartBalancer with TLS on both sides. It has the certificate of package httptest, and expects that.
+func StartTLSBalancer(t testing.TB, gateways []clusterfile.Process, program string, replacements ...string) string {
+	return startBalancer(t, gateways, program, ReadDeployFile(t, BalancerFiles[program]), true, replacements)
 }
 
 // StartBalancerForSites is StartBalancer for any number of gateways.
 func StartBalancerForSites(t testing.TB, program string, nearest, other []clusterfile.Process) string {
-	return startBalancer(t, nil, program, deploy.ListGateways(ReadDeployFile(t, BalancerFiles[program]), nearest, other), nil)
+	return startBalancer(t, nil, program, deploy.ListGateways(ReadDeployFile(t, BalancerFiles[program]), nearest, other), UsesTLS, nil)
 }
 
-func startBalancer(t testing.TB, gateways []clusterfile.Process, program, config string, replacements []string) string {
+func startBalancer(t testing.TB, gateways []clusterfile.Process, program, config string, usesTLS bool, replacements []string) string {
 	address, directory := fmt.Sprint("127.0.0.1:", ReservePorts(t)), t.TempDir()
-	replacements = append(replacements, " :8080", " "+address, " 8080", " "+address, "abns@", "abns@"+strings.ReplaceAll(address, ":", "-"))
-	for _, gateway := range gateways {
-		replacements = append(replacements, gateway.Name+".example:9000", strings.TrimPrefix(gateway.URL, "http://"))
+	variant, scheme := deploy.Variant{Address: address}, "http://"
+	if usesTLS {
+		path := getLoopbackCertificatePath()
+		variant, scheme = deploy.Variant{Address: address, PublicCertificatePath: path, GatewayAuthorityPath: path, GatewayName: "example.com"}, "https://"
 	}
-	config, path := strings.NewReplacer(replacements...).Replace(config), filepath.Join(directory, "balancer.conf")
+	replacements = append(replacements, "listen 8080", "listen "+address) // of the CDN
+	for _, gateway := range gateways {
+		replacements = append(replacements, gateway.Name+".example:9000", gateway.GetAddress())
+	}
+	config, path := variant.Apply(strings.NewReplacer(replacements...).Replace(config)), filepath.Join(directory, "balancer.conf")
 	command := exec.Command(program, "-db", "-f", path)
 	if program == "nginx" {
 		// Debian's nginx.conf has "gzip on" too.
@@ -61,5 +71,5 @@ func startBalancer(t testing.TB, gateways []clusterfile.Process, program, config
 		}
 		return conn.Close()
 	})
-	return "http://" + address
+	return scheme + address
 }

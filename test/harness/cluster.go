@@ -79,6 +79,10 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	if options.Prepare != nil {
 		options.Prepare(directory)
 	}
+	if UsesTLS {
+		path := getLoopbackCertificatePath()
+		options.Settings = append(slices.Clip(options.Settings), "gateway.tls_certificate_file="+path, "gateway.tls_key_file="+path)
+	}
 	c := &Cluster{T: t, Directory: directory, plans: map[string]faults.Plan{}, hasEdgeCases: options.HasEdgeCases}
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{

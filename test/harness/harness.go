@@ -43,6 +43,9 @@ func RunTests(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(buildDirectory)
+	if UsesTLS {
+		trustLoopbackCertificate()
+	}
 	m.Run()
 }
 

@@ -16,10 +16,10 @@ func TestSeparateAdminListenerWithAPrivateAuthority(t *testing.T) {
 	findProgram(t, "curl")
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2})
 	node, adminAddress := c.Sites[0].Nodes[0], fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
-	certificatePath, keyPath := c.GetFilePath("public.crt"), c.GetFilePath("public.key")
-	writeLoopbackCertificate(t, certificatePath, keyPath)
+	certificatePath := c.GetFilePath("public.pem")
+	require.NoError(t, os.WriteFile(certificatePath, harness.EncodeLoopbackCertificate(), 0o600))
 	config := fmt.Appendf(harness.ReadFileContent(t, c.GetConfigPath(node.Name)),
-		"admin_listen = %q\ngateway.tls_certificate_file = %q\ngateway.tls_key_file = %q\n", adminAddress, certificatePath, keyPath)
+		"admin_listen = %q\ngateway.tls_certificate_file = %q\ngateway.tls_key_file = %q\n", adminAddress, certificatePath, certificatePath)
 	require.NoError(t, os.WriteFile(c.GetConfigPath(node.Name), config, 0o600))
 	c.StopProcess(node.Name, syscall.SIGTERM)
 	c.StartProcesses(node)

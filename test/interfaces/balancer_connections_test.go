@@ -2,6 +2,7 @@ package interfaces
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -28,7 +29,7 @@ func TestNginxHoldsNoPortAfterARequest(t *testing.T) {
 	countHeldPorts := func() (count int) {
 		sockets := string(harness.ReadFileContent(t, "/proc/net/tcp"))
 		for _, node := range c.Sites[0].Nodes {
-			port := netip.MustParseAddrPort(strings.TrimPrefix(node.URL, "http://")).Port()
+			port := netip.MustParseAddrPort(node.GetAddress()).Port()
 			count += strings.Count(sockets, fmt.Sprintf(":%04X %02X ", port, timeWaitState))
 		}
 		return count
@@ -92,16 +93,19 @@ func TestHAProxyEndsOnlyDeadUploads(t *testing.T) {
 			f := startFakeSites(t, network, "haproxy", func(_ *fakeSites, response http.ResponseWriter, request *http.Request) {
 				_, _ = io.Copy(io.Discard, request.Body)
 				conn, _, _ := http.NewResponseController(response).Hijack()
+				if secured, isSecured := conn.(*tls.Conn); isSecured { // a gateway asks the kernel, whatever alert precedes the reset
+					conn = secured.NetConn()
+				}
 				received <- conn
 			})
-			clientConn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+			clientConn, err := harness.DialURL(f.url)
 			require.NoError(t, err)
 			fmt.Fprint(clientConn, "POST /v1/objects HTTP/1.1\r\nHost: gateway\r\nContent-Length: 5\r\n\r\nphoto")
 			gatewayConn := <-received
 			defer gatewayConn.Close()
 			require.NoError(t, clientConn.Close())
 			require.NoError(t, gatewayConn.SetReadDeadline(time.Now().Add(20*time.Second)))
-			_, err = gatewayConn.Read(make([]byte, 1))
+			_, err = io.Copy(io.Discard, gatewayConn)
 			require.ErrorIs(t, err, syscall.ECONNRESET)
 		})
 	})

@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -56,12 +54,12 @@ func TestBalancersAnswerAHalfClosedRead(t *testing.T) {
 
 // sendHalfClosedRequest returns "" if the connection ends without a response.
 func sendHalfClosedRequest(t *testing.T, url, request string) (statusLine string) {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	conn, err := harness.DialURL(url)
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	fmt.Fprint(conn, request)
-	require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+	require.NoError(t, conn.CloseWrite())
 	statusLine, err = bufio.NewReader(conn).ReadString('\n')
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 	return statusLine

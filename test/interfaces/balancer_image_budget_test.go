@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,7 +58,7 @@ func refuseImageLateAtHolder(f *fakeSites, response http.ResponseWriter, request
 
 // haproxyBudgetReplacements end the budget after its first reads. The longer timeouts keep a stall of the test from looking like a silent site.
 var haproxyBudgetReplacements = []string{
-	"div(5),add(100)", "mul(0),add(10)", "rate(2s)", "rate(1h)", "rate(200ms)", "rate(5s)", "connect 50ms", "connect 1s", "fall 2", "fall 1000",
+	"div(5),add(100)", "mul(0),add(10)", "rate(2s)", "rate(1h)", "rate(200ms)", "rate(5s)", "connect 100ms", "connect 1s", "fall 2", "fall 1000",
 }
 
 func TestBalancersLimitTheRetriesOfImagesInAnOverload(t *testing.T) {
@@ -67,7 +66,7 @@ func TestBalancersLimitTheRetriesOfImagesInAnOverload(t *testing.T) {
 	findProgram(t, "haproxy")
 	// Each budget ends after its first reads. The longer timeouts keep a stall of the test from looking like a silent site.
 	replacements := map[string][]string{
-		"nginx":   {"rate=500r/s", "rate=1r/m", "read_timeout 300ms", "read_timeout 5s", "_timeout 50ms", "_timeout 1s"},
+		"nginx":   {"rate=500r/s", "rate=1r/m", "read_timeout 300ms", "read_timeout 5s", "connect_timeout 100ms", "connect_timeout 1s"},
 		"haproxy": slices.Concat(haproxyBudgetReplacements, []string{"server 100ms", "server 5s"}),
 	}
 	handlers := map[string]func(*fakeSites, http.ResponseWriter, *http.Request){"nginx": refuseImageLate, "haproxy": refuseImageLateAtHolder}
@@ -136,7 +135,7 @@ func TestHAProxyLeavesAPausedGatewayAfterAHolderHasFailed(t *testing.T) {
 						_, _ = io.WriteString(response, "holder")
 					}
 				}
-				holder := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { serveGateway(true, response, request) }))
+				holder := harness.NewFakeGateway(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { serveGateway(true, response, request) }))
 				t.Cleanup(holder.Close)
 				// The budget is 0, and a read that waits for a refusal outlasts the client's timeout.
 				f := startFakeSites(t, network, "haproxy", func(_ *fakeSites, response http.ResponseWriter, request *http.Request) {
@@ -180,7 +179,7 @@ func TestNginxLeavesADarkSiteAfterHalfASecondBeyondTheRetryBudget(t *testing.T) 
 				<-request.Context().Done()
 			}
 		}, "rate=500r/s", "rate=1r/m", "burst=100", "burst=1", "haystore_checks/readyz", silentListener.Addr().String()+"/readyz",
-			"max_fails=3", "max_fails=0", "_timeout 50ms", "_timeout 5s")
+			"max_fails=3", "max_fails=0", "connect_timeout 100ms", "connect_timeout 5s")
 		var duration time.Duration
 		for range 3 {
 			start := time.Now()

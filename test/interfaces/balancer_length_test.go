@@ -3,9 +3,7 @@ package interfaces
 import (
 	"bufio"
 	"fmt"
-	"net"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +27,7 @@ func TestNginxRefusesAnHTTP10UploadWithoutALength(t *testing.T) {
 				"POST /v1/uploads?signature=x HTTP/1.0":                         http.StatusBadRequest,
 				"POST /v1/uploads HTTP/1.0\r\nTus-Resumable: 1.0.0":             http.StatusOK,
 			} {
-				conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+				conn, err := harness.DialURL(f.url)
 				require.NoError(t, err)
 				require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 				fmt.Fprintf(conn, "%s\r\nHost: gateway\r\n\r\n", header)

@@ -2,16 +2,15 @@ package interfaces
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
@@ -20,7 +19,7 @@ import (
 // A proxy counts a connection as idle once the kernel has the rest of the response.
 func TestProxiesKeepAnIdleConnectionForAnHour(t *testing.T) {
 	for fileName, pattern := range map[string]string{
-		"nginx.conf": `listen 8080[^{}]*\n  keepalive_timeout 1h;`, "cdn-nginx.conf": `listen 8080[^{}]*\n  keepalive_timeout 1h;`,
+		"nginx.conf": `listen 8443[^{}]*\n  keepalive_timeout 1h;`, "cdn-nginx.conf": `listen 8080[^{}]*\n  keepalive_timeout 1h;`,
 	} {
 		require.Regexp(t, pattern, harness.ReadDeployFile(t, fileName), fileName)
 	}
@@ -37,14 +36,14 @@ func TestBalancersKeepTheSocketOfAPausedLastResponse(t *testing.T) {
 	startDownloads := func(t *testing.T, program string) (hasOrphan func() bool) {
 		url := harness.StartBalancer(t, c.ListNodes(), program, harness.BalancerFiles[program])
 		waitForStatusCode(t, url+path, http.StatusOK)
-		address := netip.MustParseAddrPort(strings.TrimPrefix(url, "http://"))
+		address := netip.MustParseAddrPort(clusterfile.Process{URL: url}.GetAddress())
 		// countSockets counts those that are shut down with at least 64 KiB unsent.
 		countSockets := func(inodePattern string) int {
 			pattern := regexp.MustCompile(fmt.Sprintf(`:%04X \w+:\w+ %02X 000[1-9]\S+( +\S+){4} +%s `, address.Port(), finWait1State, inodePattern))
 			return len(pattern.FindAll(harness.ReadFileContent(t, "/proc/net/tcp"), -1))
 		}
 		for range connectionCount {
-			conn, err := net.Dial("tcp", address.String())
+			conn, err := harness.DialURL(url)
 			require.NoError(t, err)
 			t.Cleanup(func() { conn.Close() })
 			fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n\r\n", path)

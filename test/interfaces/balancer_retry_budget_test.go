@@ -3,7 +3,6 @@ package interfaces
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +14,7 @@ import (
 )
 
 func TestBalancersLimitOnlyTheRetriesOfAnOverload(t *testing.T) {
-	nearest := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	nearest := harness.NewFakeGateway(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/overloaded") {
 			w.Header().Set("Haystore-Overloaded", "1")
 		}
@@ -24,7 +23,7 @@ func TestBalancersLimitOnlyTheRetriesOfAnOverload(t *testing.T) {
 		}
 	}))
 	defer nearest.Close()
-	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	other := harness.NewFakeGateway(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer other.Close()
 	var gateways []clusterfile.Process
 	for index := range 3 {

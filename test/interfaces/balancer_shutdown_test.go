@@ -34,7 +34,7 @@ func TestHAProxyKeepsUploadsForTheShutdownTimeout(t *testing.T) {
 		}
 	}))
 	listener = server.Listener
-	server.Start()
+	harness.StartFakeGateway(server)
 	t.Cleanup(server.Close)
 	var gateways []clusterfile.Process
 	for index := range 6 {

@@ -4,9 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -26,7 +24,7 @@ func TestBalancersRepeatASigningRequestWithItsBody(t *testing.T) {
 					f := startFakeSites(t, network, program, func(_ *fakeSites, response http.ResponseWriter, _ *http.Request) {
 						response.WriteHeader(http.StatusServiceUnavailable)
 					})
-					conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+					conn, err := harness.DialURL(f.url)
 					require.NoError(t, err)
 					defer conn.Close()
 					require.NoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))

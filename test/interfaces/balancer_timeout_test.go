@@ -115,7 +115,7 @@ func TestHAProxyEndsAnUploadAtADarkGatewayAfterABriefOutage(t *testing.T) {
 // sendRawUpload returns "" if the connection ends without a response.
 func (f *fakeSites) sendRawUpload(size int) (statusLine string) {
 	request := append(fmt.Appendf(nil, "POST /v1/objects HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n", size), make([]byte, size)...)
-	conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+	conn, err := harness.DialURL(f.url)
 	require.NoError(f.t, err)
 	defer conn.Close()
 	require.NoError(f.t, conn.SetDeadline(time.Now().Add(time.Minute)))

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -21,7 +20,7 @@ func TestHAProxiesOfALargeSiteUploadThroughTheSameFewGateways(t *testing.T) {
 	var gateways []clusterfile.Process
 	for index := range 3 * cluster.MaxUploadGateways {
 		name := fmt.Sprint("a-node-", index)
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Gateway", name) }))
+		server := harness.NewFakeGateway(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Gateway", name) }))
 		t.Cleanup(server.Close)
 		gateways = append(gateways, clusterfile.Process{Name: name, URL: server.URL})
 	}
@@ -53,7 +52,7 @@ func TestBalancersSendAnAffinityToOneGatewayAndSpreadDifferentOnes(t *testing.T)
 			var gateways []clusterfile.Process
 			for index := range gatewayCount {
 				name := fmt.Sprint("a-node-", index)
-				server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Gateway", name) }))
+				server := harness.NewFakeGateway(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Gateway", name) }))
 				t.Cleanup(server.Close)
 				gateways = append(gateways, clusterfile.Process{Name: name, URL: server.URL})
 			}

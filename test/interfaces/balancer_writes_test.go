@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,7 +39,7 @@ var rawWrites = []rawWrite{
 }
 
 func (f *fakeSites) dialBalancer() net.Conn {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+	conn, err := harness.DialURL(f.url)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { conn.Close() })
 	require.NoError(f.t, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -160,7 +159,7 @@ func TestHAProxyLeavesADarkGatewayOfTheOtherSiteUnlessThatIsOverloaded(t *testin
 	harness.RunInNetworkNamespace(t, func(network harness.Network) {
 		// The health checks divert no read. serveRead replaces gatewayCount gateways of the other site.
 		startSites := func(t *testing.T, serveRead http.HandlerFunc, gatewayCount int, replacements ...string) *fakeSites {
-			server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			server := harness.NewFakeGateway(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 				if request.URL.Path == imagePath {
 					serveRead(response, request)
 				}

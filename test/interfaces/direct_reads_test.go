@@ -81,7 +81,7 @@ func TestBalancersReuseConnectionsToTheHolderAndFallBackToAnyGateway(t *testing.
 			servers := map[string]*httptest.Server{}
 			for index := range 6 {
 				name := fmt.Sprintf("%s-node-%d", cluster.Site(index/3), index%3)
-				servers[name] = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				servers[name] = harness.NewFakeGateway(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 					switch query, isLookup := request.URL.Query(), strings.HasSuffix(request.URL.Path, "/gateway"); {
 					case strings.HasPrefix(request.URL.Path, "/readyz"):
 					case isLookup && !query.Has("holder"):
@@ -102,7 +102,7 @@ func TestBalancersReuseConnectionsToTheHolderAndFallBackToAnyGateway(t *testing.
 				gateways = append(gateways, clusterfile.Process{Name: name, URL: servers[name].URL})
 			}
 			// A pause of the test must not look like a dark gateway.
-			f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, program, fileName, " 50ms", " 30s", " 100ms", " 30s", " 500ms", " 30s", " 3s", " 30s")}
+			f := fakeSites{t: t, url: harness.StartBalancer(t, gateways, program, fileName, " 100ms", " 30s", " 500ms", " 30s", " 3s", " 30s")}
 			for _, path := range []string{imagePath, imagePath + ".jpg", clipPath} {
 				for range 20 {
 					f.requireContent(path+"?holder="+holder, holder)

@@ -1,11 +1,8 @@
 package interfaces
 
 import (
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
-	"net/http/httptest"
 	"os"
 	"strings"
 	"syscall"
@@ -16,22 +13,12 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// writeLoopbackCertificate writes the self-signed certificate of package httptest, which is valid for 127.0.0.1.
-func writeLoopbackCertificate(t *testing.T, certificatePath, keyPath string) {
-	server := httptest.NewTLSServer(nil)
-	server.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
-	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-}
-
 func TestHTTPSWithSignedURLsAndCORS(t *testing.T) {
 	findProgram(t, "curl")
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2})
 	a, node := getApplication(c), c.Sites[0].Nodes[0]
-	certificatePath, keyPath := c.GetFilePath("public.crt"), c.GetFilePath("public.key")
-	writeLoopbackCertificate(t, certificatePath, keyPath)
+	certificatePath := c.GetFilePath("public.pem")
+	require.NoError(t, os.WriteFile(certificatePath, harness.EncodeLoopbackCertificate(), 0o600))
 	config, err := os.ReadFile(c.GetConfigPath(node.Name))
 	require.NoError(t, err)
 	config = fmt.Appendf(config, `
@@ -39,7 +26,7 @@ gateway.tls_certificate_file = %q
 gateway.tls_key_file = %q
 gateway.require_signed_urls = true
 gateway.cors_origins = ["https://app.example"]
-`, certificatePath, keyPath)
+`, certificatePath, certificatePath)
 	require.NoError(t, os.WriteFile(c.GetConfigPath(node.Name), config, 0o600))
 	c.StopProcess(node.Name, syscall.SIGTERM)
 	c.StartProcesses(node)

@@ -143,7 +143,7 @@ func (r s3Response) requireResult(status int, text string) s3Response {
 
 // newRequest takes a path below the bucket in site B, and headers as alternating names and values.
 func (f *s3Fixture) newRequest(method, path, body string, headers ...string) *http.Request {
-	if !strings.HasPrefix(path, "http:") {
+	if !strings.HasPrefix(path, "http") {
 		path = f.urls[1] + "/" + *f.bucket + path
 	}
 	request, err := http.NewRequestWithContext(f.t.Context(), method, path, strings.NewReader(body))

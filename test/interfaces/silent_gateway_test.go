@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"strings"
 	"sync"
@@ -50,7 +49,7 @@ func startFakeSites(t *testing.T, network harness.Network, program string, serve
 	f := &fakeSites{t: t, network: network}
 	for index := range 6 {
 		site := cluster.Site(index / 3)
-		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		server := harness.NewFakeGateway(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			isHealthCheck := strings.HasPrefix(request.URL.Path, "/readyz")
 			if isHealthCheck && f.isWithdrawn.Load() {
 				response.WriteHeader(http.StatusServiceUnavailable)
@@ -75,6 +74,7 @@ func (f *fakeSites) dropReplies(site cluster.Site) {
 func (f *fakeSites) sendRequest(method, path string, body io.Reader) (status int, header http.Header, content string) {
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.url+path, body)
 	require.NoError(f.t, err)
+	request.GetBody = nil // in HTTP/2, the client would repeat a refused stream
 	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()

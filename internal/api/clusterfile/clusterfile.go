@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // Name is the file's name in a local cluster's directory.
@@ -41,6 +42,11 @@ type Process struct {
 	URL           string `json:"url"`
 	PID           int    `json:"pid"`
 	DataDirectory string `json:"data_dir"`
+}
+
+// GetAddress returns URL without its scheme.
+func (p Process) GetAddress() string {
+	return strings.TrimPrefix(strings.TrimPrefix(p.URL, "http://"), "https://")
 }
 
 // GetNodeURLs returns the URLs of the site's gateways.

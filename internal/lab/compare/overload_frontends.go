@@ -84,13 +84,13 @@ func (t *overloadTestbed) startHAProxies(ctx context.Context) (entrySites []clus
 	for nearest := range t.cluster.Sites {
 		port := t.options.basePort + haproxyPortOffset + nearest
 		address, path := fmt.Sprint("127.0.0.1:", port), filepath.Join(t.deployment.directory, fmt.Sprint("haproxy-", nearest))
-		replacements := []string{" :8080", " " + address, "abns@", fmt.Sprint("abns@", port)}
+		var replacements []string
 		for index, site := range t.cluster.Sites {
 			for node, url := range site.GetNodeURLs() {
 				replacements = append(replacements, fmt.Sprintf("%s-node-%d.example:9000", cluster.Site(index^nearest), node), strings.TrimPrefix(url, "http://"))
 			}
 		}
-		if err := os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(deploy.HAProxyConfig)), 0o600); err != nil {
+		if err := os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(deploy.Variant{Address: address}.Apply(deploy.HAProxyConfig))), 0o600); err != nil {
 			return nil, err
 		}
 		if _, err := t.deployment.startProcess(syscall.SIGKILL, nil, "taskset", "-c", formatCores(t.options.cores.generator), "haproxy", "-db", "-f", path); err != nil {

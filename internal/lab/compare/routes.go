@@ -219,7 +219,7 @@ func (d *deployment) startBalancer(ctx context.Context, program, address string,
 		config = "daemon off; master_process off; pid " + name + ".pid; events { worker_connections 16384; } http { access_log off; client_body_temp_path body; " + deploy.NginxConfig + "}"
 		arguments = []string{program, "-e", "stderr", "-p", d.directory, "-c", path}
 	}
-	config = strings.NewReplacer(" :8080", " "+address, " 8080", " "+address, "abns@", "abns@"+name).Replace(config)
+	config = deploy.Variant{Address: address}.Apply(config)
 	if err := os.WriteFile(path, []byte(deploy.ListGateways(config, nearest, other)), 0o600); err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package devcluster
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
@@ -41,10 +44,19 @@ func (c *Cluster) describeSite(id cluster.Site, generation cluster.SiteGeneratio
 			list = &site.TableServers
 		}
 		*list = append(*list, clusterfile.Process{
-			Name: name, URL: c.layout.getURL(process.HTTPPort), PID: c.children[name].command.Process.Pid, DataDirectory: c.getPath(name),
+			Name: name, URL: c.getProcessURL(process), PID: c.children[name].command.Process.Pid, DataDirectory: c.getPath(name),
 		})
 	}
 	return site
+}
+
+// getProcessURL has the scheme https for a node if the launch has set its certificate.
+func (c *Cluster) getProcessURL(process processLayout) string {
+	setsCertificate := func(assignment string) bool { return strings.HasPrefix(assignment, "gateway.tls_certificate_file=") }
+	if process.Role == cluster.NodeRole && slices.ContainsFunc(c.options.Assignments, setsCertificate) {
+		return "https://" + c.layout.getAddress(process.HTTPPort)
+	}
+	return c.layout.getURL(process.HTTPPort)
 }
 
 // publishDescription expects the mutex to be held.

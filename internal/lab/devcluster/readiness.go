@@ -77,7 +77,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 	if name != LinkName {
 		c.mutex.Lock()
 		process, _ := c.findProcess(name) // a started process is in the layout
-		url = c.layout.getURL(process.HTTPPort)
+		url = c.getProcessURL(process)
 		c.mutex.Unlock()
 	}
 	err := retryProbe(ctx, func(ctx context.Context) error {
