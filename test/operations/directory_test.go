@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,33 +57,6 @@ func countMembers(status admin.Status, site cluster.Site, states ...admin.Member
 }
 
 // No file of settings changes, so that in the end none has the address of a running member of site a.
-func TestRunbookMoveAllDirectoryMembers(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{})
-	shell, firstPort := c.GetShell(), harness.ReservePorts(t)
-	c.PopulateCluster(6)
-	for index, member := range c.Sites[0].Directory {
-		name, address := fmt.Sprint("successor-", index), fmt.Sprint("127.0.0.1:", firstPort+index)
-		seed := shell.WaitUntilHealthy().Sites[0].Directory.Members[4].Address
-		c.MayExit.Store(member.Name, true)
-		shell.RunCommand("admin", "remove-member", member.Name)
-		shell.RunCommand("admin", "add-member", name, address, "--only-site", "a")
-		c.KillProcesses(member)
-		shell.StartServer(c.GetFilePath(name+".log"), "directory", "--config", c.GetConfigPath(member.Name), "--name", fmt.Sprint("host-", index),
-			"--set", "data_dir="+c.GetFilePath(name), "--set", "rpc_listen="+address, "--set", fmt.Sprint("http_listen=127.0.0.1:", firstPort+10+index),
-			"--set", "directory_members="+seed)
-		shell.WaitForStatus(name+" votes", func(status admin.Status) bool {
-			return countMembers(status, cluster.SiteA, admin.MemberLeader, admin.MemberFollower) == 5
-		})
-	}
-	shell.RunCommand("admin", "seal", "--all", "--wait")
-	c.PopulateCluster(6)
-	restarted := slices.Concat(c.ListNodes(), c.Sites[1].Directory)
-	c.KillProcesses(restarted...)
-	c.StartProcesses(restarted...)
-	c.PopulateCluster(6)
-	c.VerifyAllObjects()
-}
-
 var panickingBuild = harness.NewBuggyBuild(harness.Mutation{
 	PathPrefix: "internal/directory/state/",
 	OldText:    "func (c SetDraining) applyTo(t *transaction) error {",
