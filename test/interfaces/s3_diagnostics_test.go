@@ -24,7 +24,7 @@ func checkS3Diagnostics(t *testing.T, f *s3Fixture) {
 	f.cluster.UpdateLink(func(conditions *link.Conditions) { conditions.RoundTrip = frontend.SlowRequestLatency })
 	for pattern, sendRequest := range map[string]func(){
 		`operation=delete .*commit of tombstones`: func() { f.cluster.Client.DeleteObject(node.URL, upload) },
-		`operation=delete .*bucket=diagnostics .*name table WriteTable at`: func() {
+		`operation=delete .*bucket=diagnostics .*name table WriteTable`: func() {
 			f.sendOnce(f.signRequest(f.newRequest("DELETE", "/secret-key", ""), time.Now()))
 		},
 	} {

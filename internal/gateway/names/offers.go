@@ -3,11 +3,13 @@ package names
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -63,6 +65,10 @@ func newOfferRefusal(request protocol.TableWrite) protocol.TableWrite {
 // awaitEitherSite returns the result of call, which goes to the other site, or the response that its push brings to this one.
 // call then runs on, so that the client learns the leader, and the leader passes the write's mark to its nodes.
 func (c *Client) awaitEitherSite(ctx context.Context, request protocol.TableWrite, call func(context.Context) writeResult) writeResult {
+	defer requesttrace.RecordStage(ctx, time.Now(), func() string {
+		return fmt.Sprintf("name table %s in site %s, awaited in both", protocol.WriteTable.Name, request.Hash.GetHomeSite())
+	})
+	ctx = requesttrace.WithoutTrace(ctx)
 	callCtx, cancelCall := context.WithCancelCause(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

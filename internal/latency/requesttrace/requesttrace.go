@@ -55,6 +55,11 @@ func IsBatch(ctx context.Context) bool {
 	return isTraced && t.IsBatch.Load()
 }
 
+// WithoutTrace is for work that may outlast its request, whose stages the connection's next request would log.
+func WithoutTrace(ctx context.Context) context.Context {
+	return context.WithValue(ctx, traceKey{}, nil)
+}
+
 // SetQueueBudget limits the request's further waits while IsShedding is true. Zero lifts the limit.
 func (t *Trace) SetQueueBudget(budget time.Duration) { t.queueBudget.Store(int64(budget)) }
 
