@@ -48,7 +48,7 @@ func TestS3API(t *testing.T) {
 		{"checksums", checkS3Checksums}, {"multipart", checkS3Multipart}, {"refusals", checkS3Refusals}, {"presigned", checkS3PresignedURLs},
 		{"public", checkS3PublicReads}, {"cors", checkS3CORS}, {"scopes", checkS3Scopes}, {"programs", checkS3Programs}, {"hls", checkS3Playlist},
 		{"object-acls", checkS3ObjectACLs}, {"tags", checkS3Tags}, {"self-copy", checkS3SelfCopy}, {"virtual.hosts", checkS3VirtualHosts},
-		{"forms", checkS3Forms}, {"browser-form", checkS3BrowserForm}, {"checksum-copy", checkS3ChecksumCopyKeepsUpdates},
+		{"bench", checkS3LoadGenerator}, {"forms", checkS3Forms}, {"browser-form", checkS3BrowserForm}, {"checksum-copy", checkS3ChecksumCopyKeepsUpdates},
 		{"outside-clients", checkS3OutsideClients}, {"haproxy", checkS3Balancer}, {"nginx", checkS3Balancer}, {"native", checkS3ObjectsAreUnlisted},
 		{"repeated-part", checkS3RepeatedPart}, {"deleted-part", checkS3DeletedPart}, {"deleted-content", checkS3DeletedContent},
 		{"taken-down-bucket", checkS3TakenDownBucket}, {"takedown-batch", checkS3TakedownBatch}, {"takedown-uploads", checkS3TakedownOfOpenUploads},
