@@ -190,12 +190,7 @@ func (r *replica) applyOrder(orders *receivedOrders, order protocol.RangeOrder) 
 	if m != nil && order.ForcesRecovery && !r.isEmpty() {
 		m.group.ForceRecovery()
 	}
-	// The upper half of a group from before a split must not inherit the lower half's versions, which it never reaches.
-	mayBeWider := len(order.End) > 0 && (m == nil || m.isWiderThan(order.End))
 	for _, presented := range order.Witnesses {
-		if mayBeWider {
-			presented.SharedVersion, presented.LatestWrite = 0, protocol.TableWriteMark{}
-		}
 		r.presentWitness(presented)
 	}
 	if l != nil && len(order.Witnesses) > 0 {

@@ -181,3 +181,18 @@ func TestBucketThatIsCreatedAgainAfterItsLossHasNoNameOfTheLostOne(t *testing.T)
 		require.ErrorContains(t, err, "deleted and created again")
 	})
 }
+
+func TestSiteOnDisksFromBeforeASplitCausesNoLossInAnIdleUpperHalf(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		f.putNames("first")
+		time.Sleep(10 * time.Second)
+		rollBack := snapshotMembers(f.Members[cluster.SiteB]...)
+		f.SplitRange(f.bucket.Name, "a")
+		f.putNames("second")
+		seen := f.getNodeWitness(cluster.SiteB)
+		rollBack()
+		f.Members[cluster.SiteB][0].ExchangeWitness(protocol.TableWitness{SharedVersion: seen.SharedVersion}) // before the directory knows of the split
+		f.AwaitRanges()
+		f.requireNames(cluster.SiteB)
+	})
+}

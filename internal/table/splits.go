@@ -143,14 +143,14 @@ func (m *member) proposeSplit(cause error) *state.Split {
 	if !isRequested {
 		return nil
 	}
-	status := m.group.GetStatus()
+	status, meta := m.group.GetStatus(), m.machine.GetMeta()
 	split := &state.Split{Key: request.key, Origin: drawNonzeroID(), Leader: status.Name}
 	for _, member := range status.Members {
 		if member.Voter {
 			split.Founders = append(split.Founders, protocol.Founder{ID: member.ID, Name: member.Name, Address: member.Address})
 		}
 	}
-	m.proposedSplit.Store(&splitProposal{origin: split.Origin, isVerified: m.machine.GetMeta().IsVerified(status.BranchTerm)})
+	m.proposedSplit.Store(&splitProposal{origin: split.Origin, isVerified: meta.IsVerified(status.BranchTerm) && checkRowVersion(meta, m.requiredVersion.Load()) == nil})
 	return split
 }
 

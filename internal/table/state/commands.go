@@ -124,7 +124,9 @@ func (t *transaction) applyCommand(c Command) bool {
 			return false
 		}
 		if t.meta.IsMergeIncomplete && !t.meta.HasKnownLoss && t.meta.RowVersion > 0 { // neither group was current, so later rows may have existed
-			t.meta.RequiredVersion = max(t.meta.RequiredVersion, t.meta.RowVersion+1)
+			if t.meta.RequiredVersion = max(t.meta.RequiredVersion, t.meta.RowVersion+1); t.meta.ClusterVersion >= cluster.Version6 {
+				t.meta.MergeRequiredVersion = t.meta.RowVersion + 1
+			}
 		}
 		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.IsMergeIncomplete, t.meta.HasKnownLoss = c.FinishMerge.Incarnation, nil, false, false
 		t.meta.IsNew, t.meta.TrimmedVersion, t.meta.MergedTrimmedVersion = false, max(t.meta.TrimmedVersion, t.meta.MergedTrimmedVersion), 0

@@ -48,6 +48,8 @@ func (t *transaction) applySplit(c Split) {
 	upper := t.meta
 	t.meta.RowCount /= 2
 	upper.Bounds.FirstKey, upper.RowCount, upper.PeerGroup = c.Key, upper.RowCount-t.meta.RowCount, protocol.PeerGroup{}
+	// A witness of a group from before a split may have seen only the lower half, whose versions the upper one never reaches.
+	upper.RequiredVersion, upper.HasKnownLoss = upper.MergeRequiredVersion, upper.HasKnownLoss && upper.RowVersion < upper.MergeRequiredVersion
 	if upper.VerifiedBranch != nil {
 		upper.VerifiedBranch = new(uint64(ForkBranch))
 	}

@@ -68,6 +68,8 @@ type Meta struct {
 	// RowVersion is the highest version of a row or tombstone. The group serves nothing while it is below RequiredVersion.
 	RowVersion      uint64 `cbor:"RowVersion,omitempty"`
 	RequiredVersion uint64 `cbor:"RequiredVersion,omitempty"`
+	// MergeRequiredVersion is the RequiredVersion that the last incomplete merge has set. Only that holds for both halves of a split.
+	MergeRequiredVersion uint64 `cbor:"MergeRequiredVersion,omitempty" since:"6"`
 	// The state has the outcome of every write up to TrimmedVersion, and may lack their tombstones.
 	TrimmedVersion uint64 `cbor:"TrimmedVersion,omitempty" since:"6"`
 	// MergedTrimmedVersion is that of all pages of the current merge.
