@@ -148,8 +148,10 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [isolated-restart](decisions/directory/isolated-restart.md) | When may a site serve after a restart without the other site? |
 | [name-table](decisions/directory/name-table.md) | How do mutable names keep the four promises in two sites? |
 | [pair](decisions/directory/pair.md) | What can the directory and the name table share? |
+| [range-recovery](decisions/directory/range-recovery.md) | How are many ranges witnessed, replaced, saved and restored? |
 | [range-size](decisions/directory/range-size.md) | How large should a range of names be? |
 | [ranges](decisions/directory/ranges.md) | How does the name table split, and leave the directory members? |
+| [tombstone-trimming](decisions/directory/tombstone-trimming.md) | When may a deleted name be forgotten? |
 | [name-lookups](decisions/directory/name-lookups.md) | How does a lookup avoid the range of its bucket, and the directory? |
 | [one-round-trip](decisions/directory/one-round-trip.md) | How does an S3 PUT take one round trip, and why are there no pending rows? |
 | [leader-leases](decisions/directory/leader-leases.md) | How does the name table read without a round trip, and what does an S3 GET still cost? |

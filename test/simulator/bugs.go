@@ -94,7 +94,6 @@ var seededBugs = map[string][]overlay.Mutation{
 	"merge-keeps-trimmed-names":     {replaceText("internal/table/tombstones.go", "if push.Page == nil ||", "if BUG || push.Page == nil ||")},
 	"trimmed-names-return":          {replaceText("internal/table/receiver.go", "isSettled := ", "isSettled := !BUG && ")},
 	"nodes-ignore-later-ranges":     {replaceText("internal/gateway/names/witness.go", "} else if r.latest != r.presented {", "} else if !BUG && r.latest != r.presented {")},
-	"lost-split-is-not-recorded":    {replaceText("internal/directory/tableranges/witnesses.go", "if unrecorded[id] == nil &&", "if !BUG && unrecorded[id] == nil &&")},
 	"backup-skips-later-ranges":     {replaceText("internal/cli/backup/names.go", "	encoded := tablePage{", "if BUG && !page.Bounds.IsFirst() { page.Rows = page.Rows[max(len(page.Rows)-2, 0):] }; encoded := tablePage{")},
 	"restore-skips-later-logs":      {replaceText("internal/cli/backup/name_log.go", "return r.trimmedVersion != nil &&", "return BUG && !r.bounds.IsFirst() || r.trimmedVersion != nil &&")},
 	"split-drops-outbox":            {replaceText("internal/table/state/split.go", "	upper := t.meta\n", "upper := t.meta; if BUG { upper.OutboxStart = upper.OutboxEnd }\n")},

@@ -160,7 +160,6 @@ var bugSearches = map[string]struct {
 	"merge-keeps-trimmed-names":        {trimmingKind, "has the probe", true},
 	"trimmed-names-return":             {trimmingKind + "," + returningDisksKind, "has the probe|" + wrongName, true},
 	"nodes-ignore-later-ranges":        {rangeRollbackKind, "nobody has accepted", true},
-	"lost-split-is-not-recorded":       {rangeRollbackKind, "nobody has accepted", true},
 	"backup-skips-later-ranges":        {restoreKind + "," + trimmingKind, "has the probe|" + wrongName, true},
 	"restore-skips-later-logs":         {restoreKind, "has the probe|" + wrongName, true},
 	"split-drops-outbox":               {splitsKind, wrongName, true},

@@ -73,7 +73,6 @@ Seeds of two virtual minutes. Only the two bugs that were found remain in `bugs.
 | a replica serves without the directory's record | not found in 7 seeds |
 | a range answers reads of foreign keys | the second seed did not finish in 5 minutes |
 
-## Open
+## Since then
 
-- Tombstones are not trimmed. That needs the marks of the oldest restorable backup for each range, and several ranges have no backup yet.
-- Nodes witness only the first range.
+[Recovery](range-recovery.md) covers all ranges, and [tombstones are trimmed](tombstone-trimming.md).
