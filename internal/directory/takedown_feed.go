@@ -130,10 +130,7 @@ func (l *leader) followTakedowns(ctx context.Context, request protocol.FollowTak
 
 // findDeletedNeedles serves protocol.FindDeletedNeedles.
 func (d *Directory) findDeletedNeedles(ctx context.Context, needles []cluster.NeedleKey) (deleted []cluster.NeedleKey, _ error) {
-	err := d.state.Group.AwaitReadBarrier(ctx)
-	if err == nil {
-		_, err = d.state.GetUsableMeta()
-	}
+	_, err := d.state.AwaitImportedBarrier(ctx) // table servers outlast a rollback of their directory
 	if err == nil {
 		err = d.state.View(func(view state.View) (err error) {
 			deleted, err = view.FindDeletedNeedles(needles)

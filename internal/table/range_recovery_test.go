@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
@@ -194,5 +195,23 @@ func TestSiteOnDisksFromBeforeASplitCausesNoLossInAnIdleUpperHalf(t *testing.T) 
 		f.Members[cluster.SiteB][0].ExchangeWitness(protocol.TableWitness{SharedVersion: seen.SharedVersion}) // before the directory knows of the split
 		f.AwaitRanges()
 		f.requireNames(cluster.SiteB)
+	})
+}
+
+func TestTableServersTrustNoTakedownsOfADirectoryOnOldDisks(t *testing.T) {
+	runWithServers(t, func(t *testing.T, f *fixture) {
+		rollBack := snapshotMembers(f.Members[cluster.SiteA]...)
+		_, object, err := f.clients[cluster.SiteA].GetObject(t.Context(), f.bucket.Name, "0/0")
+		require.NoError(t, err)
+		link := metadata.CopyLink{Object: object.EmptyID.Needle, CopyID: object.EmptyID.FormatUnsigned()}
+		_, err = rpc.CallDirectory(t.Context(), f.directories[cluster.SiteA], protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{CopyLinks: []metadata.CopyLink{link}})
+		require.NoError(t, err)
+		f.StopSite(cluster.SiteB) // so nothing reveals the rollback
+		rollBack()
+		for range 20 {
+			page, _ := f.clients[cluster.SiteA].ListObjects(t.Context(), f.bucket, names.ListQuery{Prefix: "0/0", Limit: 1}) // empty after an error
+			require.Empty(t, page.Items)
+			time.Sleep(200 * time.Millisecond)
+		}
 	})
 }

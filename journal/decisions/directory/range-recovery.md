@@ -57,6 +57,7 @@ a site serves 38 s after all its servers were wiped, and 14 s after a rebuild of
 | A rebuilt or rolled-back site took the first range's version from its nodes before it had split again. An idle upper half inherited it, and then both sites refused that range as lost. | 3 of the first 4 seeds of `splits,returning-disks,trimming` | The upper half inherits only a loss that a merge has recorded, and no verification while its parent has one. |
 | The earlier fix for that withheld the versions while the directory's record was narrower. It missed a directory without the record, and left a new upper half without its version for one report. | reading | removed |
 | A group from before a split was verified by its equally old peer, and answered 404 until it split again. | `TestNodesRevealARollbackOfEveryProcessInALaterRange` | It neither serves nor counts as verified. |
+| Table servers outlasted a rollback of their directory, which told them before its verification that a taken-down key was live. | seed 11 of `table-servers,trimming,rollback-ranges,restore` | That call waits for the verification. |
 | After the loss of a bucket in the first range, a new bucket of that name got 503 for every listing, because the other ranges had rows of the old one. | reading | Such rows count as absent. |
 
 **A wrong guess:** the first failed seeds were taken for the known limit that only a newer row ends a loss. The logs showed a healthy site being told a version of another range.
