@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -185,7 +186,12 @@ type OpenAppendRequest struct {
 	// ExpiresUnix and StoredWriter are those of cluster.Volume.
 	ExpiresUnix  uint32            `cbor:"ExpiresUnix,omitempty"`
 	StoredWriter cluster.ProcessID `cbor:"StoredWriter,omitempty"`
+	// NewVolumeBytes is the free space that a successor's replica would need. Zero rules out ErrSealRequested.
+	NewVolumeBytes int64 `cbor:"NewVolumeBytes,omitempty"`
 }
+
+// MaxNewVolumeBytes bounds the free space that a new write replica needs. A disk that fills up only ends the volume early.
+const MaxNewVolumeBytes = 1 << 30
 
 // AppendSink takes the records of one volume in sequence order, from one goroutine.
 type AppendSink interface {
@@ -200,7 +206,10 @@ type AppendSink interface {
 // MaxAppendBacklog bounds the unacknowledged bytes of one volume.
 const MaxAppendBacklog = 128 << 20
 
-// AppendObserver receives the number of needles that a sink has verified and synced, or its terminal error.
+// ErrSealRequested accompanies a valid count, and does not end the sink. The store asks the writer to continue in a new volume.
+var ErrSealRequested = errors.New("store requests the seal of the volume")
+
+// AppendObserver receives the number of needles that a sink has verified and synced, with nil or ErrSealRequested, or its terminal error.
 // Calls are serialized, never come from within Append or Close, and must not block for long.
 type AppendObserver func(durableCount cluster.Sequence, err error)
 

@@ -33,6 +33,7 @@ type appender struct {
 	wakeup  wakeup.Signal
 	// dataPath is set once the shard exists.
 	dataPath string
+	seal     sealRequest
 
 	// mutex is never held during I/O or a call of observe.
 	mutex sync.Mutex
@@ -65,6 +66,7 @@ func (s *Store) OpenAppend(ctx context.Context, request protocol.OpenAppendReque
 		return nil, errcode.Errorf(errcode.Overloaded, "disk %s has reached max_open_volumes (%d)", disk.Path, disk.openVolumes.Limit)
 	}
 	a := &appender{disk: disk, info: info, observe: observe, wakeup: wakeup.NewSignal()}
+	a.initializeSealRequest(request.NewVolumeBytes)
 	if err := s.claims.beginClaim(info, a); err != nil {
 		disk.openVolumes.Release(1)
 		return nil, err
@@ -161,6 +163,7 @@ func (a *appender) serveShard(created chan<- error) {
 	a.mutex.Unlock()
 	created <- cause
 	if cause == nil {
+		defer a.disk.watchAppender(a, shard)()
 		if cause = a.commitBatches(shard); !errors.Is(cause, errSinkClosed) {
 			a.disk.logger.Info("copy takes no more appends", "volume", a.info.Volume, "error", cause)
 			a.observe(a.stopWrites(cause), cause)
@@ -202,11 +205,12 @@ func (a *appender) commitBatches(shard *Shard) error {
 		if batch, err = a.awaitBatch(batch[:0]); err != nil {
 			return err
 		}
-		durableCount, err = a.finishBatch(batch, a.writeBatch(shard, durableCount, batch))
-		if err != nil {
-			return err
+		if len(batch) > 0 {
+			if durableCount, err = a.finishBatch(batch, a.writeBatch(shard, durableCount, batch)); err != nil {
+				return err
+			}
 		}
-		a.observe(durableCount, nil)
+		a.observe(durableCount, a.takeSealRequest())
 		if shard.NeedsExtent() && a.isQueueEmpty() {
 			if err := a.disk.trackWrite(shard.AddExtent); err != nil {
 				return addErrorCode(err)
@@ -221,11 +225,11 @@ func (a *appender) isQueueEmpty() bool {
 	return len(a.queue) == 0
 }
 
-// awaitBatch moves at least one record from the queue to batch.
+// awaitBatch moves at least one record from the queue to batch, unless a seal request has yet to be reported.
 func (a *appender) awaitBatch(batch []buffer.Ref) ([]buffer.Ref, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for len(a.queue) == 0 && a.cause == nil {
+	for len(a.queue) == 0 && a.cause == nil && !a.seal.isUnreported() {
 		a.mutex.Unlock()
 		<-a.wakeup
 		a.mutex.Lock()

@@ -66,6 +66,7 @@ type Disk struct {
 	tombstones                   tombstoneSaver
 	purgeReserve                 purgeReserve
 	flashCache                   flashCache
+	inflow                       flashInflow
 
 	pendingReads, openVolumes, pendingAppendBytes quota.Quota
 	// replyMemory holds other nodes' reads from their wait for the disk until they have been sent.
@@ -76,6 +77,8 @@ type Disk struct {
 	shards map[volume.Name]*Shard
 	// appendableShards includes every element of shards that is open.
 	appendableShards map[volume.Name]*Shard
+	// appenders has those that may request a seal.
+	appenders map[*appender]*Shard
 	// unreadable has the error of each shard whose files exist but did not open.
 	unreadable map[volume.Name]error
 	// partialShards has the partial data files that the mount could not remove. They may hold deleted bytes.
@@ -95,7 +98,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 		store: s, logger: logger, lock: locked.lock, auditPermit: make(chan struct{}, 1),
 		mounted: make(chan struct{}), released: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		attemptsAdded: wakeup.NewSignal(), tornTailAdded: wakeup.NewSignal(),
-		shards: map[volume.Name]*Shard{}, appendableShards: map[volume.Name]*Shard{}, unreadable: map[volume.Name]error{},
+		shards: map[volume.Name]*Shard{}, appendableShards: map[volume.Name]*Shard{}, unreadable: map[volume.Name]error{}, appenders: map[*appender]*Shard{},
 	}
 	d.files, d.unverifiedEnd = d.newVolumeDisk(), loadUnverifiedEnd(fileSystem, path, s.directory.Client.GetIdentity())
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Shard]struct{}{}}

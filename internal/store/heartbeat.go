@@ -17,6 +17,7 @@ func (s *Store) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	s.diskMutex.RUnlock()
 	for _, disk := range disks {
 		disk.reporter.beginHeartbeat()
+		disk.requestSeals()
 		report := disk.getReport()
 		if report.OldestPending > suspectLatency {
 			disk.requestProbe() // a disk that only serves reads has no other syncs to report

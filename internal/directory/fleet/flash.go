@@ -13,13 +13,20 @@ import (
 // It keeps a few flash disks from taking all the uploads of a large site.
 const maxFlashLoad = 32
 
+// inflowHeartbeatCount is the number of heartbeat intervals for which a flash disk's uploads are deducted from its free
+// space: one for the age of the report, and one for the store's request of a seal.
+const inflowHeartbeatCount = 2
+
 // preferFlash directs a request for write replicas to the flash tier, if the site has one.
 func (f *Fleet) preferFlash(request *placement.Request, topology *replicated.Topology, now time.Time) {
 	f.listCandidates(topology, now)
 	if f.candidates.flashNodeCount > 0 {
 		request.FlashCount = request.Count
 	}
-	request.IsEligible = func(disk *placement.Disk) bool { return !disk.IsFlash || disk.Load < maxFlashLoad }
+	sizeBytes := request.SizeBytes
+	request.IsEligible = func(disk *placement.Disk) bool {
+		return !disk.IsFlash || disk.Load < maxFlashLoad && disk.Space.FreeBytes-inflowHeartbeatCount*f.inflowBytes[disk.ID] >= sizeBytes
+	}
 }
 
 // isFallback reports whether target may be a hard disk in a site where most stores have flash. A new leader learns the

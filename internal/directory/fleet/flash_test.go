@@ -18,7 +18,10 @@ import (
 func TestWriteReplicasPreferOwnFlashThenOtherFlashThenHardDisks(t *testing.T) {
 	const nodeCount = 4
 	for name, makeUnusable := range map[string]func(*protocol.DiskReport, *state.Disk){
-		"full":   func(report *protocol.DiskReport, _ *state.Disk) { report.FreeBytes = 0 },
+		"full": func(report *protocol.DiskReport, _ *state.Disk) { report.FreeBytes = 0 },
+		"filling": func(report *protocol.DiskReport, _ *state.Disk) {
+			report.AppendedBytes = report.FreeBytes / inflowHeartbeatCount
+		},
 		"failed": func(report *protocol.DiskReport, _ *state.Disk) { report.Failed = true },
 		"overloaded": func(_ *protocol.DiskReport, disk *state.Disk) {
 			disk.OpenWeight = 2 * maxFlashLoad * state.ActiveWeight
@@ -36,6 +39,7 @@ func TestWriteReplicasPreferOwnFlashThenOtherFlashThenHardDisks(t *testing.T) {
 				}
 				topology.Nodes[node.Name] = state.Node{NodeRecord: metadata.NodeRecord{Node: node}}
 				topology.Disks[hardID], topology.Disks[flashID] = state.Disk{ID: hardID, Node: node.Name, InventoryProcess: 1}, flash
+				f.diskReports[flashID] = protocol.DiskReport{}
 				f.recordHeartbeat(protocol.HeartbeatRequest{Node: node, Disks: []protocol.DiskReport{{Disk: hardID, FreeBytes: 1e9}, report}}, now)
 			}
 			request := placement.Request{Count: 2, SizeBytes: 1, Prefer: []string{"0"}}

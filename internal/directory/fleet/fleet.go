@@ -78,6 +78,8 @@ type Fleet struct {
 	usedShare *float64
 	// appendedBytes is space.Site.AppendedBytes.
 	appendedBytes int64
+	// inflowBytes has what each disk has stored for uploads between its last two heartbeats.
+	inflowBytes map[cluster.DiskID]int64
 	// unknownShards has the reports that wait for AdoptUnknownVolumes.
 	unknownShards map[state.ShardKey]unknownShard
 }
@@ -112,6 +114,7 @@ func New(options Options) *Fleet {
 		heartbeats:        map[string]heartbeat{},
 		restartUnixByNode: map[string]int64{},
 		drains:            map[drainSubject]*drain{},
+		inflowBytes:       map[cluster.DiskID]int64{},
 		diskReports:       map[cluster.DiskID]protocol.DiskReport{},
 		ledger:            space.Ledger{},
 		readRates:         map[cluster.VolumeID]readRate{},

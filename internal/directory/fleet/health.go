@@ -99,6 +99,7 @@ func (f *Fleet) forgetRemoved(topology *replicated.Topology, now time.Time) {
 		if !isWatched(disk) {
 			f.detector.RemoveDisk(id)
 			delete(f.diskReports, id)
+			delete(f.inflowBytes, id)
 			f.ledger.RemoveEndedGrants(id, now)
 		}
 	}

@@ -35,7 +35,8 @@ func (f *Fleet) MeasureSpace() (site space.Site) {
 func (f *Fleet) countAppendedBytes(request protocol.HeartbeatRequest) {
 	for _, report := range request.Disks {
 		if previous, hasReported := f.diskReports[report.Disk]; hasReported {
-			f.appendedBytes += max(report.AppendedBytes-previous.AppendedBytes, 0) // a restart resets the counter
+			f.inflowBytes[report.Disk] = max(report.AppendedBytes-previous.AppendedBytes, 0) // a restart resets the counter
+			f.appendedBytes += f.inflowBytes[report.Disk]
 		}
 	}
 }

@@ -18,10 +18,9 @@ import (
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
-// maxNewVolumeBytes bounds the free space that a new write replica needs. A disk that fills up only ends the volume early.
-const maxNewVolumeBytes = 1 << 30
-
-func (f *Fleet) getNewVolumeBytes() int64 { return min(f.options.VolumeBytes, maxNewVolumeBytes) }
+func (f *Fleet) getNewVolumeBytes() int64 {
+	return min(f.options.VolumeBytes, protocol.MaxNewVolumeBytes)
+}
 
 // getSpace returns the account on which every decision about a disk's space rests.
 func (f *Fleet) getSpace(topology *replicated.Topology, id cluster.DiskID) space.Disk {

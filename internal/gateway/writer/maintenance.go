@@ -29,11 +29,12 @@ const (
 type closeReason string
 
 const (
-	closedFull     closeReason = "full"
-	closedIdle     closeReason = "idle"
-	closedSlow     closeReason = "slow"
-	closedFailed   closeReason = "failed"
-	closedShutdown closeReason = "shutdown"
+	closedFull      closeReason = "full"
+	closedRequested closeReason = "requested"
+	closedIdle      closeReason = "idle"
+	closedSlow      closeReason = "slow"
+	closedFailed    closeReason = "failed"
+	closedShutdown  closeReason = "shutdown"
 )
 
 // maintainer opens and closes the volumes of one volume pool.
@@ -99,13 +100,26 @@ func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Durati
 			m.closeVolume(volume, closedSlow, stalled)
 		case m.mustDropLag(volume, now):
 			m.closeVolume(volume, closedSlow, volume.OldestLagging.Unconfirmed)
+		case volume.SealRequesters != replication.ReplicaSet{} && !volume.IsFull && m.hasSuccessor(volume):
+			volume.log.MarkFull()
 		case volume.Oldest.RecordBytes > 0:
+		case volume.IsFull && volume.SealRequesters != replication.ReplicaSet{}:
+			m.closeVolume(volume, closedRequested, replication.ReplicaSet{})
 		case volume.IsFull:
 			m.closeVolume(volume, closedFull, replication.ReplicaSet{})
 		case isRedundant || poolIdleTime > idleTimeout:
 			m.closeVolume(volume, closedIdle, replication.ReplicaSet{})
 		}
 	}
+}
+
+// hasSuccessor reports whether another volume can take over the appends of volume. In a full site none can, and volume
+// uses the rest of its disks.
+func (m *maintainer) hasSuccessor(volume volumeStatus) bool {
+	return slices.ContainsFunc(m.listVolumes(), func(other volumeStatus) bool {
+		isPreferable := !other.IsNearlyFull || other.openedAt.After(volume.openedAt)
+		return isPreferable && other.HasRoom && !other.isOpening() && (volume.isSpare || !other.isSpare)
+	})
 }
 
 // getStallTimeout scales stallTimeout with the hedge delay, because saturated stores all pause for that long.
@@ -162,6 +176,9 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	}
 	for _, volume := range volumes {
 		avoided = append(avoided, volume.listStores(allReplicas)...)
+	}
+	for _, volume := range all { // the directory learns of a full disk only from its next heartbeat
+		avoided = append(avoided, volume.listStores(volume.SealRequesters)...)
 	}
 	for _, store := range avoided {
 		request.Avoid[store.Endpoint.Site] = append(request.Avoid[store.Endpoint.Site], store.Name)

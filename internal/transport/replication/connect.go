@@ -45,6 +45,7 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 		volume := log.Volume
 		return target{route.Endpoints[site][position], protocol.OpenAppendRequest{
 			Volume: volume.ID, Salt: volume.Salt, WriteReplica: volume.ListWriteReplicas(site)[position], ExpiresUnix: volume.ExpiresUnix, StoredWriter: volume.StoredWriter,
+			NewVolumeBytes: log.newVolumeBytes,
 		}}
 	}
 	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}
@@ -69,7 +70,7 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 		local := getTarget(site, position)
 		open := newStreamOpener(c.Client, local.Endpoint, openRequest{Replica: local.Request, SendsReceipts: onReceipt != nil}, onReceipt)
 		replicas.local = append(replicas.local, startSender(open, func(durableCount cluster.Sequence, err error) {
-			if log.RecordProgress(site, position, durableCount, err); onReceipt != nil && err == nil {
+			if log.RecordProgress(site, position, durableCount, err); onReceipt != nil && !isFailure(err) {
 				onReceipt(durableCount)
 			}
 		}))
@@ -113,7 +114,7 @@ func decodeStatus(status []byte, replicaCount int) ([]progress, error) {
 func recordConfirmations(log *Log, site cluster.Site, replicas []progress) {
 	for position, replica := range replicas {
 		if replica.state == stateOpen {
-			log.RecordProgress(site, position, replica.durableCount, nil)
+			log.RecordProgress(site, position, replica.durableCount, replica.getSealRequest())
 		}
 	}
 }

@@ -51,8 +51,9 @@ func (s ReplicaSet) BlocksCommits(volume *cluster.Volume) bool {
 // The failure of any replica ends the log, even if the others could go on. A reset connection may be the first sign that the
 // writer has resumed from a snapshot, and is about to reuse sequence numbers.
 type Log struct {
-	Volume   cluster.Volume
-	maxBytes int64
+	Volume cluster.Volume
+	// newVolumeBytes is that of protocol.OpenAppendRequest.
+	newVolumeBytes int64
 	// LagMemory, unless nil, is charged for the lagging records. It is set before the first append.
 	LagMemory *memory.Pool
 	changed   wakeup.Signal
@@ -64,11 +65,11 @@ type Log struct {
 	mutex    sync.Mutex
 	progress [2][]progress
 	// pending holds the entries from committedCount on.
-	pending        []*Entry
-	committedCount cluster.Sequence
-	pendingBytes   int
-	sizeBytes      int64
-	lastCommitted  EntryStatus
+	pending             []*Entry
+	committedCount      cluster.Sequence
+	pendingBytes        int
+	sizeBytes, maxBytes int64
+	lastCommitted       EntryStatus
 	// lagging has the committed entries that a replica has yet to confirm. It ends at committedCount.
 	lagging  []laggingEntry
 	lagBytes int
@@ -120,6 +121,8 @@ type LogStatus struct {
 	EntryCount, CommittedCount cluster.Sequence
 	// Unopened marks the replicas whose creation is unconfirmed.
 	Unopened ReplicaSet
+	// SealRequesters marks those that have reported protocol.ErrSealRequested, which makes the log nearly full.
+	SealRequesters ReplicaSet
 	// IsNearlyFull tells when to open the successor. HasRoom is false, too, while too many bytes are pending or lag.
 	IsNearlyFull, IsFull, HasRoom bool
 	// Failure is why the log has ended, and Failed marks the replica that caused it.
@@ -131,6 +134,9 @@ type LogStatus struct {
 // about appends and commits while the volume is nearly full.
 func NewLog(volume cluster.Volume, maxBytes int64, changed wakeup.Signal, open func(*Log) Replicas) *Log {
 	l := &Log{Volume: volume, maxBytes: maxBytes, changed: changed}
+	if volume.DefersOwnReplica { // set since cluster version 6, whose relays know frameSealRequested
+		l.newVolumeBytes = min(maxBytes, protocol.MaxNewVolumeBytes)
+	}
 	for site := range cluster.Site(2) {
 		l.progress[site] = make([]progress, volume.CountWriteReplicas(site))
 	}
@@ -177,7 +183,19 @@ func (l *Log) isFullLocked() bool {
 }
 
 func (l *Log) isNearlyFullLocked() bool {
-	return l.maxBytes-l.sizeBytes <= min(l.maxBytes/4, 1<<30) || l.getEntryCountLocked() >= cluster.MaxNeedleCount/32*31
+	return l.maxBytes-l.sizeBytes <= min(l.maxBytes/4, 1<<30) || l.getEntryCountLocked() >= cluster.MaxNeedleCount/32*31 || l.findSealRequestersLocked() != ReplicaSet{}
+}
+
+func (l *Log) findSealRequestersLocked() ReplicaSet {
+	return l.findReplicasLocked(func(p progress) bool { return p.requestsSeal })
+}
+
+// MarkFull refuses further appends. The pending entries still commit.
+func (l *Log) MarkFull() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.maxBytes = 0
+	l.changed.Notify()
 }
 
 func (l *Log) hasRoomLocked() bool {
@@ -209,20 +227,20 @@ func (l *Log) RecordProgress(site cluster.Site, position int, durableCount clust
 	if l.failure != nil {
 		return
 	}
-	if entryCount := l.getEntryCountLocked(); err == nil && durableCount > entryCount {
+	if entryCount := l.getEntryCountLocked(); !isFailure(err) && durableCount > entryCount {
 		// The writer's memory was rolled back. The store would skip the next records, and confirm others in their place.
 		err = fmt.Errorf("replica has %d records, but the log has sent %d", durableCount, entryCount)
 	}
-	if err != nil {
+	if isFailure(err) {
 		l.failed[site][position] = true
 		l.failLocked(err)
 		return
 	}
 	replica, now := &l.progress[site][position], time.Now()
-	if replica.state == stateOpening {
+	if replica.state == stateOpening || err != nil && !replica.requestsSeal {
 		l.changed.Notify()
 	}
-	*replica = replica.merge(progress{stateOpen, durableCount})
+	*replica = replica.merge(newProgress(durableCount, err))
 	for _, entry := range l.listPendingLocked(l.getDurableCountLocked(site)) {
 		if entry.status.DurableAt[site].IsZero() {
 			entry.status.DurableAt[site] = now
@@ -303,7 +321,7 @@ func (l *Log) GetStatus() LogStatus {
 	status := LogStatus{
 		EntryCount: l.getEntryCountLocked(), CommittedCount: l.committedCount,
 		LastCommitted: l.lastCommitted, Unopened: l.findReplicasLocked(func(p progress) bool { return p.state == stateOpening }),
-		IsNearlyFull: l.isNearlyFullLocked(), IsFull: l.isFullLocked(), HasRoom: l.hasRoomLocked(), Failure: l.failure, Failed: l.failed,
+		SealRequesters: l.findSealRequestersLocked(), IsNearlyFull: l.isNearlyFullLocked(), IsFull: l.isFullLocked(), HasRoom: l.hasRoomLocked(), Failure: l.failure, Failed: l.failed,
 	}
 	if len(l.pending) > 0 {
 		status.Oldest = l.pending[0].getStatusLocked()

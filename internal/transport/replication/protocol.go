@@ -15,6 +15,7 @@ package replication
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -58,26 +59,41 @@ const (
 // frameReceipt replaces the state in a frame whose count includes the records that are queued but not durable.
 const frameReceipt replicaState = 0xff
 
+// frameSealRequested replaces stateOpen once the store has reported protocol.ErrSealRequested.
+const frameSealRequested replicaState = 0xfe
+
 const progressSize = 5
 
 type progress struct {
 	state        replicaState
 	durableCount cluster.Sequence
+	requestsSeal bool
 }
+
+// isFailure reports whether the err of a protocol.AppendObserver ends the replica.
+func isFailure(err error) bool { return err != nil && !errors.Is(err, protocol.ErrSealRequested) }
 
 // newProgress takes the arguments of an protocol.AppendObserver. A failure confirms nothing.
 func newProgress(durableCount cluster.Sequence, err error) progress {
-	if err != nil {
+	if isFailure(err) {
 		return progress{state: stateFailed}
 	}
-	return progress{stateOpen, durableCount}
+	return progress{stateOpen, durableCount, err != nil}
+}
+
+// getSealRequest returns the err of a protocol.AppendObserver for an open replica.
+func (p progress) getSealRequest() error {
+	if p.requestsSeal {
+		return protocol.ErrSealRequested
+	}
+	return nil
 }
 
 func (p progress) hasFailed() bool { return p.state == stateFailed }
 
 // merge makes the order and the repetition of reports irrelevant.
 func (p progress) merge(other progress) progress {
-	return progress{max(p.state, other.state), max(p.durableCount, other.durableCount)}
+	return progress{max(p.state, other.state), max(p.durableCount, other.durableCount), p.requestsSeal || other.requestsSeal}
 }
 
 // getLeastCount returns the number of records that all replicas have confirmed.
@@ -95,9 +111,16 @@ func getQuorumCount(replicas []progress) cluster.Sequence {
 }
 
 func (p progress) appendFrame(encoded []byte) []byte {
+	if p.state == stateOpen && p.requestsSeal {
+		p.state = frameSealRequested
+	}
 	return binary.LittleEndian.AppendUint32(append(encoded, byte(p.state)), uint32(p.durableCount))
 }
 
 func decodeProgress(frame []byte) progress {
-	return progress{min(replicaState(frame[0]), stateFailed), cluster.Sequence(binary.LittleEndian.Uint32(frame[1:]))}
+	state, durableCount := replicaState(frame[0]), cluster.Sequence(binary.LittleEndian.Uint32(frame[1:]))
+	if state == frameSealRequested {
+		return progress{stateOpen, durableCount, true}
+	}
+	return progress{state: min(state, stateFailed), durableCount: durableCount}
 }

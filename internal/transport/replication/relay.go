@@ -117,7 +117,7 @@ func (r *relay) reportProgress(position int, durableCount cluster.Sequence, err 
 	if r.progress[position] = previous.merge(newProgress(durableCount, err)); r.progress[position] == previous || r.isClosed {
 		return
 	}
-	if target := r.request.Targets[position].Request; err != nil {
+	if target := r.request.Targets[position].Request; isFailure(err) {
 		r.server.Logger.Info("replica stopped taking appends", "volume", target.Volume, "node", target.WriteReplica.Node, "error", err)
 	}
 	leastCount, quorumCount := getLeastCount(r.progress), getQuorumCount(r.progress)

@@ -34,6 +34,8 @@ type replica struct {
 	sink         protocol.AppendSink
 	nextSequence cluster.Sequence
 	durableCount cluster.Sequence
+	// sealRequest is nil or protocol.ErrSealRequested.
+	sealRequest error
 	// endsWhenDurable is set once the replica's only stream has broken.
 	endsWhenDurable bool
 	// attachments is not modified in place. orphanTimer runs while it is empty.
@@ -117,18 +119,18 @@ func (s *server) runReplica(r *replica, request protocol.OpenAppendRequest) {
 }
 
 func (r *replica) recordProgress(durableCount cluster.Sequence, err error) {
-	if err != nil {
+	if isFailure(err) {
 		r.end(err)
 		return
 	}
 	r.mutex.Lock()
-	if r.durableCount = durableCount; r.endsWhenDurable && durableCount >= r.nextSequence {
+	if r.durableCount, r.sealRequest = durableCount, err; r.endsWhenDurable && durableCount >= r.nextSequence {
 		r.end(errFinished)
 	}
 	attachments := r.attachments
 	r.mutex.Unlock()
 	for _, a := range attachments {
-		a.observe(durableCount, nil)
+		a.observe(durableCount, err)
 	}
 }
 
@@ -137,12 +139,12 @@ func (r *replica) addAttachment(observe protocol.AppendObserver) (destination, e
 	r.mutex.Lock()
 	r.orphanTimer.Stop()
 	r.attachments = append(slices.Clip(r.attachments), added)
-	durableCount := r.durableCount
+	durableCount, sealRequest := r.durableCount, r.sealRequest
 	r.mutex.Unlock()
 	if r.ctx.Err() != nil {
 		return nil, context.Cause(r.ctx)
 	}
-	observe(durableCount, nil)
+	observe(durableCount, sealRequest)
 	return added, nil
 }
 

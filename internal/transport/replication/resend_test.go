@@ -64,7 +64,7 @@ func (f *resendFixture) sendAndSleep(duration time.Duration) {
 
 func newOpenReplicas(durableCounts ...cluster.Sequence) (replicas []progress) {
 	for _, count := range durableCounts {
-		replicas = append(replicas, progress{stateOpen, count})
+		replicas = append(replicas, newProgress(count, nil))
 	}
 	return replicas
 }
@@ -101,7 +101,7 @@ func TestResendsEndWithTheirBudgetOrAFailureOfTheSecondRelay(t *testing.T) {
 			f.sendAndSleep(testRoundTrip)
 		}
 		require.Len(t, f.resent, resendBurst)
-		f.onStatus([]progress{{stateFailed, 0}, {}, {}})
+		f.onStatus([]progress{{state: stateFailed}, {}, {}})
 		require.False(t, f.isAttached)
 	})
 }

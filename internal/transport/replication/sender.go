@@ -157,6 +157,6 @@ func receiveProgress(stream io.Reader, observe protocol.AppendObserver, onReceip
 		if reported.state != stateOpen {
 			return errReplicaFailed
 		}
-		observe(reported.durableCount, nil)
+		observe(reported.durableCount, reported.getSealRequest())
 	}
 }

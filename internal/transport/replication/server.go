@@ -150,7 +150,7 @@ func (in *inboundStream) receiveRecords(stream io.ReadCloser, salt uint32, repli
 func (in *inboundStream) reportArrival() {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	if in.receipts.recordArrival(time.Now()) && in.stream.WriteBuffers(progress{frameReceipt, in.receipts.receivedCount}.appendFrame(nil)) != nil {
+	if in.receipts.recordArrival(time.Now()) && in.stream.WriteBuffers(progress{state: frameReceipt, durableCount: in.receipts.receivedCount}.appendFrame(nil)) != nil {
 		in.cancel()
 	}
 }

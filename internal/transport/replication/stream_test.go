@@ -301,7 +301,8 @@ func FuzzReceiveRecords(f *testing.F) {
 }
 
 func TestProgressFrameIsPinned(t *testing.T) {
-	reported := progress{stateOpen, 0x04030201}
+	reported := newProgress(0x04030201, nil)
 	require.Equal(t, []byte{1, 1, 2, 3, 4}, reported.appendFrame(nil))
 	require.Equal(t, reported, decodeProgress(reported.appendFrame(nil)))
+	require.Equal(t, newProgress(1, protocol.ErrSealRequested), decodeProgress([]byte{0xfe, 1, 0, 0, 0}))
 }
