@@ -100,6 +100,9 @@ func (s *Store) admitDisk(disk *Disk) {
 	s.diskChangeMutex.Lock()
 	defer s.diskChangeMutex.Unlock()
 	disk.IsFlash = slices.Contains(s.flashPaths, disk.Path) || !slices.Contains(s.configuredPaths, disk.Path) && s.registry.isFlash(disk.Path)
+	if disk.IsFlash {
+		disk.Scheduler.MarkFlashTier()
+	}
 	// Either of two disks with one ID may have the later shards, so both are served.
 	if first := s.FindDisk(disk.ID); first != nil {
 		disk.ID, disk.claimedID = disk.ID.DeriveID(s.node.Name+disk.Path), disk.ID

@@ -47,6 +47,10 @@ func (s *Scheduler) Run(ctx context.Context, priority metadata.JobPriority, acce
 	return s.Transfer(ctx, priority, access, PieceBytes, func(int, int) error { return operation() })
 }
 
+// MarkFlashTier gives rewrites the share of repairs, at the disk's own speed whatever the load of the cores. Every upload
+// leaves the tier through them, so the rate of one hard disk would let it fill. See journal/decisions/store/seal-requests.md.
+func (s *Scheduler) MarkFlashTier() { s.isFlashTier.Store(true) }
+
 // backgroundBudget limits background work beyond what its low priority does.
 type backgroundBudget struct {
 	// writeBackTime is the disk time that the pieces in the disk's write cache still need. Any flush waits for all
@@ -71,7 +75,8 @@ func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, cpuLoad flo
 	// The share limits CPU and network use, so seeks are not charged. While the cores are busy, a fast disk
 	// gets no more bytes than a hard disk.
 	charge := hardDiskPieceTime * time.Duration(byteCount) / PieceBytes
-	if cpuLoad <= busyCPULoad {
+	isDemotion := piece.class == rewriteClass && s.isFlashTier.Load()
+	if cpuLoad <= busyCPULoad || isDemotion {
 		charge = min(charge, max(duration, transferTime))
 	}
 	if piece.class == scrubClass {
@@ -86,7 +91,7 @@ func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, cpuLoad flo
 	}
 	if budget.burstTime += charge; budget.burstTime >= burstSeekCount*s.costs.getSeekTime() {
 		share := s.config.MaxShare
-		if piece.class <= repairClass {
+		if piece.class <= repairClass || isDemotion {
 			share *= 2
 		}
 		budget.pausedUntil, budget.burstTime = budget.burstStart+time.Duration(float64(budget.burstTime)/share), 0

@@ -43,10 +43,11 @@ var maxWaitSeekCounts = [classCount]time.Duration{clipClass: 10, criticalClass: 
 
 // Scheduler is safe for concurrent use. Its times count from epoch.
 type Scheduler struct {
-	config     Config
-	getCPULoad func() float64
-	epoch      time.Time
-	idleAt     atomic.Int64
+	config      Config
+	getCPULoad  func() float64
+	epoch       time.Time
+	idleAt      atomic.Int64
+	isFlashTier atomic.Bool
 
 	mutex sync.Mutex
 	costs costModel

@@ -37,6 +37,7 @@ func TestBackgroundRateOnFlash(t *testing.T) {
 	for expected, load := range map[float64]workload{
 		230: {},
 		50:  {cpuLoad: 0.7},
+		460: {cpuLoad: 0.7, isFlashTier: true},
 		20:  {configure: func(c *Config) { c.MaxIOPS = 150 }},
 	} {
 		load.disk, load.readsPerSecond, load.priorities = flash, 100, rewrites
@@ -46,7 +47,7 @@ func TestBackgroundRateOnFlash(t *testing.T) {
 
 func TestScrubYieldsToSaturatedCores(t *testing.T) {
 	for cpuLoad, expected := range map[float64]float64{0.6: 50, 0.8: 25, 1: 8.4} {
-		load := workload{disk: flash, readsPerSecond: 100, priorities: []metadata.JobPriority{metadata.PriorityScrub}, cpuLoad: cpuLoad}
+		load := workload{disk: flash, readsPerSecond: 100, priorities: []metadata.JobPriority{metadata.PriorityScrub}, cpuLoad: cpuLoad, isFlashTier: true}
 		require.InEpsilon(t, expected, runWorkload(t, load).megabytesPerSecond[metadata.PriorityScrub], 0.15)
 	}
 }

@@ -35,6 +35,7 @@ type workload struct {
 	readsPerSecond float64
 	priorities     []metadata.JobPriority
 	cpuLoad        float64
+	isFlashTier    bool
 	configure      func(*Config)
 }
 
@@ -51,6 +52,9 @@ func runWorkload(t *testing.T, load workload) (result measurements) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := New(config, func() float64 { return load.cpuLoad })
+		if load.isFlashTier {
+			scheduler.MarkFlashTier()
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), runTime)
 		defer cancel()
 		var (

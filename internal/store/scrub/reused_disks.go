@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -30,7 +31,7 @@ func (s *Scrubber) verifyReusedDisk(ctx context.Context, disk *store.Disk) {
 	}
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, verificationInterval) {
 		for _, shard := range disk.ListUnverifiedShards() {
-			if _, err := s.scrubShard(ctx, shard); ctx.Err() != nil {
+			if _, err := s.scrubShard(ctx, shard, metadata.PriorityScrub); ctx.Err() != nil {
 				break
 			} else if err != nil {
 				s.Logger.Warn("cannot verify a reused shard", "disk", disk.Path, "copy", shard.GetInfo().Shard, "error", err)

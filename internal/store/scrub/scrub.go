@@ -78,7 +78,7 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 			}
 			limit.chargeShard(oldest.GetState().SizeBytes, time.Now())
 			verifiedAt := now
-			if _, err := s.scrubShard(ctx, oldest); ctx.Err() != nil {
+			if _, err := s.scrubShard(ctx, oldest, metadata.PriorityScrub); ctx.Err() != nil {
 				return
 			} else if err != nil {
 				s.Logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Shard, "error", err)
@@ -144,7 +144,7 @@ func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (protocol.S
 		defer slot.Release(1)
 		firstErr := disk.AwaitMount(ctx)
 		for _, shard := range disk.ListShards() {
-			result, err := s.scrubShard(ctx, shard)
+			result, err := s.scrubShard(ctx, shard, metadata.PriorityScrub)
 			if firstErr == nil {
 				firstErr = err
 			}
@@ -166,12 +166,12 @@ func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (protocol.S
 }
 
 // scrubShard verifies a shard and repairs what it can. An error means that the shard could not be examined.
-func (s *Scrubber) scrubShard(ctx context.Context, shard *store.Shard) (result protocol.ScrubResult, err error) {
+func (s *Scrubber) scrubShard(ctx context.Context, shard *store.Shard, priority metadata.JobPriority) (result protocol.ScrubResult, err error) {
 	defer panics.Recover("scrub", &err)
 	if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
-	report, err := shard.Verify(ctx, shard.Disk.NewPacer(metadata.PriorityScrub, func(byteCount int) {
+	report, err := shard.Verify(ctx, shard.Disk.NewPacer(priority, func(byteCount int) {
 		s.metrics.scrubbedBytes.Add(float64(byteCount))
 		if shard.Disk.IsFlash {
 			s.metrics.scrubbedFlashBytes.Add(float64(byteCount))
@@ -206,7 +206,8 @@ func (s *Scrubber) scrubShard(ctx context.Context, shard *store.Shard) (result p
 func (s *Scrubber) verifyShard(ctx context.Context, shard metadata.ShardAddress) (protocol.Empty, error) {
 	for _, held := range s.Store.ListShards(shard.Volume) {
 		if held.GetInfo().Shard == shard.Shard && held.Disk.ID == shard.Disk {
-			if _, err := s.scrubShard(ctx, held); err != nil {
+			// The removal of another shard waits for it.
+			if _, err := s.scrubShard(ctx, held, metadata.PriorityRewrite); err != nil {
 				return protocol.Empty{}, err
 			}
 			return protocol.Empty{}, context.Cause(ctx) // a cancelled repair leaves bad needles unmarked
