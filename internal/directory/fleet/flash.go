@@ -46,31 +46,38 @@ type FlashExcess struct {
 	IsUrgent bool
 }
 
-// GetFlashExcess compares a flash disk's account with its thresholds. Bytes is negative if it has space to spare.
-func GetFlashExcess(account space.Disk, freeShare float64) FlashExcess {
-	thresholds := account.GetFlashThresholds(freeShare)
-	excess := FlashExcess{Bytes: thresholds.DemotionBytes - account.FreeBytes, IsUrgent: account.FreeBytes < thresholds.UrgentBytes}
-	if excess.IsUrgent {
-		excess.Bytes *= urgentExcessFactor
+// ComputeFlashExcess compares the accounts of a site's flash disks with their thresholds. Bytes is negative for a disk with
+// space to spare. urgentExcessFactor applies only if the disks lack space in sum. Otherwise uploads go to other disks, and
+// it would only demote old images, which never return.
+func ComputeFlashExcess(accounts map[cluster.DiskID]space.Disk, freeShare float64) map[cluster.DiskID]FlashExcess {
+	var siteSpareBytes int64
+	for _, account := range accounts {
+		siteSpareBytes += account.FreeBytes - account.GetFlashThresholds(freeShare).UrgentBytes
 	}
-	return excess
+	excessByDisk := make(map[cluster.DiskID]FlashExcess, len(accounts))
+	for id, account := range accounts {
+		thresholds := account.GetFlashThresholds(freeShare)
+		excess := FlashExcess{Bytes: thresholds.DemotionBytes - account.FreeBytes, IsUrgent: account.FreeBytes < thresholds.UrgentBytes}
+		if excess.IsUrgent && siteSpareBytes < 0 {
+			excess.Bytes *= urgentExcessFactor
+		}
+		excessByDisk[id] = excess
+	}
+	return excessByDisk
 }
 
 // ListFlashExcess returns the excess of each settled flash disk, and planner.Input.MachineCount.
 func (f *Fleet) ListFlashExcess(freeShare float64) (excessByDisk map[cluster.DiskID]FlashExcess, machineCount int) {
-	excessByDisk = map[cluster.DiskID]FlashExcess{}
+	accounts := map[cluster.DiskID]space.Disk{}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		machineCount = f.machineCount
 		for id, report := range f.diskReports {
-			if !report.IsFlash {
-				continue
-			}
-			if f.describeDisk(topology, id, now).IsSettled {
-				excessByDisk[id] = GetFlashExcess(f.getSpace(topology, id), freeShare)
+			if report.IsFlash && f.describeDisk(topology, id, now).IsSettled {
+				accounts[id] = f.getSpace(topology, id)
 			}
 		}
 	})
-	return excessByDisk, machineCount
+	return ComputeFlashExcess(accounts, freeShare), machineCount
 }
 
 // SumImageReads returns the flash disks' total of protocol.DiskReport.ImageReadCounts. The reads of hard disks, such as

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/space"
 )
 
@@ -16,6 +17,11 @@ func TestUrgentDemotionCoversTwiceTheExcessAndBeginsEarlierOnASmallDisk(t *testi
 		{FreeBytes: 300, NewVolumeBytes: 100}: {Bytes: -50},
 	} {
 		account.TotalBytes = 1000
-		require.Equal(t, expected, GetFlashExcess(account, 0.25), "%+v", account)
+		require.Equal(t, expected, ComputeFlashExcess(map[cluster.DiskID]space.Disk{1: account}, 0.25)[1], "%+v", account)
 	}
+}
+
+func TestOneFullFlashDiskAmongEmptierOnesDemotesOnlyItsExcess(t *testing.T) {
+	accounts := map[cluster.DiskID]space.Disk{1: {TotalBytes: 1000, FreeBytes: 100}, 2: {TotalBytes: 1000, FreeBytes: 300}}
+	require.Equal(t, map[cluster.DiskID]FlashExcess{1: {Bytes: 150, IsUrgent: true}, 2: {Bytes: -50}}, ComputeFlashExcess(accounts, 0.25))
 }

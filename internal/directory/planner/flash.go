@@ -44,7 +44,7 @@ const (
 type DemotionCandidate struct {
 	Volume cluster.VolumeID
 	Shard  state.ShardKey
-	// FreedBytes is what the flash tier as a whole gains.
+	// FreedBytes is what the disk gains. The fragments of a converted replica count once they are built.
 	FreedBytes              int64
 	stage                   demotionStage
 	sealedUnix, createdUnix int64
@@ -58,7 +58,7 @@ func (p Policy) NewDemotionCandidate(volume *state.Volume, stored state.Shard, m
 	case stored.Retired || stored.IsParity() || !IsImageVolume(volume):
 		candidate.stage = demoteClips
 	case stored.Stripe == nil && machineCount >= MinStripeMachines && stored.SizeBytes >= p.ConvertMinBytes && volume.Volume.ExpiresUnix == 0:
-		candidate.stage, candidate.FreedBytes = convertImages, stored.SizeBytes/cluster.ReplicasPerSite
+		candidate.stage = convertImages
 	}
 	return candidate
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/format/needle"
 )
@@ -31,7 +32,7 @@ func (s *lifetimeSite) GetVolume(id cluster.VolumeID) (*state.Volume, error) {
 func (s *lifetimeSite) demoteExcess(v *lifetimeVolume) {
 	for _, stored := range v.Shards {
 		if disk := s.disks[stored.Disk]; disk.IsFlash && disk.Availability == planner.Available {
-			excess := fleet.GetFlashExcess(s.candidates[disk.candidateIndex].Space, s.options.FlashFreeShare)
+			excess := fleet.ComputeFlashExcess(map[cluster.DiskID]space.Disk{stored.Disk: s.candidates[disk.candidateIndex].Space}, s.options.FlashFreeShare)[stored.Disk]
 			otherExcess := s.demoter.excess
 			changed, err := s.chooseDemotions(s, map[cluster.DiskID]fleet.FlashExcess{stored.Disk: excess}, len(s.nodes))
 			require.NoError(s.t, err)
