@@ -65,11 +65,20 @@ func (h *linkHealth) getOutage() (report *StatusError, isResuming bool) {
 	return nil, time.Since(h.recoveredAt) < rampDuration
 }
 
+// prolongOutage follows a write that has found all slots taken. Gateways stop their reports once the other site's nodes answer,
+// which after a restart is seconds before a write can succeed. The writes that have the slots find that out.
+func (h *linkHealth) prolongOutage() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastReportAt = time.Now()
+}
+
 // admitWrite returns the error of a new write that exceeds the budget. After an outage, the writes have to open
 // connections and volumes while one site still serves most reads, so they get only the capacity that those leave.
 func (c *call) admitWrite(ctx context.Context) error {
 	switch report, isResuming := c.client.link.getOutage(); {
 	case report != nil && !c.takeOutageSlot(ctx):
+		c.client.link.prolongOutage()
 		return finalError{fmt.Errorf("%w: the write was not sent, because %w", ErrUnavailable, report)}
 	case isResuming && c.client.reads.hasBacklog() && !c.takeOutageSlot(ctx):
 		return errWritesResuming

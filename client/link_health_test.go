@@ -23,9 +23,9 @@ const gatewaysPerSite = 20
 // cutFleet answers for the hosts a-N and b-N in virtual time. While isCut is set, site a refuses writes and site b is dark.
 type cutFleet struct {
 	isCut atomic.Bool
-	// readDelay is added to each read.
-	readDelay atomic.Int64
-	store     *client.Client
+	// The delays are added to each read, and to each write that succeeds.
+	readDelay, writeDelay atomic.Int64
+	store                 *client.Client
 
 	mutex       sync.Mutex
 	writeCounts map[string]int
@@ -48,6 +48,7 @@ func (f *cutFleet) RoundTrip(r *http.Request) (*http.Response, error) {
 		recorder.WriteHeader(http.StatusServiceUnavailable)
 		_, _ = io.WriteString(recorder, `{"code":"link_down"}`)
 	case isWrite:
+		time.Sleep(time.Duration(f.writeDelay.Load()))
 		recorder.WriteHeader(http.StatusNoContent)
 	case !strings.HasPrefix(r.URL.Path, "/readyz"):
 		time.Sleep(time.Duration(f.readDelay.Load()))
@@ -108,8 +109,14 @@ func TestLastingOutageBoundsTheWritesAndLeavesNoBacklog(t *testing.T) {
 		require.Less(t, nearestCount, 1000, "attempts for 5,000 calls")
 		require.Zero(t, fallbackCount)
 
+		fleet.writeDelay.Store(int64(3 * time.Second))
 		fleet.isCut.Store(false)
-		defer fleet.offerDeletes(t, t.Context(), 500, time.Second)()
+		defer fleet.offerDeletes(t, t.Context(), 500, 2*time.Second)()
+		nearestCount, fallbackCount, _ = fleet.takeWriteCounts()
+		require.Less(t, nearestCount+fallbackCount, 100, "attempts for 1,000 calls while the other site starts")
+
+		fleet.writeDelay.Store(0)
+		defer fleet.offerDeletes(t, t.Context(), 500, 5*time.Second)()
 		fleet.takeWriteCounts()
 		require.Zero(t, fleet.offerDeletes(t, t.Context(), 500, 2*time.Second)())
 		nearestCount, _, maxCount := fleet.takeWriteCounts()
@@ -140,6 +147,16 @@ func TestOutageFailsNoWriteThatIsFewOrEarlyOrBatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOutageIsForgottenWhileNoWriteIsRefused(t *testing.T) {
+	runOnCutFleet(t, func(t *testing.T, fleet *cutFleet) {
+		fleet.isCut.Store(true)
+		require.Positive(t, fleet.offerDeletes(t, t.Context(), 100, 5*time.Second)())
+		fleet.isCut.Store(false)
+		time.Sleep(time.Second)
+		require.Zero(t, fleet.offerDeletes(t, t.Context(), 100_000, 2*time.Millisecond)())
+	})
 }
 
 func TestResumingWritesYieldToQueuedReads(t *testing.T) {
