@@ -49,6 +49,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [tenants](decisions/gateway/tenants.md) | How do objects get an owner, keys a revocation and tenants a usage, without a row for each object? |
 | [s3-api](decisions/gateway/s3-api.md) | How does S3 share the gateway, and where does it differ from AWS? |
 | [migration](decisions/gateway/migration.md) | How does a bucket move from another S3 service while it serves? |
+| [lifecycle-rules](decisions/gateway/lifecycle-rules.md) | How do keys expire without a scan of their bucket, and never early? |
 | [s3-applications](decisions/gateway/s3-applications.md) | How do tags, ACLs and metadata change without a copy, and without losing the object? |
 | [admission-control](decisions/gateway/admission-control.md) | What keeps goodput up under overload? |
 | [link-monitor](decisions/gateway/link-monitor.md) | How does a saturated gateway notice a cut link in time, without false alarms? |
