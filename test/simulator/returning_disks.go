@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,10 @@ const returningDisksKind = "returning-disks"
 // returnCurrentDisks runs all members of a site on old disks for a while, and then on the disks that they had before.
 // Those hold unacknowledged writes of names, or the other site's directory is rebuilt in between.
 func returnCurrentDisks(f *fault) {
+	var written []string
+	if slices.Contains(f.kinds, trimmingKind) {
+		written = f.putProbes()
+	}
 	f.runExclusively(func() {
 		f.damageDirectory(func() {
 			site := pickElement(bothSites)
@@ -32,6 +37,9 @@ func returnCurrentDisks(f *fault) {
 					m.database, databases[m] = databases[m], m.database
 				}
 				whileStopped()
+			}
+			if f.deleteProbes(written); len(written) > 0 {
+				time.Sleep(trimDuration)
 			}
 			time.Sleep(drawDuration(time.Second, 20*time.Second))
 			f.overwriteProbeNames(site)

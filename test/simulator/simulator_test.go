@@ -53,6 +53,9 @@ func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o.kinds = rangeKinds
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
+	o.count, o.kinds = 1, trimmingKind+","+rangeRollbackKind+","+restoreKind
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	o.count, o.kinds = 1, wideStripesKind+",power-loss,lost-disk,"+eraseKind
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))

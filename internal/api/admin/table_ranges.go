@@ -72,7 +72,7 @@ func visitRangePage(r *http.Request, directory *rpc.DirectoryClient, call func(c
 				return bounds, err
 			}
 			if visited.Problem = err.Error(); errcode.GetCode(err) == errcode.NotLeader || ctx.Err() != nil {
-				visited.Problem = "no leader has answered: " + visited.Problem
+				visited.Problem = "no leader has answered; start its table servers"
 			}
 		}
 		mutex.Lock()
