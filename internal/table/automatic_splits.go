@@ -19,6 +19,8 @@ const (
 	sizeCheckInterval = time.Second
 	// sizeSampleRows estimate the size of a row.
 	sizeSampleRows = 1000
+	// maxCompressionRatio exceeds that of the database's blocks. It saves a small range the sampling.
+	maxCompressionRatio = 32
 	// A range splits by load after two consecutive windows of loadWindow.
 	loadWindow = 10 * time.Second
 	// A write costs a site's group about as much CPU time as four lookups.
@@ -119,6 +121,9 @@ func selectKeyByLoad(previous, current [][]byte) []byte {
 // log, and the other half of the last split.
 func (l *leader) selectKeyBySize() (key []byte, err error) {
 	objects, rangeBytes := []byte{protocol.ObjectRowPrefix}, int64(l.options.Config.RangeSize)
+	if l.storedBytes.Load() < rangeBytes/maxCompressionRatio {
+		return nil, nil
+	}
 	err = l.viewState(func(view state.View) error {
 		var sampledBytes, sampledCount int64
 		meta, metaErr := view.GetMeta()
