@@ -27,13 +27,16 @@ type Config struct {
 
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
-	return Config{MaxSize: 24 * units.GiB, CacheSize: 512 * units.MiB, GarbageDelay: units.Duration(time.Hour)}
+	return Config{
+		MaxSize: 64 * units.GiB, RangeSize: 32 * units.GiB, RangeLoad: 20_000, TrimInterval: units.Duration(10 * time.Minute),
+		CacheSize: 512 * units.MiB, GarbageDelay: units.Duration(time.Hour),
+	}
 }
 
 // Validate reports every setting that is out of range.
 func (c Config) Validate() error {
 	return errors.Join(validation.CheckMinimum("max_size", c.MaxSize, 1), validation.CheckMinimum("cache_size", c.CacheSize, units.MiB),
-		validation.Check(c.RangeSize == 0 || c.RangeSize >= 256*units.KiB && c.RangeSize < c.MaxSize, "range_size", c.RangeSize, "0, or at least 256KiB and below max_size"),
+		validation.Check(c.RangeSize == 0 || c.RangeSize >= 256*units.KiB, "range_size", c.RangeSize, "0, or at least 256KiB"),
 		validation.CheckMinimum("range_load", c.RangeLoad, 0),
 		validation.Check(c.TrimInterval == 0 || c.TrimInterval >= units.Duration(time.Second), "trim_interval", c.TrimInterval, "0, or at least 1s"))
 }
