@@ -38,7 +38,9 @@ type nameLoad struct {
 
 // runRequests calls run, unless the load is paused.
 func (l *nameLoad) runRequests(run func()) {
-	if !l.isPaused {
+	if l == nil {
+		run()
+	} else if !l.isPaused {
 		l.activeCount++
 		run()
 		l.activeCount--

@@ -142,7 +142,7 @@ func (s *simulation) startS3Load() (stop func()) {
 	s.s3.requests.Go(func() {
 		for ; !isStopped; time.Sleep(drawDuration(time.Millisecond, 400*time.Millisecond)) {
 			gateway := pickElement(s.listNodes(pickElement(bothSites))[:2])
-			s.s3.requests.Go(func() { s.writeS3Key(gateway) })
+			s.s3.requests.Go(func() { s.names.runRequests(func() { s.writeS3Key(gateway) }) })
 			if drawChance(0.5) {
 				s.s3.requests.Go(func() { _ = s.readS3Key(pickElement(s.listNodes(bothSites...)), s.s3.pickKey()) }) // the history has the outcome
 			}

@@ -64,4 +64,16 @@ a site serves 38 s after all its servers were wiped, and 14 s after a rebuild of
 
 ## Seeded bugs
 
-SEEDED
+Seeds of 100 virtual seconds of faults.
+
+| bug | kinds | first seed that found it |
+|---|---|---|
+| a merge keeps the rows whose tombstones are trimmed | `trimming` | 1 |
+| a group imports rows below its trimmed version | `trimming,returning-disks` | none of 6, and 1 once the fault deleted names of its own |
+| nodes present only the first range | `rollback-ranges` | 6, and 1 once the check read the range directly |
+| a backup omits the rows of later ranges | `restore,trimming` | 2. Without the trimmed version, the logs hid the omission. |
+| a restore skips the logs of later ranges | `restore` | 1 |
+| the directory does not record a presented split | `rollback-ranges` | none of 6, so only an in-process test covers it |
+
+With real processes, 100,000 names in four ranges were saved in 0.6 s, and restored with 239,000 logged rows in 16 s, including a bootstrap.
+After nine of ten table servers were killed, `--give-up-replicas` brought all of them back from the last one in 21 s. Both are single runs on three busy cores.
