@@ -203,7 +203,7 @@ func (g *Generator) Run(ctx context.Context, rate float64) (*Result, error) {
 	tasks.Go(func() { usage = measureCPU(ctx, g.meters, recorder.start, recorder.end) })
 	var err error
 	if rate > 0 {
-		err = g.runOpenLoop(ctx, rate, recorder, &tasks)
+		err = g.runOpenLoop(ctx, recorder.start.Add(-g.config.Warmup), rate, recorder, &tasks)
 	} else {
 		g.runClosedLoop(ctx, g.config.Concurrency, recorder, &tasks)
 	}
@@ -228,14 +228,14 @@ func (g *Generator) runClosedLoop(ctx context.Context, clientCount int, recorder
 	}
 }
 
-func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *recorder, tasks *sync.WaitGroup) error {
+func (g *Generator) runOpenLoop(ctx context.Context, start time.Time, rate float64, recorder *recorder, tasks *sync.WaitGroup) error {
 	var inFlightCount atomic.Int64
 	arrivals := rand.New(rand.NewPCG(g.random.Uint64(), 0))
 	var operations []operation
 	// A new goroutine for each request would spend a tenth of the CPU time on growing its stack.
 	idleWorkers := make(chan func())
 	defer close(idleWorkers)
-	for arrival := recorder.start.Add(-g.config.Warmup); ; {
+	for arrival := start; ; {
 		arrival = arrival.Add(time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)))
 		if arrival.After(recorder.end) {
 			return nil

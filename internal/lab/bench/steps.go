@@ -40,7 +40,7 @@ func (g *Generator) RunSteps(ctx context.Context, start time.Time, steps []Step,
 		wakeup.Sleep(ctx, time.Until(start))
 		g.workload.mode.Store(&step.Mode)
 		if step.Rate > 0 {
-			_ = g.runOpenLoop(ctx, step.Rate, recorder, &tasks) // fails only if ctx has ended
+			_ = g.runOpenLoop(ctx, start, step.Rate, recorder, &tasks) // fails only if ctx has ended
 		} else {
 			g.runClosedLoop(stepContext, step.ClientCount, recorder, &tasks)
 		}

@@ -13,15 +13,19 @@ import (
 
 func TestStepsHaveTheirOwnModesAndScaledSizes(t *testing.T) {
 	const sizeDivisor = 100
-	generator := startGenerator(t, fakegateway.Start(t, 2), func(config *Config) { config.SizeDivisor, config.ClipFraction = sizeDivisor, 1 })
+	generator := startGenerator(t, fakegateway.Start(t, 2), func(config *Config) {
+		config.SizeDivisor, config.ClipFraction, config.Warmup = sizeDivisor, 1, time.Second
+	})
 	steps := []Step{{Mode: ModeUpload, Duration: 300 * time.Millisecond, Rate: 300}, {Mode: ModeRead, Duration: time.Hour, ClientCount: 4, RequestCount: 50}}
 	var mutex sync.Mutex
 	counts := [2]map[Class]int{{}, {}}
-	generator.RunSteps(t.Context(), time.Now(), steps, func(stepIndex int, sample Sample) {
+	start := time.Now()
+	generator.RunSteps(t.Context(), start, steps, func(stepIndex int, sample Sample) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		counts[stepIndex][sample.Class]++
 		assert.NoError(t, sample.Err)
+		assert.False(t, sample.DueTime.Before(start), "a step has no warmup")
 		assert.LessOrEqual(t, sample.ByteCount, int64(maxClipSize/sizeDivisor))
 	})
 	require.Len(t, counts[0], 1)
