@@ -109,6 +109,17 @@ type TableRead struct {
 	WitnessedKey    []byte `cbor:"WitnessedKey,omitempty"`
 	// Takedowns are needles of a NewEmptyObjectID, from cluster version 6 on. Any range can check them.
 	Takedowns []cluster.NeedleKey `cbor:"Takedowns,omitempty"`
+	// Lookups replace Keys and Scan, from cluster version 6 on. Key is that of one of them.
+	Lookups []ObjectLookup `cbor:"Lookups,omitempty"`
+}
+
+// MaxObjectLookups bounds TableRead.Lookups, whose rows are read in turn.
+const MaxObjectLookups = 32
+
+// ObjectLookup reads the row of an object, or else the fence of its bucket.
+type ObjectLookup struct {
+	Key      []byte `cbor:"1,keyasint"`
+	FenceKey []byte `cbor:"2,keyasint"`
 }
 
 // TableScan selects up to Limit rows whose keys have Prefix and are at least Start.
@@ -157,6 +168,9 @@ func (r TableRow) GetNextStart() []byte {
 // TableReadResponse has one row for each key of the request, followed by the results of the scan.
 type TableReadResponse struct {
 	Rows []TableRow `cbor:"Rows"`
+	// Rows and FenceTags have an element for each of TableRead.Lookups. Those at DeferredIndexes need a read of their own.
+	FenceTags       []string `cbor:"FenceTags,omitempty"`
+	DeferredIndexes []int    `cbor:"DeferredIndexes,omitempty"`
 	// HasMore is set if the scan has further results. It then has returned at least one.
 	HasMore bool `cbor:"HasMore,omitempty"`
 	// DeletedID, unless empty, is among the several ObjectIDs of a key's row, and is deleted in the member's site.

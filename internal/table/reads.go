@@ -34,6 +34,9 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	if len(request.Keys) > maxReadKeys || request.Scan != nil && request.Scan.Limit < 1 {
 		return response, errcode.Errorf(errcode.Invalid, "read has %d keys, expected at most %d, and a positive Limit in a scan", len(request.Keys), maxReadKeys)
 	}
+	if count := len(request.Lookups); count > protocol.MaxObjectLookups || count > 0 && (len(request.Keys) > 0 || request.Scan != nil) {
+		return response, errcode.Errorf(errcode.Invalid, "read has %d Lookups, expected at most %d, and none beside Keys or a Scan", count, protocol.MaxObjectLookups)
+	}
 	r, err := t.findReplica(ctx, request.Key)
 	if err != nil {
 		return response, cmp.Or(t.checkClusterVersion(), err)
@@ -42,19 +45,17 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 	if m == nil {
 		return response, errNotRunning
 	}
-	r.load.recordRequest(request.Key, lookupCost)
+	if len(request.Lookups) == 0 {
+		r.load.recordRequest(request.Key, lookupCost)
+	}
 	var recent protocol.RecentRead
 	var unprobed protocol.TableRow
 	var check *takedowns.Check
 	err = m.viewCurrentState(ctx, request, func(view state.View, meta state.Meta) (err error) {
-		response.Rows, response.Bounds = make([]protocol.TableRow, len(request.Keys)), meta.Bounds
-		for index, key := range request.Keys {
-			if response.Rows[index], err = view.GetRow(key); err != nil {
-				return err
-			} else if request.StopsAtFirstRow && response.Rows[index].Version != 0 {
-				request.Keys = request.Keys[:index+1]
-				break
-			}
+		if response.Bounds = meta.Bounds; len(request.Lookups) > 0 {
+			return m.readLookups(view, meta, request.Lookups, &response)
+		} else if request.Keys, response.Rows, err = readKeys(view, request.Keys, request.StopsAtFirstRow); err != nil {
+			return err
 		}
 		if row, exists := findUnprobedRow(request.Keys, response.Rows); exists {
 			unprobed = row
@@ -82,6 +83,17 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 		response.LeaderAddress = getLeaderAddress(status)
 	}
 	return response, err
+}
+
+// readKeys returns the keys that it has read, and a row for each of keys.
+func readKeys(view state.View, keys [][]byte, stopsAtFirstRow bool) (_ [][]byte, rows []protocol.TableRow, err error) {
+	rows = make([]protocol.TableRow, len(keys))
+	for index, key := range keys {
+		if rows[index], err = view.GetRow(key); err != nil || stopsAtFirstRow && rows[index].Version != 0 {
+			return keys[:index+1], rows, err
+		}
+	}
+	return keys, rows, nil
 }
 
 // scanView implements protocol.TableScan.OmitTakenDown. A takedown deletes no row while the link is down.

@@ -120,7 +120,7 @@ func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch, del
 	requiredVersion := max(selectRequirement(l.bounds, request.WitnessedKey, request.RequiredVersion), l.requiredVersion.Load()) // loaded first, so that a current view has reached it
 	write, hasReceipt := state.Write{ID: request.ID}, false
 	err = l.viewWithPermit(ctx, func(view state.View) (err error) {
-		switch meta, err = view.GetMeta(); {
+		switch meta, err = l.machine.ReadMeta(view); {
 		case err != nil:
 			return err
 		case meta.Mark.Epoch != l.epoch: // a successor may have split the range

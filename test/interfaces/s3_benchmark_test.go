@@ -60,23 +60,26 @@ func BenchmarkS3AgainstNative(b *testing.B) {
 	}
 }
 
+const smallObjectCount, smallObjectSize, smallReadCount, callerCount = 2000, 15_000, 30_000, 64
+
+func runCallers(count int, run func(index int)) {
+	var callers sync.WaitGroup
+	for caller := range callerCount {
+		callers.Go(func() {
+			for index := caller; index < count; index += callerCount {
+				run(index)
+			}
+		})
+	}
+	callers.Wait()
+}
+
 // BenchmarkSmallS3Reads reports the CPU time of the whole cluster for a read of 15 KB through each API, closed-loop and
 // without the gateways' cache of objects. Run it with -benchtime 1x.
 func BenchmarkSmallS3Reads(b *testing.B) {
-	const objectCount, objectSize, readCount, roundCount, callerCount = 2000, 15_000, 30_000, 3, 64
+	const objectCount, objectSize, readCount, roundCount = smallObjectCount, smallObjectSize, smallReadCount, 3
 	c := harness.StartCluster(b, harness.Options{Build: harness.ReleaseBuild, NodesPerSite: 3, Settings: []string{harness.NoCache}})
 	sendRequest, gateways := newRequestSender(b, c), c.Sites[0].Nodes
-	runCallers := func(count int, run func(index int)) {
-		var callers sync.WaitGroup
-		for caller := range callerCount {
-			callers.Go(func() {
-				for index := caller; index < count; index += callerCount {
-					run(index)
-				}
-			})
-		}
-		callers.Wait()
-	}
 	sendRequest("PUT", gateways[0].URL+"/images", nil)
 	contents, paths := make([][]byte, objectCount), map[string][]string{"native": make([]string, objectCount), "s3": make([]string, objectCount)}
 	runCallers(objectCount, func(index int) {
@@ -107,12 +110,15 @@ func BenchmarkSmallS3Reads(b *testing.B) {
 func newRequestSender(b *testing.B, c *harness.Cluster) func(method, url string, body []byte) []byte {
 	c.CreateBucket(c.NewNameClient(0), "probe") // waits for the name table
 	description := c.GetDescription()
-	key, signer := aws.Credentials{AccessKeyID: description.S3AccessKey, SecretAccessKey: description.S3SecretKey}, v4.NewSigner()
-	transport := &http.Transport{MaxIdleConnsPerHost: 1000}
+	return newSigningSender(b, aws.Credentials{AccessKeyID: description.S3AccessKey, SecretAccessKey: description.S3SecretKey}, description.Token)
+}
+
+func newSigningSender(b *testing.B, key aws.Credentials, token string) func(method, url string, body []byte) []byte {
+	signer, transport := v4.NewSigner(), &http.Transport{MaxIdleConnsPerHost: 1000}
 	return func(method, url string, body []byte) []byte {
 		request, _ := http.NewRequestWithContext(b.Context(), method, url, bytes.NewReader(body))
 		if strings.HasPrefix(request.URL.Path, "/v1/") {
-			request.Header.Set("Authorization", "Bearer "+description.Token)
+			request.Header.Set("Authorization", "Bearer "+token)
 		} else {
 			payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
 			request.Header.Set("X-Amz-Content-Sha256", payloadHash)
@@ -134,14 +140,18 @@ func newRequestSender(b *testing.B, c *harness.Cluster) func(method, url string,
 func sumCPUSeconds(b *testing.B, c *harness.Cluster) (seconds float64) {
 	for _, site := range c.GetDescription().Sites {
 		for _, process := range slices.Concat(site.Nodes, site.Directory) {
-			handle, err := procfs.NewProc(process.PID)
-			require.NoError(b, err)
-			status, err := handle.Stat()
-			require.NoError(b, err)
-			seconds += status.CPUTime()
+			seconds += readCPUSeconds(b, process.PID)
 		}
 	}
 	return seconds
+}
+
+func readCPUSeconds(b *testing.B, pid int) float64 {
+	handle, err := procfs.NewProc(pid)
+	require.NoError(b, err)
+	status, err := handle.Stat()
+	require.NoError(b, err)
+	return status.CPUTime()
 }
 
 func measureRequests(b *testing.B, c *harness.Cluster, name string, requestCount, requestsPerSecond int, sendRequest func(index int)) {

@@ -38,8 +38,9 @@ type group struct {
 	// leaderAnsweredAt is when a write last got its answer, or nil.
 	leaderAnsweredAt atomic.Pointer[time.Time]
 	// base is the latest protocol.WriteBase.
-	base  atomic.Pointer[protocol.WriteBase]
-	route *lookupRoute
+	base    atomic.Pointer[protocol.WriteBase]
+	route   *lookupRoute
+	batcher lookupBatcher
 	// continuity is that of the latest protocol.TableWriteResponse.
 	continuity atomic.Pointer[protocol.Continuity]
 }
@@ -245,6 +246,9 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 	for needsToken, hasUnknownOutcome := plan.policy != nil, false; ; {
 		select {
 		case <-timer.C:
+			if method.Flags&protocol.LongPoll != 0 && len(pending) > 0 { // its outcome resets the timer
+				continue
+			}
 			if rotation = plan.updateRotation(rotation, plan.groups, method.Flags); plan.policy == nil && rotation.group.includesLiveLeader(pending) {
 				timer.Reset(maxHedgeDelay)
 				continue
@@ -267,6 +271,11 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 				if lossErrBySite[result.endpoint.Site] = result.err; plan.fallback == nil || lossErrBySite[result.endpoint.Site.GetPeer()] != nil {
 					return result.response, false, result.err
 				}
+			} else if code == errcode.Overloaded && plan.policy != nil && !plan.policy.TakeTokens(1) { // retries would multiply the overload
+				if needsToken = true; len(pending) > 0 {
+					continue
+				}
+				return none, false, result.err
 			} else if !plan.isRetryable(code) {
 				if result.recordSuccess(); result.err == nil {
 					result.groups.RecordBounds(result.response.GetBounds())

@@ -81,8 +81,12 @@ func (c *Client) lookUpName(ctx context.Context, bucketName string, ownerKey []b
 		}
 	}
 	for range maxLookupAttempts {
-		keys := append(slices.Clip(objectKeys), makeFenceKey(entry.bucket, home))
-		response, err := c.readRange(ctx, ownerKey, protocol.TableRead{Keys: keys, StopsAtFirstRow: true})
+		var response protocol.TableReadResponse
+		if fenceKey := makeFenceKey(entry.bucket, home); len(objectKeys) == 0 {
+			response, err = c.readRange(ctx, ownerKey, protocol.TableRead{Keys: [][]byte{fenceKey}})
+		} else {
+			response, err = c.readObjectOrFence(ctx, protocol.ObjectLookup{Key: ownerKey, FenceKey: fenceKey})
+		}
 		if err != nil {
 			return none, err
 		}
