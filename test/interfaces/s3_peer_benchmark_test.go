@@ -26,24 +26,26 @@ func BenchmarkSmallSeaweedFSReads(b *testing.B) {
 		b.Skip("weed is not in PATH")
 	}
 	key := aws.Credentials{AccessKeyID: "benchmark", SecretAccessKey: "benchmark"}
-	server := exec.Command(path, "server", "-s3", "-dir="+b.TempDir(), "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.peers=none", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=100")
+	server := exec.Command(path, "server", "-s3", "-dir="+b.TempDir(), "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.peers=none", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=100", "-volume.minFreeSpace=1MiB")
 	server.Dir = b.TempDir()
 	server.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+key.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+key.SecretAccessKey, "GOGC=off", "GOMEMLIMIT=1GiB")
 	require.NoError(b, server.Start())
 	b.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
-	harness.WaitUntil(b, "the server refuses an anonymous request", func() error {
-		response, err := http.Get(serverURL + "/images/absent")
-		if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusForbidden {
-			err = fmt.Errorf("the status is %d, expected 403", response.StatusCode)
-		}
-		return err
-	})
+	for url, expected := range map[string]int{"http://127.0.0.1:9333/dir/assign": http.StatusOK, serverURL + "/images/absent": http.StatusForbidden} {
+		harness.WaitUntil(b, "the server has volumes, and refuses an anonymous request", func() error {
+			response, err := http.Get(url)
+			if err == nil && response.Body.Close() == nil && response.StatusCode != expected {
+				err = fmt.Errorf("%s has the status %d, expected %d", url, response.StatusCode, expected)
+			}
+			return err
+		})
+	}
 	sendRequest, contents := newSigningSender(b, key, ""), make([][]byte, smallObjectCount)
 	sendRequest("PUT", serverURL+"/images", nil)
-	runCallers(smallObjectCount, func(index int) {
+	for index := range contents { // concurrent first uploads get 500
 		contents[index] = needletest.GenerateContent(uint64(index), smallObjectSize)
 		sendRequest("PUT", fmt.Sprint(serverURL, "/images/", index), contents[index])
-	})
+	}
 	initialSeconds := readCPUSeconds(b, server.Process.Pid)
 	runCallers(smallReadCount, func(int) {
 		index := rand.N(smallObjectCount)
