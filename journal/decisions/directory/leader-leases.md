@@ -39,9 +39,24 @@ On three cores of a busy Xeon, the multiples with 64 callers were 5.2 to 5.6, 5.
 | Decode the table's `Meta` once for each lookup, not twice | The leader took 51 µs instead of 61, while a native read took 8% less too. Kept. |
 | Grow the stacks of the two goroutines of a call in one step | 3.2 times a native read instead of 3.3, which is within the noise. Dropped: every waiting call of a process would hold 16 KiB. |
 
-**The target is missed.** Without the barrier, a profile on the Xeon with 64 callers had 61 µs in the leader: 12 for the two rows, 11 for `Meta`, 10 for growing stacks and 7 in system calls.
+**Leases alone miss the target.** Without the barrier, a profile on the Xeon with 64 callers had 61 µs in the leader: 12 for the two rows, 11 for `Meta`, 10 for growing stacks and 7 in system calls.
 The gateway took 83 µs more than for a native read, of which the call was about 40 and the signature 15. A cache of buckets and of signing keys would save perhaps 15 µs.
-There, twice a native read leaves about 60 µs for all of that, so it needs a cheaper codec and call, or no call. Batches of lookups were not built: a gateway gets 233 reads a second, so they would help only a benchmark.
+There, twice a native read leaves about 60 µs for all of that, so it needs a cheaper codec and call, or no call. Batches of lookups were not built at first: a gateway gets 233 reads a second, so they seemed to help only a benchmark.
+
+## Batches
+
+The rejection of batches was wrong. A fleet's S3 mix saturated its one leader at 20,000 requests a second, and collapsed at 40,000, because each refusal was repeated at all ten members for 5 s.
+A profile with 64 callers had 27% of the leader's time in growing stacks, and most of the rest in the call, the snapshot and `Meta`. A batch pays those once. Retries after an overload now take the hedges' tokens.
+
+| `BenchmarkSmallS3Reads`, µs for each S3 GET (multiple of a native read) | runs |
+|---|---|
+| five cores of an AMD EPYC, without batches; the host disturbed the first two runs | 478 (2.93), 497 (2.86), 291 (2.85) |
+| the same with batches, alternately | 292 (2.17), 290 (2.10), 193 (**2.01**) |
+| three cores of a busy Xeon, with batches | 139 (2.37), 137 (2.38), 148 (2.50) |
+| SeaweedFS 4.18 there, alternately, as one process with one copy (`BenchmarkSmallSeaweedFSReads`) | 335, 337, 318 |
+
+So a GET takes 0.41 to 0.44 of the peer's CPU time, and narrowly misses twice a native read. A gateway with one lookup at a time gains nothing. The largest remaining part at the gateway is the signature, at 13% of its time.
+The fleet's run was not repeated. A profile of writes had no function above a few percent that could go, so the feeds' cost of 11 to 23% stands.
 
 ## Tests
 

@@ -40,6 +40,24 @@ A listing has the same choice. The design would also have doubled the rows of ea
 - The peer's refusal of a stale write ID proves nothing, because the home may have called twice. The home therefore refuses an old base itself, with a margin of half the receipts.
 - A delegated write first had the other site's hash throughout. That put its lifecycle timer into the wrong queue.
 
+## Figures
+
+`BenchmarkS3RoundTrips`: 150 KB at 100 requests a second, open-loop, on a link of 60 ms, with 2 x 3 nodes on 12 cores of an AMD EPYC and one shared disk. Other benchmarks ran on other cores.
+The builds alternated three times. The host took 140 to 345 CPU-seconds from each of the first two pairs, and under 3 from the third. Each cell has the medians in ms, from site a and from site b.
+
+| request | `5cd2948c`: first, second, **third** run | this protocol |
+|---|---|---|
+| native upload | 68/71, 67/73, **64/65** | 65/68, 66/70, **64/64** |
+| new key, home in the gateway's site | 206/219, 226/186, **138/139** | 86/108, 98/112, **75/76** |
+| new key, home in the other site | 289/250, 299/272, **198/194** | 86/111, 114/79, **76/77** |
+| overwrite, home in the gateway's site | 216/191, 263/180, **138/139** | 102/111, 117/93, **77/75** |
+| overwrite, home in the other site | 356/243, 286/242, **198/194** | 81/105, 130/79, **77/81** |
+| DELETE, home in the other site | 208/158, 209/148, **134/130** | 119/84, 97/75, **71/75** |
+
+A new key thus takes 1.17 to 1.20 times a native upload in the quiet run, where it took 2.1 to 3.1. In the noisy runs it takes 1.14 to 1.71, so the target of 1.3 needs a quiet machine.
+Its p99 in the quiet run is 81 to 87 ms, against 66 for a native upload. The rest is a sync of the needle, two Raft commits, the name log and the witness file, in turn. On a memory file system they take 3 to 4 ms.
+The three changes were measured only together. Their shares above are counts of round trips, and the DELETE shows the first alone.
+
 ## Costs
 
 - A slow store of the other site is hedged after 50 ms instead of 40, and the refusal is one more write. If the table is slow, so is the hedge.
@@ -50,3 +68,5 @@ A listing has the same choice. The design would also have doubled the rows of ea
 
 `delegationModel` has one key, an offer from each site, a plain write, and two faults among elections, splits and the exchange of a group's disks. A cut or a crash is the absence of steps. It has 1.96 million states, and finds each of eleven seeded bugs.
 It has no ranges beyond a split's effect on epochs and the outbox, and no loss in both sites.
+
+The simulator's kind `s3-puts` sends real S3 requests. It found `offer-skips-stores` in 2 of 6 seeds, `seal-drops-offered-needle` in 4 of 6, and `delegation-frees-key` in all 6. Only the model checks the wait for the peer's outbox, and the lookup's wait for planned writes.
