@@ -267,16 +267,17 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 			pending = slices.DeleteFunc(pending, func(endpoint cluster.Endpoint) bool { return endpoint == result.endpoint })
 			code := errcode.GetCode(result.err)
 			attempts.endpoint, attempts.lastErr = result.endpoint, cmp.Or(result.err, attempts.lastErr)
-			if code == errcode.NamesLost { // the other site may have them
+			switch {
+			case code == errcode.NamesLost: // the other site may have them
 				if lossErrBySite[result.endpoint.Site] = result.err; plan.fallback == nil || lossErrBySite[result.endpoint.Site.GetPeer()] != nil {
 					return result.response, false, result.err
 				}
-			} else if code == errcode.Overloaded && plan.policy != nil && !plan.policy.TakeTokens(1) { // retries would multiply the overload
+			case code == errcode.Overloaded && plan.policy != nil && !plan.policy.TakeTokens(1): // retries would multiply the overload
 				if needsToken = true; len(pending) > 0 {
 					continue
 				}
 				return none, false, result.err
-			} else if !plan.isRetryable(code) {
+			case !plan.isRetryable(code):
 				if result.recordSuccess(); result.err == nil {
 					result.groups.RecordBounds(result.response.GetBounds())
 				}
