@@ -32,8 +32,9 @@ type Connector struct {
 
 // connectedReplicas implements Replicas.
 type connectedReplicas struct {
-	local  []*sender
-	remote *sitelink.Stream
+	local   []*sender
+	batcher localBatcher
+	remote  *sitelink.Stream
 	// deferred and resender may be nil.
 	deferred *deferredSender
 	resender *resender
@@ -49,6 +50,8 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 		}}
 	}
 	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}
+	replicas.batcher.getRoundTrip, replicas.batcher.notifySenders = c.Link.GetClearRoundTrip, replicas.notifyLocalSenders
+	log.flushRecords = replicas.batcher.flushRecords
 	var request relayRequest
 	ownPosition := slices.IndexFunc(log.Volume.ListWriteReplicas(site), func(replica cluster.WriteReplica) bool { return c.Store != nil && replica.Process == c.Node.Process })
 	var onReceipt func(cluster.Sequence)
@@ -138,9 +141,16 @@ func (r *connectedReplicas) SendRecord(record buffer.Ref) {
 	}
 	r.remote.Send(record.Retain())
 	for _, s := range r.local {
-		s.queueRecord(record.Retain())
+		s.queueSilently(record.Retain())
 	}
+	r.batcher.addRecord(len(record.Bytes))
 	record.Release()
+}
+
+func (r *connectedReplicas) notifyLocalSenders() {
+	for _, s := range r.local {
+		s.queued.Notify()
+	}
 }
 
 func (r *connectedReplicas) Close() {

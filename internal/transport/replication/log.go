@@ -57,6 +57,8 @@ type Log struct {
 	// LagMemory, unless nil, is charged for the lagging records. It is set before the first append.
 	LagMemory *memory.Pool
 	changed   wakeup.Signal
+	// flushRecords, unless nil, ends the delay of the records for this site. It is set before the first append.
+	flushRecords func()
 
 	// appendMutex orders the appends. It is acquired before mutex, and held while a record is bound, which may copy it.
 	appendMutex sync.Mutex
@@ -349,7 +351,11 @@ func (l *Log) ListUncommitted() []*Entry {
 }
 
 // WatchProgress adds notifications about the confirmations that make the record durable in one site, and about later ones.
+// The record then waits for no batch.
 func (e *Entry) WatchProgress() {
+	if e.log.flushRecords != nil {
+		e.log.flushRecords()
+	}
 	e.log.mutex.Lock()
 	defer e.log.mutex.Unlock()
 	e.isWatched = true

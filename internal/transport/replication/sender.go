@@ -67,7 +67,12 @@ func startSender(open openFunc, observe protocol.AppendObserver) *sender {
 
 // queueRecord takes over the reference.
 func (s *sender) queueRecord(record buffer.Ref) {
-	defer s.queued.Notify()
+	s.queueSilently(record)
+	s.queued.Notify()
+}
+
+// queueSilently is queueRecord that leaves it to the caller to notify queued.
+func (s *sender) queueSilently(record buffer.Ref) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queue = append(s.queue, record); s.ctx.Err() != nil {
