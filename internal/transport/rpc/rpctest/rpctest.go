@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/transport/identity"
@@ -97,9 +98,22 @@ func (c *Cluster) listen(site cluster.Site) (net.Listener, cluster.Endpoint) {
 		address := fmt.Sprintf("server-%d:1", c.serverCount.Add(1))
 		return c.Network.Listen(address), cluster.Endpoint{Site: site, Address: address}
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address := reserveAddress(c.t)
+	listener, err := net.Listen("tcp", address)
 	require.NoError(c.t, err)
-	return listener, cluster.Endpoint{Site: site, Address: listener.Addr().String()}
+	return listener, cluster.Endpoint{Site: site, Address: address}
+}
+
+// reserveAddress binds a port until the test ends, so that no other test's server takes the port of a stopped one.
+func reserveAddress(t testing.TB) string {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = unix.Close(descriptor) })
+	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	require.NoError(t, unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	bound, err := unix.Getsockname(descriptor)
+	require.NoError(t, err)
+	return fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port)
 }
 
 // Node is a client and a server that share their connections.
