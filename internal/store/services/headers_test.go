@@ -4,12 +4,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -63,7 +65,9 @@ func TestBadSectorBetweenHeadersHidesNone(t *testing.T) {
 	var failureCount atomic.Int64
 	holder.setHook(func(operation vfs.Operation) error {
 		if operation.Kind == vfs.OpRead && operation.Offset <= badOffset && badOffset < operation.Offset+operation.Length {
-			failureCount.Add(1)
+			if failureCount.Add(1) == 1 {
+				time.Sleep(source.HeaderPageDuration) // a disk retries a bad sector for seconds
+			}
 			return syscall.EIO
 		}
 		return nil

@@ -21,7 +21,7 @@ const (
 	flashHeaderSpan    = 32 << 10
 )
 
-// ReadShardHeaders ends early after HeaderPageDuration, and before a range that it cannot read.
+// ReadShardHeaders ends early after HeaderPageDuration if it has a header, and before a range that it cannot read.
 func (s shardServer) ReadShardHeaders(ctx context.Context, request HeadersRequest) (_ protocol.Empty, headers buffer.Ref, _ error) {
 	shard, offsets := s.store.FindShardByID(request.Volume, request.Shard), request.Offsets
 	switch {
@@ -34,7 +34,7 @@ func (s shardServer) ReadShardHeaders(ctx context.Context, request HeadersReques
 	if shard.Disk.IsFlash {
 		maxSpan = flashHeaderSpan
 	}
-	for start := time.Now(); len(offsets) > 0 && time.Since(start) < HeaderPageDuration; {
+	for start := time.Now(); len(offsets) > 0 && (len(headers.Bytes) == 0 || time.Since(start) < HeaderPageDuration); {
 		count := 1
 		for count < len(offsets) && offsets[count]-offsets[0] <= maxSpan {
 			count++
