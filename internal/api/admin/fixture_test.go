@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,13 +29,18 @@ const (
 
 // startNode serves the API in site a, over one fake directory member per site.
 func startNode(t *testing.T, register func(cluster.Site, *rpc.Server)) (url string) {
-	return startNodeInCluster(t, rpctest.NewCluster(t), register)
+	return startNodeInCluster(t, rpctest.NewMemoryCluster(t), register)
+}
+
+// startNodeOnLoopback serves a large site to a browser.
+func startNodeOnLoopback(t *testing.T) (url string) {
+	return startNodeInCluster(t, rpctest.NewCluster(t), serveLargeSite)
 }
 
 func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register func(cluster.Site, *rpc.Server)) (url string) {
 	newServer := httptest.NewUnstartedServer
 	if testCluster.Network != nil {
-		newServer = testCluster.Network.NewHTTPServer
+		newServer = memoryHTTP.NewHTTPServer
 	}
 	server := newServer(newNodeHandler(testCluster, register))
 	server.Start()
@@ -56,9 +63,22 @@ func newNodeHandler(testCluster *rpctest.Cluster, register func(cluster.Site, *r
 	return mux
 }
 
-// connectInMemory lets client reach the nodes of a cluster from rpctest.NewMemoryCluster.
-func connectInMemory(t *testing.T, testCluster *rpctest.Cluster, client *Client) *Client {
-	client.http.Transport = testCluster.Network.NewHTTPTransport(t)
+// memoryHTTP carries the requests to the nodes of memory clusters.
+var memoryHTTP rpctest.Network
+
+// newTestTransport reaches the nodes in memory and those on loopback. It keeps no connection, which could outlast a test.
+func newTestTransport() *http.Transport {
+	return &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "127.") {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		return memoryHTTP.Dial(ctx, rpc.DialTarget{Address: address})
+	}}
+}
+
+func newClientWithTestTransport(description *clusterfile.Cluster) *Client {
+	client := NewClient(description)
+	client.http.Transport = newTestTransport()
 	return client
 }
 
@@ -67,7 +87,7 @@ func newTestClient(urls ...string) *Client {
 	for _, url := range urls {
 		site.Nodes = append(site.Nodes, clusterfile.Process{URL: url})
 	}
-	return NewClient(&clusterfile.Cluster{AdminToken: adminToken, Sites: []clusterfile.Site{site}})
+	return newClientWithTestTransport(&clusterfile.Cluster{AdminToken: adminToken, Sites: []clusterfile.Site{site}})
 }
 
 // serveLargeSite describes a site of 500 nodes. In site b, a rack of 40 is down and one disk is slow.

@@ -36,15 +36,15 @@ func TestClientSendsNoRequestToAReplacedSite(t *testing.T) {
 			})
 		}
 		replaced, substitute, standby := startGeneration(0), startGeneration(1), startGeneration(2)
-		twoGroups := connectInMemory(t, testCluster, NewClient(&clusterfile.Cluster{AdminToken: adminToken, Sites: []clusterfile.Site{
+		twoGroups := newClientWithTestTransport(&clusterfile.Cluster{AdminToken: adminToken, Sites: []clusterfile.Site{
 			{Name: "a", Nodes: []clusterfile.Process{{URL: replaced}}}, {Name: "b", Nodes: []clusterfile.Process{{URL: substitute}, {URL: standby}}},
-		}}))
-		for _, client := range []*Client{connectInMemory(t, testCluster, newTestClient(replaced, substitute)), twoGroups} {
+		}})
+		for _, client := range []*Client{newTestClient(replaced, substitute), twoGroups} {
 			require.NoError(t, client.ConfirmUnreachable(t.Context(), cluster.SiteB))
 			require.EqualValues(t, 1, <-served)
 		}
 
-		require.NoError(t, connectInMemory(t, testCluster, newTestClient(standby, replaced)).ConfirmUnreachable(t.Context(), cluster.SiteB))
+		require.NoError(t, newTestClient(standby, replaced).ConfirmUnreachable(t.Context(), cluster.SiteB))
 		require.EqualValues(t, 0, <-served, "a standby's node takes no request while another answers")
 
 		ctx := context.WithValue(t.Context(), generationsKey{}, siteGenerations{0, 1})

@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -24,7 +25,7 @@ func handleWithConstant[Request, Response any](server *rpc.Server, method protoc
 
 // startListingNode serves one volume, whose holder returns headers.
 func startListingNode(t *testing.T, headers ...needle.Header) (url string) {
-	testCluster := rpctest.NewCluster(t)
+	testCluster := rpctest.NewMemoryCluster(t)
 	holder, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		handleWithConstant(server, protocol.Ping, protocol.Empty{})
 		handleWithConstant(server, protocol.ReadHeaders, protocol.ReadHeadersResponse{Headers: headers})
@@ -41,13 +42,17 @@ func startListingNode(t *testing.T, headers ...needle.Header) (url string) {
 }
 
 func TestUnconfirmedClockOmitsNoObject(t *testing.T) {
-	nodeURL := startListingNode(t, needle.Header{ExpiresUnix: 1})
-	require.Equal(t, http.StatusServiceUnavailable, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects", "Bearer "+adminToken, ""))
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		nodeURL := startListingNode(t, needle.Header{ExpiresUnix: 1})
+		require.Equal(t, http.StatusServiceUnavailable, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects", "Bearer "+adminToken, ""))
+	})
 }
 
 func TestTimeFilterAcceptsAVolumeWithoutALastHeader(t *testing.T) {
-	nodeURL := startListingNode(t)
-	require.Equal(t, http.StatusOK, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?since=2027-01-01T00:00:00Z", "Bearer "+adminToken, ""))
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		nodeURL := startListingNode(t)
+		require.Equal(t, http.StatusOK, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?since=2027-01-01T00:00:00Z", "Bearer "+adminToken, ""))
+	})
 }
 
 func TestClockThatIsBehindListsNoExpiredObject(t *testing.T) {
@@ -63,9 +68,11 @@ func TestClockThatIsBehindListsNoExpiredObject(t *testing.T) {
 }
 
 func TestListingRefusesTheCursorOfAnotherCluster(t *testing.T) {
-	nodeURL := startListingNode(t)
-	for key, expectedStatus := range map[cluster.Key]int{{Site: cluster.SiteA}: http.StatusOK, cluster.GenerateKey(cluster.SiteB): http.StatusBadRequest} {
-		cursor := FormatPosition(cluster.NeedleKey{Volume: cluster.NewVolumeID(key.GetIncarnation(), 1)})
-		require.Equal(t, expectedStatus, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?cursor="+cursor, "Bearer "+adminToken, ""))
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		nodeURL := startListingNode(t)
+		for key, expectedStatus := range map[cluster.Key]int{{Site: cluster.SiteA}: http.StatusOK, cluster.GenerateKey(cluster.SiteB): http.StatusBadRequest} {
+			cursor := FormatPosition(cluster.NeedleKey{Volume: cluster.NewVolumeID(key.GetIncarnation(), 1)})
+			require.Equal(t, expectedStatus, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?cursor="+cursor, "Bearer "+adminToken, ""))
+		}
+	})
 }

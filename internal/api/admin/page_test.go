@@ -93,7 +93,7 @@ func (p tab) saveScreenshot(name string) {
 
 // startEditingProxy forwards to a node with two large sites, and applies the stored function to each status.
 func startEditingProxy(t *testing.T) (*httptest.Server, *atomic.Pointer[func(*Status)]) {
-	target, err := url.Parse(startNode(t, serveLargeSite))
+	target, err := url.Parse(startNodeOnLoopback(t))
 	require.NoError(t, err)
 	var editStatus atomic.Pointer[func(*Status)]
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -119,7 +119,7 @@ func startEditingProxy(t *testing.T) (*httptest.Server, *atomic.Pointer[func(*St
 }
 
 func TestPageDrawsThousandNodes(t *testing.T) {
-	page := openTab(t, startNode(t, serveLargeSite)+"/status/#token="+adminToken)
+	page := openTab(t, startNodeOnLoopback(t)+"/status/#token="+adminToken)
 	for _, pattern := range []string{
 		"Degraded", "30,999 repair", "round trip 21 ms", "p99 12 ms", "no heartbeat", "<img id=injected", "directory leader",
 		`drain b-node-7\s+running\s.*67 of 80 shards`, `convert --all\s+failed\s.*4 of 5 volumes\s+no machine has room`,
@@ -139,7 +139,7 @@ func TestPageDrawsThousandNodes(t *testing.T) {
 }
 
 func TestPageSignsInAndOutByKeyboard(t *testing.T) {
-	url := startNode(t, serveLargeSite) + "/status"
+	url := startNodeOnLoopback(t) + "/status"
 	page := openTab(t, url)
 	page.waitForText(`^haystore\s+Admin token\s+Show status\s*$`)
 	for fragment, expectedMessage := range map[string]string{"#token=%E0%A4%A": "printable ASCII", "#token=" + writeToken: "not an admin token"} {
@@ -183,7 +183,7 @@ func TestPageKeepsItsStateThroughRefreshesAndOutages(t *testing.T) {
 }
 
 func TestPageFilesAreLocalAndUnderPolicy(t *testing.T) {
-	url := startNode(t, serveLargeSite)
+	url := startNodeOnLoopback(t)
 	fetchFile := func(path string) string {
 		response, err := http.Get(url + "/" + path)
 		require.NoError(t, err)

@@ -3,29 +3,35 @@ package admin
 import (
 	"encoding/json"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func TestStatusIncludesTheOutageOfTheSlowerSitesGateway(t *testing.T) {
-	requireDelayedOutage(t, [2]Site{}, 20*time.Millisecond)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		requireDelayedOutage(t, [2]Site{}, 20*time.Millisecond)
+	})
 }
 
 func TestStatusWaitsForAGatewayThatIsCutFromItsDirectory(t *testing.T) {
-	requireDelayedOutage(t, [2]Site{{IsCutFromDirectory: true}}, statusTimeout+500*time.Millisecond)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		requireDelayedOutage(t, [2]Site{{IsCutFromDirectory: true}}, statusTimeout+500*time.Millisecond)
+	})
 }
 
 func requireDelayedOutage(t *testing.T, sites [2]Site, outageDelay time.Duration) {
 	startClient := func(outage string, delay time.Duration) *Client {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := memoryHTTP.NewHTTPServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/healthz" {
 				time.Sleep(delay)
 			}
 			_ = json.NewEncoder(w).Encode(Status{Sites: sites, GatewayOutage: outage})
 		}))
+		server.Start()
 		t.Cleanup(server.Close)
 		return newTestClient(server.URL)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func TestSummary(t *testing.T) {
@@ -38,17 +39,19 @@ func TestSummary(t *testing.T) {
 }
 
 func TestTextOfThousandNodesFitsOneScreen(t *testing.T) {
-	status, err := newTestClient(startNode(t, serveLargeSite)).GetStatus(t.Context())
-	require.NoError(t, err)
-	var text strings.Builder
-	require.NoError(t, status.WriteText(&text))
-	t.Log("\n" + text.String())
-	require.LessOrEqual(t, strings.Count(text.String(), "\n"), 40)
-	require.NotContains(t, text.String(), "\x1b")
-	for _, expected := range []string{"DEGRADED", "40 down", "30999 repair", "b-node-200", "no heartbeat", "and 30 more", "rack r5 of site b is down, and its repair starts in 9m", "67 of 80 shards"} {
-		require.Contains(t, text.String(), expected)
-	}
-	require.EqualValues(t, 460*17, status.Sites[1].Traffic.UploadsPerSecond, "the last reports of silent nodes do not count")
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		status, err := newTestClient(startNode(t, serveLargeSite)).GetStatus(t.Context())
+		require.NoError(t, err)
+		var text strings.Builder
+		require.NoError(t, status.WriteText(&text))
+		t.Log("\n" + text.String())
+		require.LessOrEqual(t, strings.Count(text.String(), "\n"), 40)
+		require.NotContains(t, text.String(), "\x1b")
+		for _, expected := range []string{"DEGRADED", "40 down", "30999 repair", "b-node-200", "no heartbeat", "and 30 more", "rack r5 of site b is down, and its repair starts in 9m", "67 of 80 shards"} {
+			require.Contains(t, text.String(), expected)
+		}
+		require.EqualValues(t, 460*17, status.Sites[1].Traffic.UploadsPerSecond, "the last reports of silent nodes do not count")
+	})
 }
 
 func TestRackIsNamedWhileAMassFailureKeepsItsNodesSuspect(t *testing.T) {

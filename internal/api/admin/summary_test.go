@@ -103,7 +103,7 @@ func TestProcessesNamesALocalFailureDuringACut(t *testing.T) {
 }
 
 func TestPageTablesFitATablet(t *testing.T) {
-	page := openTab(t, startNode(t, serveLargeSite)+"/status/#token="+adminToken)
+	page := openTab(t, startNodeOnLoopback(t)+"/status/#token="+adminToken)
 	page.waitForText("no machine has room")
 	for _, width := range []int64{667, 768, 1024, 1280} {
 		page.runActions(chromedp.EmulateViewport(width, 1000))

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 // fakeSource lets a test commit at the points where a renewal releases its locks.
@@ -235,18 +236,20 @@ func TestRenewalWithoutAReadSlotKeepsItsSession(t *testing.T) {
 }
 
 func TestSessionWithCursorsDoesNotWaitBehindColdOnes(t *testing.T) {
-	table, source := newTable(t)
-	warm, cold := newSubscriber(maxUnqueuedVolumes+1), newSubscriber(maxUnqueuedVolumes+1)
-	source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}}))
-	_, err := warm.renewLease(t, table)
-	require.NoError(t, err)
-	warm.startSession()
-	table.coldSlots = semaphore.NewWeighted(0)
-	for _, store := range []*subscriber{warm, cold} {
-		response, err := store.renewLease(t, table)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		table, source := newTable(t)
+		warm, cold := newSubscriber(maxUnqueuedVolumes+1), newSubscriber(maxUnqueuedVolumes+1)
+		source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}}))
+		_, err := warm.renewLease(t, table)
 		require.NoError(t, err)
-		require.Equal(t, store == warm, response.Granted)
-	}
+		warm.startSession()
+		table.coldSlots = semaphore.NewWeighted(0)
+		for _, store := range []*subscriber{warm, cold} {
+			response, err := store.renewLease(t, table)
+			require.NoError(t, err)
+			require.Equal(t, store == warm, response.Granted)
+		}
+	})
 }
 
 func TestLargeSubscriptionIsPagedAndForeignCursorsCountAsZero(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -59,7 +60,7 @@ func (f *fixture) Propose(_ context.Context, command state.Command) (state.Resul
 }
 
 func newFixture(t *testing.T) *fixture {
-	f, network := &fixture{t: t}, rpctest.NewCluster(t)
+	f, network := &fixture{t: t}, rpctest.NewMemoryCluster(t)
 	f.local, f.peer = statetest.NewPair(t)
 	f.readHeaders.Store(new(f.readOneHeader))
 	f.volume = f.local.MustApply(state.CreateVolume{Volume: cluster.Volume{WriterNode: "a-1", WriterProcess: writerProcess}}).Volume
@@ -149,109 +150,121 @@ func (f *fixture) sealVolume(length cluster.Sequence, unanswered metadata.WriteR
 }
 
 func TestReportRecordsFailedNeedlesAndSettlesASealedVolume(t *testing.T) {
-	f := newFixture(t)
-	f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
-	f.sendReport(3, keyedOrigin, 1, 2)
-	require.Equal(t, []cluster.Sequence{1, 2}, f.listRecordedSequences())
-	undecided, _, err := f.local.ListUndecidedNeedles(cluster.NeedleKey{}, pageSize)
-	require.NoError(t, err)
-	require.Len(t, undecided, 1, "a discarded needle needs no winner")
-	require.Equal(t, protocol.UnsettledWriters{Writers: []cluster.Node{f.gateway}}, f.listUnsettled())
-	f.sealVolume(3, 0)
-	require.Zero(t, f.listUnsettled())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
+		f.sendReport(3, keyedOrigin, 1, 2)
+		require.Equal(t, []cluster.Sequence{1, 2}, f.listRecordedSequences())
+		undecided, _, err := f.local.ListUndecidedNeedles(cluster.NeedleKey{}, pageSize)
+		require.NoError(t, err)
+		require.Len(t, undecided, 1, "a discarded needle needs no winner")
+		require.Equal(t, protocol.UnsettledWriters{Writers: []cluster.Node{f.gateway}}, f.listUnsettled())
+		f.sealVolume(3, 0)
+		require.Zero(t, f.listUnsettled())
+	})
 }
 
 func TestNeedlesBeyondTheLastReportOfADeadWriterAreRecorded(t *testing.T) {
-	f := newFixture(t)
-	f.sendReport(3, metadata.UploadOrigin{})
-	f.gateway.Process++
-	require.NotEmpty(t, f.listUnsettled().Blocker)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.sendReport(3, metadata.UploadOrigin{})
+		f.gateway.Process++
+		require.NotEmpty(t, f.listUnsettled().Blocker)
 
-	f.sealVolume(5, metadata.NewWriteReplicaSet(cluster.SiteA, 0))
-	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
-	require.Equal(t, []cluster.Sequence{3, 4}, f.listRecordedSequences())
-	require.NotEmpty(t, f.listUnsettled().Blocker, "the silent write replica may be longer")
+		f.sealVolume(5, metadata.NewWriteReplicaSet(cluster.SiteA, 0))
+		require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
+		require.Equal(t, []cluster.Sequence{3, 4}, f.listRecordedSequences())
+		require.NotEmpty(t, f.listUnsettled().Blocker, "the silent write replica may be longer")
 
-	f.sealVolume(6, 0)
-	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
-	require.Equal(t, []cluster.Sequence{3, 4, 5}, f.listRecordedSequences())
-	require.Zero(t, f.listUnsettled())
+		f.sealVolume(6, 0)
+		require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
+		require.Equal(t, []cluster.Sequence{3, 4, 5}, f.listRecordedSequences())
+		require.Zero(t, f.listUnsettled())
+	})
 }
 
 func TestRebuiltDirectoryRecordsTheLastNeedlesOfItsLostGateways(t *testing.T) {
-	f := newFixture(t)
-	f.sendReport(3, metadata.UploadOrigin{}, 1)
-	f.local.SendOutbox(f.peer)
-	f.local = statetest.NewMachine(t, cluster.SiteA, 3)
-	f.peer.SendScan(f.local, 1<<20)
-	f.gateway.Process++
-	f.sealVolume(4, 0)
-	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
-	require.Equal(t, []cluster.Sequence{1, 3}, f.listRecordedSequences())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.sendReport(3, metadata.UploadOrigin{}, 1)
+		f.local.SendOutbox(f.peer)
+		f.local = statetest.NewMachine(t, cluster.SiteA, 3)
+		f.peer.SendScan(f.local, 1<<20)
+		f.gateway.Process++
+		f.sealVolume(4, 0)
+		require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
+		require.Equal(t, []cluster.Sequence{1, 3}, f.listRecordedSequences())
+	})
 }
 
 func TestDuplicateIsDiscardedOnlyOnceItsWinnerIsDeleted(t *testing.T) {
-	f := newFixture(t)
-	f.sendReport(1, keyedOrigin, 0)
-	f.sendReport(3, metadata.UploadOrigin{}, 2) // has the same content, but no key
-	listTombstones := func() []uint32 {
-		require.NoError(t, f.recorder.findWinners(t.Context()))
-		require.NoError(t, f.recorder.discardDuplicates(t.Context()))
-		tombstones, err := f.local.GetTombstones(f.volume, 0)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.sendReport(1, keyedOrigin, 0)
+		f.sendReport(3, metadata.UploadOrigin{}, 2) // has the same content, but no key
+		listTombstones := func() []uint32 {
+			require.NoError(t, f.recorder.findWinners(t.Context()))
+			require.NoError(t, f.recorder.discardDuplicates(t.Context()))
+			tombstones, err := f.local.GetTombstones(f.volume, 0)
+			require.NoError(t, err)
+			return tombstones.ToArray()
+		}
+		require.Empty(t, listTombstones())
+		f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
+		require.Equal(t, []uint32{0, 1}, listTombstones())
+		remaining, _, err := f.local.ListDuplicates(cluster.NeedleKey{}, 1)
 		require.NoError(t, err)
-		return tombstones.ToArray()
-	}
-	require.Empty(t, listTombstones())
-	f.local.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{f.getKey(1)}))
-	require.Equal(t, []uint32{0, 1}, listTombstones())
-	remaining, _, err := f.local.ListDuplicates(cluster.NeedleKey{}, 1)
-	require.NoError(t, err)
-	require.Empty(t, remaining)
+		require.Empty(t, remaining)
+	})
 }
 
 func TestRecordIsForgottenOnceTheSiteHasErasedItsNeedle(t *testing.T) {
-	const live, stored, onAbsentDisk, unconfirmed, recordCount = 0, 1, 2, 3, 2 * sweepPageSize
-	f, network := newFixture(t), rpctest.NewCluster(t)
-	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
-		rpc.Handle(server, protocol.FindStoredNeedles, func(_ context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
-			if !request.Needles.ToBitmap().Contains(unconfirmed) {
-				response.Shards, response.Needles = []cluster.ShardID{0}, metadata.NewNeedleSet(roaring.And(request.Needles.ToBitmap(), roaring.BitmapOf(stored)))
-			}
-			return response, nil
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		const live, stored, onAbsentDisk, unconfirmed, recordCount = 0, 1, 2, 3, 2 * sweepPageSize
+		f, network := newFixture(t), rpctest.NewMemoryCluster(t)
+		store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+			rpc.Handle(server, protocol.FindStoredNeedles, func(_ context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
+				if !request.Needles.ToBitmap().Contains(unconfirmed) {
+					response.Shards, response.Needles = []cluster.ShardID{0}, metadata.NewNeedleSet(roaring.And(request.Needles.ToBitmap(), roaring.BitmapOf(stored)))
+				}
+				return response, nil
+			})
 		})
-	})
-	f.recorder.Client = network.NewClient(cluster.SiteA, cluster.DirectoryRole)
-	f.recorder.LocateDeleted = func(_ context.Context, request protocol.VolumeNeedles) (protocol.LocateDeletedResponse, error) {
-		return protocol.LocateDeletedResponse{
-			Shards: []protocol.JobSource{{Endpoint: store}}, HasOtherFiles: request.Needles.ToBitmap().Contains(onAbsentDisk),
-			Garbage: metadata.NewNeedleSet(roaring.AndNot(request.Needles.ToBitmap(), roaring.BitmapOf(live))),
-		}, nil
-	}
-	for sequence := range cluster.Sequence(recordCount) {
-		f.sendReport(sequence+1, metadata.UploadOrigin{}, sequence)
-	}
-	sweepRecords := func() {
-		f.recorder.sweptAt = time.Time{}
-		for range recordCount / sweepPageSize {
-			require.NoError(t, f.recorder.forgetErasedObjects(t.Context()))
+		f.recorder.Client = network.NewClient(cluster.SiteA, cluster.DirectoryRole)
+		f.recorder.LocateDeleted = func(_ context.Context, request protocol.VolumeNeedles) (protocol.LocateDeletedResponse, error) {
+			return protocol.LocateDeletedResponse{
+				Shards: []protocol.JobSource{{Endpoint: store}}, HasOtherFiles: request.Needles.ToBitmap().Contains(onAbsentDisk),
+				Garbage: metadata.NewNeedleSet(roaring.AndNot(request.Needles.ToBitmap(), roaring.BitmapOf(live))),
+			}, nil
 		}
-	}
-	sweepRecords()
-	require.Len(t, f.listRecordedSequences(), recordCount, "a register may still name them")
-	f.local.Now = time.Now().Add(-recordRetention - time.Minute)
-	f.sealVolume(recordCount, 0)
-	sweepRecords()
-	require.Equal(t, []cluster.Sequence{live, stored, onAbsentDisk, unconfirmed}, f.listRecordedSequences())
+		for sequence := range cluster.Sequence(recordCount) {
+			f.sendReport(sequence+1, metadata.UploadOrigin{}, sequence)
+		}
+		sweepRecords := func() {
+			f.recorder.sweptAt = time.Time{}
+			for range recordCount / sweepPageSize {
+				require.NoError(t, f.recorder.forgetErasedObjects(t.Context()))
+			}
+		}
+		sweepRecords()
+		require.Len(t, f.listRecordedSequences(), recordCount, "a register may still name them")
+		f.local.Now = time.Now().Add(-recordRetention - time.Minute)
+		f.sealVolume(recordCount, 0)
+		sweepRecords()
+		require.Equal(t, []cluster.Sequence{live, stored, onAbsentDisk, unconfirmed}, f.listRecordedSequences())
+	})
 }
 
 func TestUnexaminedVolumeBlocksOnlyLaterUploads(t *testing.T) {
-	f := newFixture(t)
-	f.local.Now = time.Now()
-	f.sealVolume(3, 0)
-	for delay, expectedCount := range map[time.Duration]int{-time.Hour: 1, time.Minute: 1, time.Hour: 0} {
-		blocked := blockedVolume{state.UnexaminedVolume{CreatedUnix: f.local.Now.Add(delay).Unix()}, errors.New("disk is absent")}
-		repeats, err := f.recorder.listPossibleRepeats([]cluster.VolumeID{f.volume}, []blockedVolume{blocked})
-		require.NoError(t, err)
-		require.Len(t, repeats.Volumes, expectedCount, "volume created %s after the seal", delay)
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.local.Now = time.Now()
+		f.sealVolume(3, 0)
+		for delay, expectedCount := range map[time.Duration]int{-time.Hour: 1, time.Minute: 1, time.Hour: 0} {
+			blocked := blockedVolume{state.UnexaminedVolume{CreatedUnix: f.local.Now.Add(delay).Unix()}, errors.New("disk is absent")}
+			repeats, err := f.recorder.listPossibleRepeats([]cluster.VolumeID{f.volume}, []blockedVolume{blocked})
+			require.NoError(t, err)
+			require.Len(t, repeats.Volumes, expectedCount, "volume created %s after the seal", delay)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 // countingReader counts the scans of the state.
@@ -22,13 +23,15 @@ func (r *countingReader) NewIter(options *pebble.IterOptions) (*pebble.Iterator,
 }
 
 func TestReportReadsTheTombstonesOfAVolumeOnce(t *testing.T) {
-	f := newFixture(t)
-	reader := &countingReader{Reader: f.local.Reader}
-	f.local.Reader = reader
-	var failed []cluster.Sequence
-	for sequence := range cluster.Sequence(1000) {
-		failed = append(failed, sequence)
-	}
-	f.sendReport(1000, metadata.UploadOrigin{}, failed...)
-	require.Less(t, reader.scanCount, 100)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		reader := &countingReader{Reader: f.local.Reader}
+		f.local.Reader = reader
+		var failed []cluster.Sequence
+		for sequence := range cluster.Sequence(1000) {
+			failed = append(failed, sequence)
+		}
+		f.sendReport(1000, metadata.UploadOrigin{}, failed...)
+		require.Less(t, reader.scanCount, 100)
+	})
 }

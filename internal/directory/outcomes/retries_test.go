@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func (f *fixture) commitRetry(retry metadata.Retry, ids ...objectid.ID) {
@@ -75,43 +76,49 @@ func TestSearchForAFirstAttemptWaitsForTheFenceAndReadsOnlyItsTime(t *testing.T)
 		"no needle": {metadata.Retry{FirstUnixMilli: query.FirstUnixMilli / 2}, []cluster.Sequence{retrySequence}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, readCount := newGoneWriterFixture(t, map[cluster.Sequence]needle.Attributes{firstSequence: encodeAttribute(needle.AttributeFirstAttempt, query.Key[:])})
-			test.retry.Key, test.retry.Writer = query.Key, writerProcess
-			f.commitRetry(test.retry, objectid.FromHeader(f.getHeader(retrySequence)))
-			require.Len(t, f.runRetryPass(), 1)
-			f.endFenceDelay()
-			require.Len(t, f.runRetryPass(), 1, "the volume is open")
-			f.sealVolume(86_400, 0)
-			require.Len(t, f.runRetryPass(), 1, "a failure restarts the delay")
-			require.Zero(t, readCount.Load())
-			f.endFenceDelay()
-			require.Empty(t, f.runRetryPass())
-			require.Less(t, readCount.Load(), int64(5*pageSize))
-			require.Equal(t, test.expectedRecorded, f.listRecordedSequences())
-			undecided, _, err := f.local.ListUndecidedNeedles(cluster.NeedleKey{}, pageSize)
-			require.NoError(t, err)
-			require.Empty(t, undecided, "no needle follows the delete of another")
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				f, readCount := newGoneWriterFixture(t, map[cluster.Sequence]needle.Attributes{firstSequence: encodeAttribute(needle.AttributeFirstAttempt, query.Key[:])})
+				test.retry.Key, test.retry.Writer = query.Key, writerProcess
+				f.commitRetry(test.retry, objectid.FromHeader(f.getHeader(retrySequence)))
+				require.Len(t, f.runRetryPass(), 1)
+				f.endFenceDelay()
+				require.Len(t, f.runRetryPass(), 1, "the volume is open")
+				f.sealVolume(86_400, 0)
+				require.Len(t, f.runRetryPass(), 1, "a failure restarts the delay")
+				require.Zero(t, readCount.Load())
+				f.endFenceDelay()
+				require.Empty(t, f.runRetryPass())
+				require.Less(t, readCount.Load(), int64(5*pageSize))
+				require.Equal(t, test.expectedRecorded, f.listRecordedSequences())
+				undecided, _, err := f.local.ListUndecidedNeedles(cluster.NeedleKey{}, pageSize)
+				require.NoError(t, err)
+				require.Empty(t, undecided, "no needle follows the delete of another")
+			})
 		})
 	}
 }
 
 func TestScanOfAGoneWritersNeedlesCommitsTheirRetryRecords(t *testing.T) {
-	retry := metadata.Retry{Key: keyedOrigin.Key, Site: cluster.SiteB, Writer: 9, FirstUnixMilli: 5}
-	f, _ := newGoneWriterFixture(t, map[cluster.Sequence]needle.Attributes{1: encodeAttribute(needle.AttributeRetry, retry.EncodeAttribute())})
-	f.sealVolume(3, 0)
-	require.NoError(t, f.recorder.settleVolume(t.Context(), f.volume))
-	links, err := f.local.ListRetryLinks()
-	require.NoError(t, err)
-	require.Equal(t, []metadata.CopyLink{retry.NewLink(objectid.FromHeader(f.getHeader(1)).FormatUnsigned(), checksum)}, links)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		retry := metadata.Retry{Key: keyedOrigin.Key, Site: cluster.SiteB, Writer: 9, FirstUnixMilli: 5}
+		f, _ := newGoneWriterFixture(t, map[cluster.Sequence]needle.Attributes{1: encodeAttribute(needle.AttributeRetry, retry.EncodeAttribute())})
+		f.sealVolume(3, 0)
+		require.NoError(t, f.recorder.settleVolume(t.Context(), f.volume))
+		links, err := f.local.ListRetryLinks()
+		require.NoError(t, err)
+		require.Equal(t, []metadata.CopyLink{retry.NewLink(objectid.FromHeader(f.getHeader(1)).FormatUnsigned(), checksum)}, links)
+	})
 }
 
 func TestTenantWithTooManyRetryRecordsIsListed(t *testing.T) {
-	f, _ := newGoneWriterFixture(t, nil)
-	var ids []objectid.ID
-	for sequence := range cluster.Sequence(maxTenantRetryCount + 1) {
-		ids = append(ids, objectid.ID{Needle: f.getKey(sequence), MediaCode: 1, Tenant: cluster.TenantID(min(sequence, 1))})
-	}
-	f.commitRetry(metadata.Retry{Writer: writerProcess}, ids...)
-	f.runRetryPass()
-	require.Equal(t, []cluster.TenantID{1}, f.recorder.ListFullTenants())
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f, _ := newGoneWriterFixture(t, nil)
+		var ids []objectid.ID
+		for sequence := range cluster.Sequence(maxTenantRetryCount + 1) {
+			ids = append(ids, objectid.ID{Needle: f.getKey(sequence), MediaCode: 1, Tenant: cluster.TenantID(min(sequence, 1))})
+		}
+		f.commitRetry(metadata.Retry{Writer: writerProcess}, ids...)
+		f.runRetryPass()
+		require.Equal(t, []cluster.TenantID{1}, f.recorder.ListFullTenants())
+	})
 }

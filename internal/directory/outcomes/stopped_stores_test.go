@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -29,30 +30,32 @@ func (s stoppedStoresState) ReadTopology(read func(*replicated.Topology)) {
 }
 
 func TestAppendOnlyOnStoppedStoresKeepsItsRepeatPending(t *testing.T) {
-	f := newFixture(t)
-	created := cluster.Volume{WriterNode: f.gateway.Name, WriterProcess: writerProcess}
-	f.local.MustApply(state.SealVolume{Volume: f.volume, FinalLength: new(cluster.Sequence(0)), IsExact: true})
-	disks := map[cluster.DiskID]state.Disk{}
-	for index, name := range []string{"a-2", "a-3"} {
-		replica := cluster.WriteReplica{Shard: cluster.ShardID(index + 2), Disk: cluster.DiskID(index + 2), Node: name, Process: cluster.ProcessID(index + 2)}
-		f.local.AddStore(name, replica.Process, replica.Disk)
-		created.WriteReplicas[cluster.SiteA][index], disks[replica.Disk] = replica, state.Disk{Node: name}
-	}
-	f.recorder.State = stoppedStoresState{f, disks}
-	f.setVolume(f.local.MustApply(state.CreateVolume{Volume: created}).Volume)
-	f.sendReport(3, metadata.UploadOrigin{})
-	f.gateway.Process++
-	// Site B's stores give the length. Site A's have reported no shard, and may have needle 3.
-	f.local.MustApply(state.SealVolume{Volume: f.volume, FinalLength: new(cluster.Sequence(3)), IsExact: true, MayHaveTail: true})
-	require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
-	repeats := f.listUnsettled().PossibleRepeats
-	require.Equal(t, []cluster.VolumeID{f.volume}, repeats.Volumes)
-	require.Contains(t, repeats.Blocker, "node a-2 may have an unfinished append")
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		created := cluster.Volume{WriterNode: f.gateway.Name, WriterProcess: writerProcess}
+		f.local.MustApply(state.SealVolume{Volume: f.volume, FinalLength: new(cluster.Sequence(0)), IsExact: true})
+		disks := map[cluster.DiskID]state.Disk{}
+		for index, name := range []string{"a-2", "a-3"} {
+			replica := cluster.WriteReplica{Shard: cluster.ShardID(index + 2), Disk: cluster.DiskID(index + 2), Node: name, Process: cluster.ProcessID(index + 2)}
+			f.local.AddStore(name, replica.Process, replica.Disk)
+			created.WriteReplicas[cluster.SiteA][index], disks[replica.Disk] = replica, state.Disk{Node: name}
+		}
+		f.recorder.State = stoppedStoresState{f, disks}
+		f.setVolume(f.local.MustApply(state.CreateVolume{Volume: created}).Volume)
+		f.sendReport(3, metadata.UploadOrigin{})
+		f.gateway.Process++
+		// Site B's stores give the length. Site A's have reported no shard, and may have needle 3.
+		f.local.MustApply(state.SealVolume{Volume: f.volume, FinalLength: new(cluster.Sequence(3)), IsExact: true, MayHaveTail: true})
+		require.NoError(t, f.recorder.settleAbandonedVolumes(t.Context()))
+		repeats := f.listUnsettled().PossibleRepeats
+		require.Equal(t, []cluster.VolumeID{f.volume}, repeats.Volumes)
+		require.Contains(t, repeats.Blocker, "node a-2 may have an unfinished append")
+	})
 }
 
 // newStoppedWriterFixture has a sealed volume of length 3 on the absent disk 2, and on a store that answers fences with response.
 func newStoppedWriterFixture(t *testing.T, created cluster.Volume, seal state.SealVolume, response protocol.FenceResponse) *fixture {
-	f, network := newFixture(t), rpctest.NewCluster(t)
+	f, network := newFixture(t), rpctest.NewMemoryCluster(t)
 	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.FenceShard, func(context.Context, protocol.FenceRequest) (protocol.FenceResponse, error) { return response, nil })
 		rpc.Handle(server, protocol.FindStoredNeedles, func(context.Context, protocol.FindStoredNeedlesRequest) (protocol.StoredNeedles, error) {
@@ -91,11 +94,13 @@ func TestStoppedStoreDelaysNoUnrelatedErasure(t *testing.T) {
 		"the other store has dropped a record": {writerProcess, true, state.SealVolume{}, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: 3, UnconfirmedCount: 1}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			created := cluster.Volume{DefersOwnReplica: test.defersOwnReplica}
-			created.WriteReplicas[cluster.SiteA][0] = cluster.WriteReplica{Shard: 2, Disk: 2, Node: "a-2", Process: test.stoppedProcess}
-			unsettled := newStoppedWriterFixture(t, created, test.seal, test.response).listUnsettled()
-			require.Empty(t, unsettled.Blocker)
-			require.Equal(t, test.isBlocked, len(unsettled.PossibleRepeats.Volumes) > 0, unsettled.PossibleRepeats.Blocker)
+			waittest.RunInVirtualTime(t, func(t *testing.T) {
+				created := cluster.Volume{DefersOwnReplica: test.defersOwnReplica}
+				created.WriteReplicas[cluster.SiteA][0] = cluster.WriteReplica{Shard: 2, Disk: 2, Node: "a-2", Process: test.stoppedProcess}
+				unsettled := newStoppedWriterFixture(t, created, test.seal, test.response).listUnsettled()
+				require.Empty(t, unsettled.Blocker)
+				require.Equal(t, test.isBlocked, len(unsettled.PossibleRepeats.Volumes) > 0, unsettled.PossibleRepeats.Blocker)
+			})
 		})
 	}
 }

@@ -20,35 +20,39 @@ import (
 var sampleOrphans = []cluster.NeedleKey{{Volume: 1, Sequence: 2}, {Volume: 3, Sequence: 4}, {Volume: 5, Sequence: 6}}
 
 func TestOrphansSurviveACrashUntilTheyAreCommitted(t *testing.T) {
-	f, memory := newFixture(t), vfs.NewMemory()
-	listReplayed := func() []cluster.NeedleKey {
-		restarted := NewBatcher(f.directory, f.link, slog.New(slog.DiscardHandler))
-		restarted.LoadOrphans(memory.CloneAfterPowerLoss(0, 1), "/")
-		return restarted.orphans
-	}
-	waitUntilReplayed := func(expected []cluster.NeedleKey) {
-		waittest.WaitUntil(t, "the file has the queue", func() bool { return slices.Equal(expected, listReplayed()) })
-	}
-	f.LoadOrphans(memory, "/")
-	f.startLoop(f.Run)
-	f.DiscardNeedles(sampleOrphans[:2]...)
-	call := f.receiveCall()
-	f.DiscardNeedles(sampleOrphans[2])
-	waitUntilReplayed(sampleOrphans)
-	call.answer <- nil
-	waitUntilReplayed(sampleOrphans[2:])
-	f.receiveCall().answer <- nil
-	waitUntilReplayed(nil)
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f, memory := newFixture(t), vfs.NewMemory()
+		listReplayed := func() []cluster.NeedleKey {
+			restarted := NewBatcher(f.directory, f.link, slog.New(slog.DiscardHandler))
+			restarted.LoadOrphans(memory.CloneAfterPowerLoss(0, 1), "/")
+			return restarted.orphans
+		}
+		waitUntilReplayed := func(expected []cluster.NeedleKey) {
+			waittest.WaitUntil(t, "the file has the queue", func() bool { return slices.Equal(expected, listReplayed()) })
+		}
+		f.LoadOrphans(memory, "/")
+		f.startLoop(f.Run)
+		f.DiscardNeedles(sampleOrphans[:2]...)
+		call := f.receiveCall()
+		f.DiscardNeedles(sampleOrphans[2])
+		waitUntilReplayed(sampleOrphans)
+		call.answer <- nil
+		waitUntilReplayed(sampleOrphans[2:])
+		f.receiveCall().answer <- nil
+		waitUntilReplayed(nil)
+	})
 }
 
 func TestDurablyDiscardedNeedlesSurviveAPowerLoss(t *testing.T) {
-	f, memory := newFixture(t), vfs.NewMemory()
-	f.LoadOrphans(memory, "/")
-	f.startLoop(f.mirrorOrphans)
-	for index, orphan := range sampleOrphans {
-		f.DiscardNeedlesDurably(t.Context(), orphan)
-		require.Equal(t, sampleOrphans[:index+1], readOrphansAfterPowerLoss(f.file, memory.CloneAfterPowerLoss(0, 0)))
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f, memory := newFixture(t), vfs.NewMemory()
+		f.LoadOrphans(memory, "/")
+		f.startLoop(f.mirrorOrphans)
+		for index, orphan := range sampleOrphans {
+			f.DiscardNeedlesDurably(t.Context(), orphan)
+			require.Equal(t, sampleOrphans[:index+1], readOrphansAfterPowerLoss(f.file, memory.CloneAfterPowerLoss(0, 0)))
+		}
+	})
 }
 
 func TestFailedWriteOfTheOrphanFileIsRetried(t *testing.T) {
@@ -98,16 +102,18 @@ func TestPowerLossDuringARewriteKeepsTheQueuedOrphans(t *testing.T) {
 }
 
 func TestDurableDiscardCommitsTheTombstoneIfTheDiskStalls(t *testing.T) {
-	f, returned := newFixture(t), make(chan struct{})
-	f.startLoop(f.sendOrdinaryBatches) // nothing writes the file, or sends the queue
-	go func() {
-		f.DiscardNeedlesDurably(t.Context(), sampleOrphans...)
-		close(returned)
-	}()
-	call := f.receiveCall()
-	require.Equal(t, sampleOrphans, call.needles)
-	call.answer <- nil
-	<-returned
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		f, returned := newFixture(t), make(chan struct{})
+		f.startLoop(f.sendOrdinaryBatches) // nothing writes the file, or sends the queue
+		go func() {
+			f.DiscardNeedlesDurably(t.Context(), sampleOrphans...)
+			close(returned)
+		}()
+		call := f.receiveCall()
+		require.Equal(t, sampleOrphans, call.needles)
+		call.answer <- nil
+		<-returned
+	})
 }
 
 func TestOrphanRecordsArePinnedAndVerifiedSingly(t *testing.T) {

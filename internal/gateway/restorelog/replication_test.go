@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func newReplicatedLog(version cluster.Version, replicate ReplicateFunc) (own *logFixture, recordDelete func() error) {
@@ -91,10 +92,12 @@ func TestOwnEntrySufficesOnlyOnceTheRegistrationIsLogged(t *testing.T) {
 }
 
 func TestMalformedReplicatedLinesAreRefused(t *testing.T) {
-	for _, request := range []protocol.LogLines{{LogName: "../deletes", Lines: []byte("\n")}, {LogName: "deletes", Lines: []byte("{")}} {
-		_, err := newLogFixture(vfs.NewMemory()).AppendReplicatedLines(t.Context(), request)
-		require.ErrorContains(t, err, "LogName")
-	}
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		for _, request := range []protocol.LogLines{{LogName: "../deletes", Lines: []byte("\n")}, {LogName: "deletes", Lines: []byte("{")}} {
+			_, err := newLogFixture(vfs.NewMemory()).AppendReplicatedLines(t.Context(), request)
+			require.ErrorContains(t, err, "LogName")
+		}
+	})
 }
 
 func TestOnlyARestoreReadsTheDeletesOfTheOtherSite(t *testing.T) {

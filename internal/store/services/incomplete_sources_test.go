@@ -70,11 +70,15 @@ func TestLaggingWriteReplicaListsTheNeedlesOfAReadQuorum(t *testing.T) {
 		request.Volume.Volume.WriteReplicas[siteA][index] = cluster.WriteReplica{Shard: holder.getShard().GetInfo().Shard, Disk: holder.getDisk().ID, Process: holder.store.GetNode().Process}
 		request.Holders = append(request.Holders, holder.endpoint)
 	}
-	response, err := rpc.Call(t.Context(), c.gateway, lagging.endpoint, protocol.ReadHeaders, request)
-	require.NoError(t, err)
-	require.Len(t, response.Headers, 5)
+	headerCount := 0
+	for page, hasMore := request, true; hasMore; { // a slow read ends a page
+		response, err := rpc.Call(t.Context(), c.gateway, lagging.endpoint, protocol.ReadHeaders, page)
+		require.NoError(t, err)
+		headerCount, page.Start, hasMore = headerCount+len(response.Headers), response.Next, response.More
+	}
+	require.Equal(t, 5, headerCount)
 
 	request.Holders[1] = c.restartNode(complete).endpoint
-	_, err = rpc.Call(t.Context(), c.gateway, lagging.endpoint, protocol.ReadHeaders, request)
+	_, err := rpc.Call(t.Context(), c.gateway, lagging.endpoint, protocol.ReadHeaders, request)
 	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
@@ -237,8 +238,11 @@ func TestCallSurvivesARestartOfThePeer(t *testing.T) {
 	_, err := rpc.Call(t.Context(), client, endpoint, echoBulk, "before")
 	require.NoError(t, err)
 	stop()
-	listener, err := net.Listen("tcp", endpoint.Address)
-	require.NoError(t, err)
+	var listener net.Listener
+	waittest.WaitUntil(t, "the previous listener is closed", func() bool {
+		listener, err = net.Listen("tcp", endpoint.Address)
+		return err == nil
+	})
 	testCluster.ServeListener(listener, cluster.SiteA, cluster.NodeRole, registerEcho)
 	reply, err := rpc.Call(t.Context(), client, endpoint, echoBulk, "after")
 	require.NoError(t, err)
