@@ -188,9 +188,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has verified nothing for a day."
           runbook_url: https://github.com/mipic/haystore/blob/main/docs/operate/alerts.md#background-work-is-late
+      # The queue of widenings has a limit, and stays at it for weeks while the old volumes of a site are rewritten.
       - alert: HaystoreBacklogGrowing
         expr: >-
-          max by (site, purpose) (haystore_directory_waiting_jobs) > 100
+          max by (site, purpose) (haystore_directory_waiting_jobs{purpose!="widen"}) > 100
           and max by (site, purpose) (haystore_directory_waiting_jobs) >= max by (site, purpose) (haystore_directory_waiting_jobs offset 6h)
           unless on (site) haystore_directory_jobs_yielding == 1
         for: 6h

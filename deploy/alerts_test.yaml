@@ -308,6 +308,12 @@ tests:
           - {labels: '{alertname="HaystoreVolumesAtRisk"}', value: 1}
           - {labels: '{alertname="HaystoreVolumesDegraded"}', value: 1}
           - {labels: '{alertname="HaystoreBacklogGrowing"}', value: 1}
+  - name: a full queue of widenings raises no alert
+    interval: 4m
+    input_series:
+      - {series: 'haystore_directory_waiting_jobs{site="a",purpose="widen"}', values: 20000x200}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 13h, exp_samples: []}
   - name: a restart, missed scrapes and a new node raise no alert
     interval: 1m
     input_series:
