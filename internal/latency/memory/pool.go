@@ -129,6 +129,13 @@ func (p *Pool) GetStatus() limiter.Status {
 	return status
 }
 
+// GetMaxCapacity returns the Limit of GetStatus while no other pool borrows.
+func (p *Pool) GetMaxCapacity() int64 {
+	p.budget.mutex.Lock()
+	defer p.budget.mutex.Unlock()
+	return min(p.options.Limit, p.options.Reserve+max(p.budget.totalBytes-p.budget.reservedBytes, 0)/2)
+}
+
 func (p *Pool) getBorrowed(usedBytes int64) int64 { return max(usedBytes-p.options.Reserve, 0) }
 
 // getCapacityLocked lets a pool borrow as much as it leaves free, so that pools whose holders hang never take all.

@@ -134,14 +134,15 @@ func (b *purgeBatch) addNeedle(record purgedRecord, blocks index.Extent) {
 
 func (p shardPurge) purgeBatch(ctx context.Context, batch purgeBatch) (err error) {
 	var indexes volume.StripeIndexes
-	memoryBytes := purgeBatchCopyCount * batch.byteCount
+	pool, memoryBytes := p.getResources(p.request.Priority).memory, purgeBatchCopyCount*batch.byteCount
 	if p.holders != nil {
 		if indexes, err = p.shard.LoadStripeIndexes(); err != nil {
 			return p.shard.ClassifyReadError(err)
 		}
+		p.holders.FitMemory(indexes, getMaxMemory(pool)-batch.byteCount)
 		memoryBytes = max(memoryBytes, batch.byteCount+p.holders.EstimateWindowMemory(indexes))
 	}
-	grant, err := p.getResources(p.request.Priority).memory.Acquire(ctx, int(min(memoryBytes, getMaxMemory(p.shard.GetInfo().Stripe.GetWidth()))), 0)
+	grant, err := pool.Acquire(ctx, int(min(memoryBytes, getMaxMemory(pool))), 0)
 	if err != nil {
 		return err
 	}

@@ -148,6 +148,9 @@ func (r *repair) patchNeedle(ctx context.Context, sources *source.Set, sequence 
 	return r.writePatch(ctx, func() error { return r.shard.PatchNeedle(sequence, record.Bytes) })
 }
 
+// maxParityPatchMemory is outside the node's budget. It admits the whole records of a narrow stripe.
+const maxParityPatchMemory = 96 << 20
+
 // patchParity encodes the blocks again from verified needles.
 func (r *repair) patchParity(ctx context.Context, sources *source.Set, blocks index.Extent) error {
 	indexes, err := r.shard.LoadStripeIndexes()
@@ -160,6 +163,8 @@ func (r *repair) patchParity(ctx context.Context, sources *source.Set, blocks in
 	r.shard.PatchMutex.Lock()
 	defer r.shard.PatchMutex.Unlock()
 	sources.UseBlankRecords(r.shard.ListPurgedNeedles())
+	sources.UseLowMemory()
+	sources.FitMemory(indexes, maxParityPatchMemory)
 	return source.ProduceWindows(ctx, sources, indexes, blocks, func(offset int64, produced source.Window) error {
 		return r.writePatch(ctx, func() error { return r.shard.PatchRange(offset, produced[r.shard.GetInfo().Fragment].Bytes) })
 	})

@@ -31,10 +31,14 @@ func (s *Set) OpenArea(ctx context.Context, plan *index.Index, extent index.Exte
 	if first, isCovered := plan.Locate(plan.FindSequence(extent.Offset)); isCovered {
 		area.consumed = int(extent.Offset - first.Offset)
 	}
+	send := s.sendBatches
+	if s.usesPieces() {
+		send, area.consumed = s.sendPieces, area.consumed%pieceBytes
+	}
 	go func() {
 		defer close(area.batches)
 		defer panics.Recover("job", &area.err)
-		area.err = s.sendBatches(ctx, plan, extent, area.batches)
+		area.err = send(ctx, plan, extent, area.batches)
 	}()
 	return area
 }
@@ -44,7 +48,7 @@ func (s *Set) sendBatches(ctx context.Context, plan *index.Index, extent index.E
 	reads, ctx := errgroup.WithContext(ctx)
 	// sent has a channel for each batch in progress, which is closed once that batch has been sent.
 	var sent []chan struct{}
-	for batch := range iterateBatches(plan, extent) {
+	for batch := range iterateBatches(plan, extent, iosched.MaxRequestBytes) {
 		for len(sent) >= s.getBatchConcurrency() {
 			if err := waitUntilClosed(ctx, sent[0]); err != nil {
 				return cmp.Or(reads.Wait(), err)
@@ -84,8 +88,8 @@ func waitUntilClosed(ctx context.Context, channels ...chan struct{}) error {
 	return nil
 }
 
-// iterateBatches yields the unfilled slots of the needles that overlap extent.
-func iterateBatches(plan *index.Index, extent index.Extent) iter.Seq[[]slot] {
+// iterateBatches yields the unfilled slots of the needles that overlap extent. Only a batch of one needle exceeds maxBytes.
+func iterateBatches(plan *index.Index, extent index.Extent, maxBytes int64) iter.Seq[[]slot] {
 	return func(yield func([]slot) bool) {
 		var batch []slot
 		var batchBytes int64
@@ -93,7 +97,7 @@ func iterateBatches(plan *index.Index, extent index.Extent) iter.Seq[[]slot] {
 			if planned.Offset >= extent.End() {
 				break
 			}
-			if len(batch) > 0 && batchBytes+planned.Length > iosched.MaxRequestBytes {
+			if len(batch) > 0 && batchBytes+planned.Length > maxBytes {
 				if !yield(batch) {
 					return
 				}

@@ -46,11 +46,15 @@ func (s *Set) UseBlankRecords(purged *roaring.Bitmap) {
 	s.blanks, s.blankSummary = purged, metadata.NewPurgeSummary(purged)
 }
 
+func (s *Set) isBlank(sequence cluster.Sequence) bool {
+	return s.blanks != nil && s.blanks.Contains(uint32(sequence))
+}
+
 // fillBatch is fillSlots with the blank records of UseBlankRecords.
 func (s *Set) fillBatch(ctx context.Context, slots []slot) error {
 	blankCount := 0
 	for position, planned := range slots {
-		if s.blanks != nil && s.blanks.Contains(uint32(planned.sequence)) {
+		if s.isBlank(planned.sequence) {
 			slots[position].record = buffer.Get(int(planned.length))
 			needle.Blank{Key: s.getKey(planned.sequence), Length: planned.length}.Fill(slots[position].record.Bytes, 0, s.options.Salt)
 			blankCount++

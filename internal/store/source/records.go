@@ -15,12 +15,16 @@ import (
 	"github.com/mipic/haystore/internal/sys/panics"
 )
 
-const (
-	// maxGapBytes is the longest run of unneeded bytes that is cheaper to read than to seek over on a hard disk.
-	maxGapBytes = 1 << 20
-	// gapBudget bounds the unneeded bytes that one batch reads from one shard, and thereby its memory.
-	gapBudget = iosched.MaxRequestBytes
-)
+// maxGapBytes is the longest run of unneeded bytes that is cheaper to read than to seek over on a hard disk.
+const maxGapBytes = 1 << 20
+
+// getGapBudget bounds the unneeded bytes that one batch reads from one shard, and thereby its memory.
+func (s *Set) getGapBudget() int64 {
+	if s.usesPieces() {
+		return pieceBytes / 4
+	}
+	return iosched.MaxRequestBytes
+}
 
 // slot is a needle to read. Its record is empty until a verified one of the expected length has been found.
 type slot struct {
@@ -145,7 +149,7 @@ func (s *Set) fillFromReader(ctx context.Context, from reader, slots []slot) {
 		if !isUnfilled(slots[position]) || extent.Length != slots[position].length {
 			continue
 		}
-		if gap := extent.Offset - span.End(); len(members) > 0 && gap <= min(gapLimit, gapBudget-gapBytes) {
+		if gap := extent.Offset - span.End(); len(members) > 0 && gap <= min(gapLimit, s.getGapBudget()-gapBytes) {
 			gapBytes += gap
 		} else {
 			startRead(span, members)

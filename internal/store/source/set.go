@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -67,6 +68,8 @@ type Set struct {
 	// blanks is the argument of UseBlankRecords, or nil.
 	blanks       *roaring.Bitmap
 	blankSummary metadata.PurgeSummary
+	// wholeRecords is nil unless FitMemory has selected pieces.
+	wholeRecords *semaphore.Weighted
 }
 
 // tier is what the holders at one distance offer.

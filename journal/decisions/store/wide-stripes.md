@@ -60,7 +60,8 @@ and before most deletes have been compacted away; a purge reads nine ranges inst
 - **A spare rack.** With exactly six racks, the loss of one would narrow the whole site, which needs a quarter more space at the worst moment. Seven are needed to widen, and six to stay wide.
 - **A repair may put a third fragment in a rack,** because that is no worse than the missing one. The first version let a drain do so too while the right rack was down.
 - **Limits.** One fragment a node, on three quarters of the nodes. With all nodes busy, each refused placement would search all disks, for weeks. The leader queues 20,000 volumes, and its sweep finds the rest.
-- **Memory.** A job holds one record of each data fragment, so ten of 16 MiB need about 230 MiB. A node with less waits until all its memory is free, and then exceeds its budget. Degraded reads shorten their windows instead.
+- **Memory.** A job holds one record of each data fragment, so ten of 16 MiB need about 230 MiB. At first a node with less waited until all its memory was free, and then exceeded its budget, even for images (116 MiB of 99).
+  Now a job that needs more than half of what the node lends holds 2 MiB of each fragment. It verifies one large record at a time, keeps the CRC32C of its pieces, and reads those again. Reading the whole record for each piece would be simpler, but reads it eight times. Degraded reads shorten their windows instead.
 
 ## Checks
 
