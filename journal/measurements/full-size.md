@@ -67,9 +67,9 @@ This is the first run with three write replicas.
 The limit is the CPU time of bare sends, checksums and synced appends on all 800 cores. It omits the tunnels and the steal, **which take half of the cores; the nodes get 28%.**
 
 - **The servers are not full at saturation.** A fifth of their cores is idle or waits for a disk: 11% at the 10th percentile of machines and seconds, and 31% at the 90th. The busiest machine used 1.28 times the median's CPU time.
-  Nearly all failures are refusals of the client's own queue. The guess is that its one limit for all gateways falls while some of them are slow.
+  Nearly all failures are refusals of the client's own queue. [The follow-up](#follow-up-on-2-x-16-machines) found its bound of 1,024 reads exhausted.
 - **The nodes' profile is flat.** At 750,000/s, system calls take 32%, the stores' appends 16%, the scheduler 9% and handshakes 2.5%.
-- **One directory member used 2.0 cores,** and the others of its site 0.7 to 0.8. Its Raft loop was 14% of that, and views of its state 22%. A delete's median rose from 69 ms at the lowest load to 119 at 375,000/s.
+- **One directory member used 2.0 cores,** and the others of its site 0.7 to 0.8. Its Raft loop was 14% of that, and views of its state 22%: 8% for the scheduler and 5% for discarded attempts, which both unite a volume's unfolded tombstones. It has eight cores, so that was left. A delete's median rose from 69 ms at the lowest load to 119 at 375,000/s.
 
 ## Faults at 520,000 requests/s
 
@@ -78,7 +78,7 @@ This is one run with three write replicas. Between the faults 0.2 to 9% of the r
 | fault | effect |
 |---|---|
 | site a's leader is killed | Deletes took up to 2.8 s, for 3 s. Nothing else changed. |
-| a machine is paused for 8 s | The p99 of reads was 1.4 to 1.6 s for 2 s, against about 100 ms. That of uploads did not change. |
+| a machine is paused for 8 s | No visible change. A p99 of 1.4 to 1.8 s was first blamed on it, but began a second earlier, and only among the generators of the other site. |
 | a rack of 5% of a site is cut off for 12 s | no visible change |
 | **site b is cut off for 10 s** | Goodput was 162,000 to 368,000, of about 475,000 reads. |
 | **it returns** | **Goodput fell to 73,000,** and was 407,000 after 13 s, when the next fault began. |
@@ -91,15 +91,33 @@ In the 15 s after the first return, a machine of site b made 1,300 handshakes an
 
 One run with three write replicas served 24,700 requests/s with p99s of 62 ms for image reads and 205 for uploads, over a floor of 67. Of 50,000/s it served 43,200, and the floor's p99 was 1 s. That measures the tunnels.
 
-## What to do next
-
-1. Make a dark site and its return cheap. Since `ab090f2a`, refused writes stay at the upload gateways; its effect is not measured.
-2. Find out whether the client's limit leaves the servers idle, with generators that are not starved.
-3. Run the small cluster on the same machines.
-
 ## Follow-up on 2 x 16 machines
 
 Questions that one machine cannot answer, because its generators share the servers' cores and no network separates them:
 
 1. With the full run's load for each generator, which of the client's limits binds at saturation, and do the servers idle because of it?
 2. Where do the generators' CPU time and sockets go while a site is dark, and why does goodput fall when it returns?
+
+The machines, sizes and link were as above, with 10 generators and one machine for each directory. Three sets of machines took 183 core-hours. Steal was 5 to 14% on the servers. Both builds' generators reused their goroutines, except on the first set.
+[The dark site](../decisions/tools/site-failover.md) has its own entry.
+
+**At saturation the client's adaptive limit does not starve the servers.** It stayed between 700 and 1,000 reads, with 12% of the servers' cores idle or waiting for a disk.
+But a generator whose own machine delayed its reads, 64 ms against 6 ms in the gateways' queues, used all 1,024 slots and fell behind at 80% of the capacity. The full run had 4.3 servers for each generator instead of 3.2.
+So the default bound is now 4,096 reads. A pick also weighs each gateway's reported wait for its CPU, among the holders or between two random gateways.
+
+| | `c05bcf98` | with the weights | and 4,096 reads |
+|---|---|---|---|
+| highest goodput, 1,000/s | 219; 210 | 221 | 221; 222 |
+| % failed at 180,000/s | 0; 0 | 0 | 0; 0 |
+| there, p99 of image reads, ms | 82; 158 | 64 | 74; 58 |
+| p99 of image uploads | 342; 758 | 194 | 189; 209 |
+| % failed at 220,000/s | 1.9; 8.5 | 2.6 | 0.4; 4.4 |
+
+The tails near saturation are shorter. **The capacity is unchanged within the noise,** because these servers were full; whether 200 machines now serve 750,000/s is open.
+Two more pairs of runs are left out: the new build's generator began each step with a burst, a defect since fixed.
+
+| also measured | result |
+|---|---|
+| 2 x 4 of the same machines, one run | 67,200/s, so each of 32 machines served **83%** as much |
+| a machine, a sixteenth of its site, is paused for 8 s | In the last run one request failed, and the p99 of reads stayed at 33 to 58 ms. That of uploads rose from about 110 ms to at most 230 for 3 s; with `c05bcf98`, to 380 or more. |
+| the mix through S3, one run, before lookups were batched | 20,000/s with a read p99 of 88 ms. Of 40,000/s it served 6,700: the directory's machine was full, and gateways repeated each refused lookup at all members. |
