@@ -132,7 +132,7 @@ func TestRangeThatBothSitesHaveLostContinuesOnceItIsGivenUp(t *testing.T) {
 						server.Stop()
 					}
 				}
-				require.Error(t, f.requireNoAbsence("7/7", 2*tabletest.RepairGrace))
+				require.Error(t, f.requireNoAbsence("7/7", tabletest.RepairGrace+protocol.TableLease))
 				for _, directory := range f.directories {
 					_, err := rpc.CallDirectory(t.Context(), directory, protocol.GiveUpTableRanges, protocol.Empty{})
 					require.NoError(t, err)

@@ -42,6 +42,9 @@ By the logs, both halves are in sync 200 to 420 ms after a split. The longest wr
 Those over 1 s met two such events, or a transfer to a member that had just started. That withholds its vote for 800 ms, so Raft refused proposals for an election timeout.
 The run with 2,212 ms has no logs, and its cause is unknown. Splits of gigabytes were not measured, and [opening such a checkpoint](range-size.md) took over 2 s.
 
+Later, at a load average above 100, two alternating runs each gave 1,305 and 1,564 ms for the last build above, and 1,240 and 1,338 ms with recovery, trimming and delegated writes.
+Three earlier runs of the latter gave 1,433, 1,361 and 2,145 ms. So the target of 1 s is not shown. Connecting a successor to the other site before its transfer is untried.
+
 ## A directory with 3,300 ranges
 
 ```sh
