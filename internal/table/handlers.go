@@ -68,7 +68,8 @@ func handleAsLeader[Request, Response any](t *Table, server *rpc.Server, method 
 			response, err = handle(l, ctx, request)
 			stopWatching()
 			cancel()
-			if written, isWrite := any(response).(protocol.TableWriteResponse); isWrite && isRepeat && (written.IsBaseStale || written.IsDeclined) {
+			// These answers would tell the caller that the first execution has had no effect.
+			if written, isWrite := any(response).(protocol.TableWriteResponse); isWrite && isRepeat && (written.IsBaseStale || written.IsDeclined || errcode.GetCode(err) == errcode.NotLeader) {
 				return response, errRepeatedAfterSplit
 			}
 			if _, isSplitting := errors.AsType[splitRequest](context.Cause(l.lifetime)); err == nil || !isSplitting || call.Err() != nil {

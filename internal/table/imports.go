@@ -71,8 +71,9 @@ func (p *importProgress) checkEnd(peerEpoch, end uint64) <-chan struct{} {
 }
 
 // recordImport follows the commit of push. A build of cluster version 5 sends no Position, and executes no delegated write.
+// A repair has none either, and says nothing about the outbox.
 func (l *leader) recordImport(push protocol.TablePush, logResult protocol.NameLogResult) {
-	if push.Page != nil || l.machine.GetMeta().PeerMark.Epoch != push.Sender.Epoch {
+	if push.Page != nil || push.IsRepair || l.machine.GetMeta().PeerMark.Epoch != push.Sender.Epoch {
 		return
 	}
 	imported := importedPush{PushPosition: push.Position}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,10 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/table/tabletest"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -195,5 +200,55 @@ func TestTimerOfADelegatedWriteIsInTheQueueOfItsHome(t *testing.T) {
 		timers, err := rpc.CallDirectory(t.Context(), f.directories[cluster.SiteA], protocol.TakeDueTimers, protocol.DueTimerQuery{UnixMilli: 1})
 		require.NoError(t, err)
 		require.Len(t, timers, 1)
+	})
+}
+
+func TestNewLeaderImportsTheDelegatedWritesOfItsPredecessorBeforeItWrites(t *testing.T) {
+	runWithPair(t, 3, func(t *testing.T, f *fixture) {
+		const writeCount = 70   // exceeds twice the pushes in flight, each of which waits for the slow name log
+		time.Sleep(time.Minute) // every member applies the cluster version
+		gateway := f.StartNode(cluster.SiteB, func(server *rpc.Server) {
+			rpc.Handle(server, protocol.LogNameRows, func(ctx context.Context, _ []protocol.TableRow) (protocol.Empty, error) {
+				wakeup.Sleep(ctx, 400*time.Millisecond)
+				return protocol.Empty{}, nil
+			})
+		})
+		node := cluster.Node{Name: "gateway", Process: cluster.NewRandomID[cluster.ProcessID](), Machine: gateway.Address, Endpoint: gateway, URL: "http://gateway"}
+		_, err := rpc.CallDirectory(t.Context(), f.NewDirectoryClients(cluster.SiteB)[cluster.SiteB], protocol.Heartbeat, protocol.HeartbeatRequest{Node: node, Build: cluster.GetBuild()})
+		require.NoError(t, err)
+		peer, remote := rpc.NewDirectoryClient(f.NewMemberClient(cluster.SiteA).Client, cluster.SiteB, f.directories[cluster.SiteB].ListAddresses()), protocol.RemoteAppend{Site: cluster.SiteB}
+		for range 2 {
+			store := f.StartNode(cluster.SiteB, func(server *rpc.Server) {
+				rpc.Handle(server, protocol.AwaitAppend, func(context.Context, protocol.AwaitedAppend) (protocol.Empty, error) { return protocol.Empty{}, nil })
+			})
+			remote.Replicas = append(remote.Replicas, protocol.RemoteReplica{Address: store.Address})
+		}
+		marks, err := rpc.CallDirectory(t.Context(), peer, protocol.OpenTableSession, protocol.TableSessionRequest{})
+		require.NoError(t, err)
+		position, err := rpc.CallDirectory(t.Context(), f.directories[cluster.SiteB], protocol.WriteTable, protocol.TableWrite{Hash: 1})
+		require.NoError(t, err)
+		var name string
+		var writers sync.WaitGroup
+		for index := range writeCount { // each needs a push of its own
+			name = findHomeName(fmt.Sprint("key", index))
+			key := tabletest.MakeObjectKey("bucket", name)
+			write := protocol.TableWrite{
+				ID: protocol.WriteID{Base: position.Base, Nonce: [16]byte{byte(index + 1)}}, Key: key, Hash: protocol.HashTableKey(key).GetDelegatedHash(),
+				Rows: []protocol.TableRow{{Key: key, Value: make([]byte, pair.MaxPushBytes)}}, Append: &remote,
+			}
+			writers.Go(func() {
+				_, err := rpc.CallDirectory(t.Context(), peer, protocol.DelegateTableWrite, protocol.DelegatedWrite{Write: write, SenderEpoch: marks.SenderMark.Epoch, ReceiverEpoch: marks.Receiver.Epoch})
+				assert.Contains(t, []errcode.Code{errcode.OK, errcode.LinkDown}, errcode.GetCode(err), err)
+			})
+			synctest.Wait()
+		}
+		defer writers.Wait()
+		leaderName := f.getStatus(cluster.SiteA).Directory.Table.Leader
+		f.Members[cluster.SiteA][slices.IndexFunc(f.Members[cluster.SiteA], func(member *tabletest.Member) bool { return member.Name == leaderName })].Stop()
+		waittest.WaitUntil(t, "the write is answered", func() bool {
+			err = f.clients[0].PutObject(t.Context(), f.bucket, names.Object{Name: name}, names.Condition{IfAbsent: true})
+			return err == nil || errors.Is(err, names.ErrPreconditionFailed)
+		})
+		require.ErrorIs(t, err, names.ErrPreconditionFailed)
 	})
 }
