@@ -81,6 +81,15 @@ type TableRow struct {
 	LoggedBounds *RangeBounds `cbor:"20,keyasint,omitempty" since:"6"`
 	// IsTrimmable is set by the home group in a tombstone that means nothing but the absence of its row.
 	IsTrimmable bool `cbor:"21,keyasint,omitempty" since:"6"`
+	// Outage is set only in the name log, if the peer had not confirmed the row.
+	Outage *LoggedOutage `cbor:"15,keyasint,omitempty" since:"6"`
+}
+
+// LoggedOutage describes a group that has logged its outbox while the link was down.
+type LoggedOutage struct {
+	Bounds RangeBounds `cbor:"1,keyasint,omitzero"`
+	// RowVersion was the group's highest. Its peer confirms a later write only after that outbox, unless the group has lost it.
+	RowVersion uint64 `cbor:"2,keyasint"`
 }
 
 // GarbageKeyPrefix starts the keys of the rows that queue replaced object IDs.

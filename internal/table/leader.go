@@ -103,6 +103,7 @@ func (m *member) leadEpoch(term context.Context, previousCause error) error {
 	loops.Go(func() { l.sender.Run(l.lifetime) })
 	loops.Go(l.runPeerPings)
 	loops.Go(l.runMerge)
+	loops.Go(l.runOutageLog)
 	loops.Go(l.runVerification)
 	loops.Go(l.runMaintenance)
 	loops.Go(l.runGarbageQueue)

@@ -27,6 +27,7 @@ type nameReplay struct {
 	// logStart is the latest protocol.GatewayRecords.NameLogStartUnix.
 	logStart time.Time
 	buckets  names.BucketSet
+	outages  outageRows
 	// ranges are the backup's, in the order of their keys.
 	ranges []*rangeReplay
 	// queuedDiscards has those of all gateways.
@@ -99,16 +100,28 @@ func (r *restore) importNames(ctx context.Context, backup Header, stores []Store
 		return err
 	}
 	totals.LoggedRowCount = replay.loggedRowCount
-	if totals.TableRowCount+totals.LoggedRowCount == 0 {
+	if totals.TableRowCount+totals.LoggedRowCount+len(replay.outages.batches) == 0 {
 		return nil
 	}
 	hasLosses := false
 	for _, replayed := range replay.ranges {
 		hasLosses = replayed.losses.resolveLosses() || hasLosses
 	}
-	if hasLosses {
+	collectBuckets := func() error {
 		replay.buckets = names.BucketSet{}
-		if err := r.visitNameRows(ctx, request, addBuckets); err != nil {
+		return r.visitNameRows(ctx, request, addBuckets)
+	}
+	if replay.outages.isCollected = true; hasLosses {
+		if err := collectBuckets(); err != nil {
+			return err
+		}
+	}
+	if r.AcceptsIncomplete && len(replay.outages.batches) > 0 && len(r.listNameLogProblems(backup, unreadGateways)) > 0 {
+		if err := r.visitLoggedRows(ctx, request, func(*rangeReplay, []protocol.TableRow) error { return nil }); err != nil { // drops the superseded batches
+			return err
+		}
+		replay.outages.isSelected = true
+		if err := collectBuckets(); err != nil {
 			return err
 		}
 	}
@@ -189,18 +202,35 @@ func (r *restore) visitNameRows(ctx context.Context, request protocol.ListGatewa
 	if err != nil {
 		return err
 	}
+	visitLogged := func(replayed *rangeReplay, rows []protocol.TableRow) error {
+		return visit(replayed, replayed.omitTrimmedRows(replayed.losses.omitAbandonedRows(rows)))
+	}
+	if err := r.visitLoggedRows(ctx, request, visitLogged); err != nil || !r.nameReplay.outages.isSelected {
+		return err
+	}
+	for _, batch := range r.nameReplay.outages.batches {
+		if err := r.nameReplay.routeRows(batch.rows, nil, visitLogged); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitLoggedRows calls visit for each range's confirmed rows of each page of the name logs.
+func (r *restore) visitLoggedRows(ctx context.Context, request protocol.ListGatewayRecordsRequest, visit func(*rangeReplay, []protocol.TableRow) error) error {
 	for _, gateway := range r.nameReplay.gateways {
 		for hasMore := true; hasMore; hasMore = request.Cursor != "" {
 			page, err := r.fetchGatewayRecords(ctx, gateway, request)
 			if err != nil {
 				return fmt.Errorf("gateway %s: %w", gateway.getID(), err)
 			}
+			page.NameRows = r.nameReplay.outages.takeRows(gateway.Endpoint.Site, page.NameRows)
 			if r.nameReplay.loggedRowCount += len(page.NameRows); page.LogProblem != "" {
 				r.nameReplay.problems[fmt.Sprintf("the name log of gateway %s has a gap", gateway.getID())] = true
 			}
 			err = r.nameReplay.routeRows(page.NameRows, nil, func(replayed *rangeReplay, rows []protocol.TableRow) error {
 				replayed.unconfirmed.addLoggedRows(rows)
-				return cmp.Or(replayed.losses.addLoggedRows(rows), visit(replayed, replayed.omitTrimmedRows(replayed.losses.omitAbandonedRows(rows))))
+				return cmp.Or(replayed.losses.addLoggedRows(rows), visit(replayed, rows))
 			})
 			if err != nil {
 				return err

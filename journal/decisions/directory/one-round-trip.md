@@ -62,11 +62,11 @@ The three changes were measured only together. Their shares above are counts of 
 
 - A slow store of the other site is hedged after 50 ms instead of 40, and the refusal is one more write. If the table is slow, so is the hedge.
 - A key that is being delegated makes its other writes wait for one round trip.
-- The sender's name log gets an early acknowledged write half a round trip later. The other site's has it by then.
+- The sender's name log gets an early acknowledged write half a round trip later. The other site's has it by then. If the link fails first, the sender [logs its outbox](../../reviews/version-6-puts.md#the-name-log).
 
 ## Tests
 
 `delegationModel` has one key, an offer from each site, a plain write, and two faults among elections, splits and the exchange of a group's disks. A cut or a crash is the absence of steps. It has 1.96 million states, and finds each of eleven seeded bugs.
 It has no ranges beyond a split's effect on epochs and the outbox, and no loss in both sites.
 
-The simulator's kind `s3-puts` sends real S3 requests. It found `offer-skips-stores` in 2 of 6 seeds, `seal-drops-offered-needle` in 4 of 6, and `delegation-frees-key` in all 6. Only the model checks the wait for the peer's outbox, and the lookup's wait for planned writes.
+The simulator's kind `s3-puts` sends real S3 requests. It found `offer-skips-stores` in 2 of 6 seeds, `seal-drops-offered-needle` in 4 of 6, and `delegation-frees-key` in all 6. Only the model checks the lookup's wait for planned writes.
