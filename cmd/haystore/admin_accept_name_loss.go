@@ -25,6 +25,7 @@ func newAcceptNameLossCommand(flags *adminFlags) *cobra.Command {
 
 After a restore, a rollback or a new bootstrap of both directories, the S3 API answers 503. This command makes the remaining
 names final: a lost name is not found, and a lost overwrite or delete is undone. It has no effect on a range without a known loss.
+Lifecycle rules are disabled after a loss in the buckets' range, which may have undone their removal. Check them, and put them again.
 
 A range without a leader needs its table servers back. If they are gone for good, pass --give-up-replicas.`,
 		Args: cobra.NoArgs,
@@ -40,7 +41,7 @@ A range without a leader needs its table servers back. If they are gone for good
 		if err != nil {
 			return err
 		}
-		return session.reportResult(nil, "the name table serves the names that it has")
+		return session.reportResult(nil, "the name table serves the names that it has; check the buckets' lifecycle rules, which a loss disables")
 	})
 }
 

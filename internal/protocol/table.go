@@ -188,6 +188,8 @@ type TableReadResponse struct {
 	Takedowns []cluster.NeedleKey `cbor:"Takedowns,omitempty"`
 	// LeaderAddress is set by a follower from cluster version 6 on, when its leader reads without a round trip.
 	LeaderAddress string `cbor:"LeaderAddress,omitempty"`
+	// LossVersion is that of the range's last accepted loss. It is set from cluster version 6 on, if a key is a bucket's.
+	LossVersion uint64 `cbor:"LossVersion,omitempty"`
 	// Bounds are those of the range that has answered.
 	Bounds RangeBounds `cbor:"Bounds,omitzero"`
 }

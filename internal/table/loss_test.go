@@ -102,6 +102,42 @@ func TestRollbackOfBothSitesServesNothingUntilTheLossIsAccepted(t *testing.T) {
 	}
 }
 
+func TestAcceptedLossDisablesLifecycleRulesUntilTheyAreSetAgain(t *testing.T) {
+	runWithPair(t, 1, func(t *testing.T, f *fixture) {
+		rules := names.LifecycleRules{{ID: "all", ExpiryDays: 1}}
+		require.NoError(t, f.clients[0].SetLifecycle(t.Context(), f.bucket, rules))
+		require.NoError(t, f.clients[0].PutObject(t.Context(), f.bucket, names.Object{Name: "key", ModifiedAt: time.Now()}, names.Condition{}))
+		rollBack := f.snapshotDisks()
+		require.NoError(t, f.clients[0].SetLifecycle(t.Context(), f.bucket, nil))
+		witness := f.getNodeWitness(cluster.SiteA)
+		rollBack()
+		f.Members[cluster.SiteA][0].Table.ExchangeWitness(witness)
+		f.requireLossError()
+		f.acceptLoss()
+
+		clients, later := tabletest.NewClients(f.Pair), time.Now().Add(3*names.LifecycleDay)
+		requireRemovals := func(client *names.Client, expectedCount int) {
+			bucket, _, err := client.GetObject(t.Context(), f.bucket.Name, "key")
+			require.NoError(t, err)
+			require.Equal(t, expectedCount == 0, bucket.Lifecycle[0].IsDisabled)
+			bucket, err = client.GetBucket(t.Context(), f.bucket.Name)
+			require.NoError(t, err)
+			candidates, _, err := client.ListCandidates(t.Context(), bucket, &names.SweepProgress{Kind: names.ObjectSweep})
+			require.NoError(t, err)
+			objectCount, _, err := client.ApplyLifecycle(t.Context(), bucket, candidates, later)
+			require.NoError(t, err)
+			require.Equal(t, expectedCount, objectCount)
+		}
+		for _, client := range clients {
+			requireRemovals(client, 0)
+		}
+		require.NoError(t, clients[0].UpdateBucketSettings(t.Context(), f.bucket, func([]byte) ([]byte, error) { return []byte("new"), nil }))
+		requireRemovals(clients[1], 0)
+		require.NoError(t, clients[0].SetLifecycle(t.Context(), f.bucket, rules))
+		requireRemovals(clients[1], 1)
+	})
+}
+
 func TestNewBootstrapOfBothSitesServesNothingUntilTheLossIsAccepted(t *testing.T) {
 	runWithPair(t, 1, func(t *testing.T, f *fixture) {
 		witness := f.getNodeWitness(cluster.SiteB)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
@@ -57,6 +58,11 @@ func (t *Table) readRows(ctx context.Context, request protocol.TableRead) (respo
 		} else if request.Keys, response.Rows, err = readKeys(view, request.Keys, request.StopsAtFirstRow); err != nil {
 			return err
 		}
+		if slices.ContainsFunc(request.Keys, isBucketKey) && t.GetClusterVersion() >= cluster.Version6 {
+			if response.LossVersion, err = view.GetLossVersion(); err != nil {
+				return err
+			}
+		}
 		if row, exists := findUnprobedRow(request.Keys, response.Rows); exists {
 			unprobed = row
 			if check, err = t.takedowns.NewCheck(view); err != nil {
@@ -95,6 +101,8 @@ func readKeys(view state.View, keys [][]byte, stopsAtFirstRow bool) (_ [][]byte,
 	}
 	return keys, rows, nil
 }
+
+func isBucketKey(key []byte) bool { return len(key) > 0 && key[0] == protocol.BucketRowPrefix }
 
 // scanView implements protocol.TableScan.OmitTakenDown. A takedown deletes no row while the link is down.
 func (t *Table) scanView(ctx context.Context, view state.View, scan protocol.TableScan) (_ []protocol.TableRow, hasMore bool, _ error) {

@@ -6,6 +6,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -22,11 +23,18 @@ func encodeBucket(bucket Bucket) protocol.TableRow {
 	})}
 }
 
-func decodeBucket(name string, row protocol.TableRow) (Bucket, error) {
+// decodeBucket disables the lifecycle rules of a row from before lossVersion, since the loss may have undone their removal.
+// Any later write of the row stores them so.
+func decodeBucket(name string, row protocol.TableRow, lossVersion uint64) (Bucket, error) {
 	if row.Version == 0 {
 		return Bucket{}, ErrBucketNotFound
 	}
 	value, err := decodeValue(row)
+	if row.IsExposedToLoss(lossVersion) {
+		for index := range value.Lifecycle {
+			value.Lifecycle[index].IsDisabled = true
+		}
+	}
 	return Bucket{
 		Name: name, Tenant: value.Tenant, Settings: value.Attributes, ID: value.BucketID, Generation: value.Generation, CreatedAt: time.UnixMilli(value.UnixMilli),
 		Source: value.Source, HasAllVersions: value.HasAllVersions, Lifecycle: value.Lifecycle,
@@ -83,13 +91,12 @@ func (c *Client) readRow(ctx context.Context, ownerKey, key []byte) (protocol.Ta
 }
 
 func (c *Client) readBucket(ctx context.Context, name string) (_ Bucket, revision string, _ error) {
-	key := makeBucketKey(name)
-	row, err := c.readRow(ctx, nil, key)
+	response, err := c.readRange(ctx, nil, protocol.TableRead{Keys: [][]byte{makeBucketKey(name)}})
 	if err != nil {
 		return Bucket{}, "", err
 	}
-	bucket, err := decodeBucket(name, row)
-	return bucket, row.Tag, err
+	bucket, err := decodeBucket(name, response.Rows[0], response.LossVersion)
+	return bucket, response.Rows[0].Tag, err
 }
 
 // refreshBucket is readBucket, but does not accept a later bucket of the same name.
@@ -116,7 +123,7 @@ func (c *Client) ListBuckets(ctx context.Context, query BucketQuery) (buckets []
 			return nil, err
 		}
 		for _, row := range rows {
-			bucket, err := decodeBucket(string(row.Key[1:]), row)
+			bucket, err := decodeBucket(string(row.Key[1:]), row, math.MaxUint64) // a scan does not tell whether the rules apply
 			if err != nil {
 				return nil, err
 			}

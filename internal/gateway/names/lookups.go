@@ -130,7 +130,7 @@ func (c *Client) readWithBucket(ctx context.Context, bucketName string, objectKe
 		return none, nil, errBucketInOtherRange
 	}
 	row := response.Rows[len(objectKeys)]
-	bucket, bucketErr := decodeBucket(bucketName, row)
+	bucket, bucketErr := decodeBucket(bucketName, row, response.LossVersion)
 	if entry.bucket, entry.revision = bucket, row.Tag; bucketErr != nil {
 		entry = nil
 	}
