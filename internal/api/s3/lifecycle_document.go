@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/gateway/names"
@@ -43,6 +44,7 @@ type lifecycleFilter struct {
 	SizesAbove   []int64           `xml:"ObjectSizeGreaterThan"`
 	SizesBelow   []int64           `xml:"ObjectSizeLessThan"`
 	Conjunctions []lifecycleFilter `xml:"And"`
+	Text         string            `xml:",chardata"`
 	Unsupported  *element          `xml:",any"`
 }
 
@@ -112,9 +114,15 @@ func (d lifecycleRule) parseRule() (rule names.LifecycleRule, err error) {
 	return rule, cmp.Or(err, checkKeyLength(rule.Prefix))
 }
 
+func (f lifecycleFilter) hasText() bool {
+	return strings.TrimSpace(f.Text) != "" || slices.ContainsFunc(f.Conjunctions, lifecycleFilter.hasText)
+}
+
 func (f lifecycleFilter) parseInto(rule *names.LifecycleRule) (err error) {
 	if f.Unsupported != nil {
 		return refuseElement(f.Unsupported, "Filter")
+	} else if f.hasText() {
+		return newMalformedXML("the Filter of rule %q has text outside its elements, expected a Prefix that contains it", rule.ID)
 	} else if count := len(f.Prefixes) + len(f.Tags) + len(f.SizesAbove) + len(f.SizesBelow) + len(f.Conjunctions); count > 1 {
 		return newMalformedXML("the Filter of rule %q has %d elements, expected one, or an And that contains them", rule.ID, count)
 	} else if len(f.Conjunctions) > 0 {
