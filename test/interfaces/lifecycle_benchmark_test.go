@@ -58,3 +58,26 @@ func BenchmarkLifecycle(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPutsUnderLifecycleRules alternates between buckets without a rule, with one that selects each key, and with 999 others before it.
+func BenchmarkPutsUnderLifecycleRules(b *testing.B) {
+	const objectCount, requestsPerSecond = 1000, 200
+	c := harness.StartCluster(b, harness.Options{Build: harness.ReleaseBuild, NodesPerSite: 2})
+	sendRequest, client, content := newRequestSender(b, c), c.NewNameClient(cluster.SiteA), make([]byte, 15_000)
+	ruleCounts := []int{0, 1, 1000}
+	for _, ruleCount := range ruleCounts {
+		rules := make(names.LifecycleRules, ruleCount)
+		for index := range rules {
+			rules[index] = names.LifecycleRule{Prefix: fmt.Sprintf("%d/", ruleCount-1-index), ExpiryDays: 30}
+		}
+		require.NoError(b, client.SetLifecycle(b.Context(), c.CreateBucket(client, fmt.Sprint("rules-", ruleCount)), rules))
+	}
+	time.Sleep(20 * time.Second) // for the sweeps
+	for run := range 3 {
+		for _, ruleCount := range ruleCounts {
+			measureRequests(b, c, fmt.Sprintf("rules%d-run%d", ruleCount, run), objectCount, requestsPerSecond, func(index int) {
+				sendRequest("PUT", fmt.Sprintf("%s/rules-%d/0/%d-%d", c.Sites[0].Nodes[0].URL, ruleCount, run, index), content)
+			})
+		}
+	}
+}

@@ -83,6 +83,8 @@ var seededBugs = map[string][]overlay.Mutation{
 	"offer-skips-stores":            {replaceText("internal/table/offers.go", "return confirmedCount == requiredReplicaCount", "return BUG && len(remote.Replicas) > 0 || confirmedCount == requiredReplicaCount")},
 	"seal-drops-offered-needle":     {replaceText("internal/gateway/writer/discards.go", "return entry.GetStatus().IsOffered", "return !BUG && entry.GetStatus().IsOffered")},
 	"delegation-frees-key":          {replaceText("internal/table/offers.go", "	results := make(chan *protocol.TableWriteResponse, 1)\n	go func() {", "if BUG { release(); release = func() {} }; results := make(chan *protocol.TableWriteResponse, 1); go func() {")},
+	"expiry-ignores-version":        {replaceText("internal/gateway/names/lifecycle_timers.go", "NewUnchangedCondition(object))", "map[bool]Condition{false: NewUnchangedCondition(object)}[BUG])")},
+	"write-sets-no-timer":           {replaceText("internal/gateway/names/lifecycle_timers.go", "if len(bucket.Lifecycle) == 0 {", "if BUG || len(bucket.Lifecycle) == 0 {")},
 	"name-write-repeats":            {replaceText("internal/table/state/view.go", "return getRecord[protocol.WriteOutcome](", "if BUG { return outcome, false, nil }; return getRecord[protocol.WriteOutcome](")},
 	"name-update-ignores-version":   {replaceText("internal/gateway/names/objects.go", "	condition.IfVersion = object.Version", "if !BUG { condition.IfVersion = object.Version }")},
 	"name-update-queues-its-id":     {replaceText("internal/table/writes.go", "			previous.ObjectIDs, hasLargerRow =", "if BUG { replacedIDs = append(replacedIDs, row.ObjectIDs...) }; previous.ObjectIDs, hasLargerRow =")},

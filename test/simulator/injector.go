@@ -66,6 +66,7 @@ var faultKinds = map[string]func(*fault){
 	substitutionKind:       substituteSite,
 	namesKind:              rollBackNames,
 	migrationKind:          rollBackNames,
+	lifecycleKind:          startLifecycleProbe,
 	s3PutsKind:             interruptPuts,
 	tableServersKind:       hitTableServers,
 	splitsKind:             splitRange,
@@ -156,7 +157,7 @@ func drawKinds(list string) []string {
 	}
 	kinds = slices.DeleteFunc(kinds, func(kind string) bool {
 		return kind == laggingReplicaKind || kind == isolatedRestartKind || kind == expiryClockStepKind || kind == namesKind || kind == migrationKind || kind == returningDisksKind || kind == eraseKind || kind == flashCacheKind || kind == substitutionKind ||
-			kind == tableServersKind || kind == splitsKind || kind == trimmingKind || kind == rangeRollbackKind || kind == restoreKind || kind == s3PutsKind || kind == wideStripesKind
+			kind == tableServersKind || kind == splitsKind || kind == trimmingKind || kind == rangeRollbackKind || kind == restoreKind || kind == s3PutsKind || kind == lifecycleKind || kind == wideStripesKind
 	})
 	// A few kinds meet each other far more often than they would among all.
 	return pickElements(kinds, pickElement([]int{3, 5, 8, 15, len(kinds)}))

@@ -30,6 +30,8 @@ type nameLoad struct {
 	namehistory.Load
 	directories [2]*rpc.DirectoryClient
 	probes      nameProbes
+	// lifecycleProbes is empty without lifecycleKind.
+	lifecycleProbes []lifecycleProbe
 	// restoreCount rises at the start and at the end of each restore.
 	restoreCount int
 	isPaused     bool
@@ -86,7 +88,7 @@ func (s *simulation) newClient(site cluster.Site, role cluster.Role) *rpc.Client
 
 func (s *simulation) startNameLoad() (stop func()) {
 	source := s.newNameSource()
-	if source == nil && !slices.ContainsFunc([]string{namesKind, returningDisksKind, tableServersKind, splitsKind, trimmingKind, rangeRollbackKind, restoreKind}, func(kind string) bool { return slices.Contains(s.kinds, kind) }) {
+	if source == nil && !slices.ContainsFunc([]string{namesKind, returningDisksKind, tableServersKind, splitsKind, trimmingKind, rangeRollbackKind, restoreKind, lifecycleKind}, func(kind string) bool { return slices.Contains(s.kinds, kind) }) {
 		return func() {}
 	}
 	load := &nameLoad{Load: namehistory.Load{GetSession: s.getNameSession, Origin: s.startedAt, Source: source}, probes: nameProbes{isLive: map[string]bool{}}}

@@ -128,6 +128,7 @@ func (s *simulation) runScenario() {
 	stopS3Load()
 	s.requireNoViolations()
 	s.requireConvergence()
+	s.requireLifecycleOutcomes()
 	s.requireConvergedNames()
 	s.requireS3History()
 }

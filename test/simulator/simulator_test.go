@@ -56,6 +56,9 @@ func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
 	o.count, o.kinds = 1, trimmingKind+","+rangeRollbackKind+","+restoreKind
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
+	o.kinds = lifecycleKind + ",cut-link,power-loss,pause"
+	fmt.Fprintln(report, "with -kinds", o.kinds)
+	err = errors.Join(err, runSeeds(executable, o, report))
 	o.count, o.kinds = 1, wideStripesKind+",power-loss,lost-disk,"+eraseKind
 	fmt.Fprintln(report, "with -kinds", o.kinds)
 	err = errors.Join(err, runSeeds(executable, o, report))
@@ -150,6 +153,8 @@ var bugSearches = map[string]struct {
 	"offer-skips-stores":               {s3PutsKind, "P1|each key of S3 is readable", true},
 	"seal-drops-offered-needle":        {s3PutsKind, wrongName + "|each key of S3 is readable", true},
 	"delegation-frees-key":             {s3PutsKind, wrongName, true},
+	"expiry-ignores-version":           {lifecycleKind, "a lifecycle rule has deleted", true},
+	"write-sets-no-timer":              {lifecycleKind, "each expired key is deleted", true},
 	"name-write-repeats":               {nameFaultKinds, wrongName, true},
 	"name-update-ignores-version":      {namesKind, wrongName, true},
 	"name-update-queues-its-id":        {namesKind, wrongName, true},
