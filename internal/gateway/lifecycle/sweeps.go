@@ -76,7 +76,7 @@ func (w *Worker) advanceSweep(ctx context.Context, sweep *names.Sweep) (hasMore 
 	return false, err
 }
 
-// sweepSourcePage reads the tags of only those keys that a rule could have ended.
+// sweepSourcePage reads the tags of only those keys that a rule could have ended, or that the listing does not date.
 func (w *Worker) sweepSourcePage(ctx context.Context, bucket names.Bucket, progress *names.SweepProgress, now time.Time) (hasMore bool, _ error) {
 	source, err := w.options.Table.OpenSource(bucket.Source)
 	if err != nil {
@@ -96,12 +96,15 @@ func (w *Worker) sweepSourcePage(ctx context.Context, bucket names.Bucket, progr
 	lookups.SetLimit(maxConcurrentCalls)
 	for index, object := range objects {
 		lookups.Go(func() error {
-			if expiries[index] = bucket.Lifecycle.FindEarliestExpiry(object); expiries[index].IsDue(now) && !bucket.Lifecycle.FindExpiry(object).IsDue(now) {
+			expiries[index] = bucket.Lifecycle.FindEarliestExpiry(object)
+			if object.ModifiedAt.IsZero() || expiries[index].IsDue(now) && !bucket.Lifecycle.FindExpiry(object).IsDue(now) {
 				described, err := source.GetObject(lookupCtx, object.Name)
 				if err != nil && !errors.Is(err, names.ErrObjectNotFound) {
 					return err
 				}
-				object.Tags = described.Tags
+				if object.Tags = described.Tags; object.ModifiedAt.IsZero() {
+					object.ModifiedAt, object.Size = described.ModifiedAt, described.Size
+				}
 				expiries[index] = bucket.Lifecycle.FindExpiry(object)
 			}
 			candidates[index] = names.NewUncopiedCandidate(bucket, object)

@@ -66,7 +66,9 @@ func (s *datedSource) GetObject(ctx context.Context, name string) (names.Object,
 func (s *datedSource) ListObjects(ctx context.Context, query names.ListQuery) (names.Page[names.Object], error) {
 	page, err := s.Source.ListObjects(ctx, query)
 	for index := range page.Items {
-		page.Items[index].ModifiedAt = s.modifiedAt
+		if !strings.Contains(page.Items[index].Name, "undated") {
+			page.Items[index].ModifiedAt = s.modifiedAt
+		}
 	}
 	return page, err
 }
@@ -318,6 +320,20 @@ func TestTimersFollowChangedRulesSplitsAndStoppedWorkersWithoutRescans(t *testin
 func TestRulesCoverTheUncopiedKeysOfASource(t *testing.T) {
 	t.Run("rules first", func(t *testing.T) { checkUncopiedKeys(t, false) })
 	t.Run("source first", func(t *testing.T) { checkUncopiedKeys(t, true) })
+}
+
+func TestKeyThatASourceListsWithoutATimeDoesNotExpireEarly(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, f *fixture) {
+		f.source.Names = []string{"undated"}
+		f.setRules(names.LifecycleRule{ExpiryDays: 1})
+		_, err := f.source.AttachTo(t.Context(), f.table.Client, f.getBucket())
+		require.NoError(t, err)
+		f.startWorkers()
+		f.advanceTo(day)
+		require.Equal(t, f.source.Names, f.listNames(""))
+		f.advanceTo(2 * day)
+		require.Empty(t, f.listNames(""))
+	})
 }
 
 func checkUncopiedKeys(t *testing.T, setsSourceFirst bool) {

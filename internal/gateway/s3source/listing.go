@@ -60,9 +60,6 @@ func (c *Client) convertPage(query names.ListQuery, output *s3.ListObjectsV2Outp
 		object := names.Object{
 			Name: decodeName(listed.Key), Size: aws.ToInt64(listed.Size), ETag: unquoteETag(listed.ETag), ModifiedAt: aws.ToTime(listed.LastModified), Source: &c.source,
 		}
-		if listed.LastModified == nil || listed.Size == nil { // a lifecycle rule would take it for old or small
-			return page, newError(true, "listed the key %.100q without LastModified or Size", c.removeCredentials(object.Name))
-		}
 		if object.StorageClass = convertStorageClass(string(listed.StorageClass)); object.Name != query.After {
 			page.Items, page.NextAfter = append(page.Items, object), object.Name
 		}
