@@ -1,10 +1,14 @@
 package harness
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -47,11 +51,45 @@ func trustLoopbackCertificate() {
 // StartFakeGateway starts server, with TLS if UsesTLS is set.
 func StartFakeGateway(server *httptest.Server) *httptest.Server {
 	if UsesTLS {
-		server.StartTLS()
-	} else {
-		server.Start()
+		return StartTLSGateway(server)
 	}
+	server.Start()
 	return server
+}
+
+// StartTLSGateway starts server with TLS. Like a gateway, it answers a health check without TLS too.
+func StartTLSGateway(server *httptest.Server) *httptest.Server {
+	server.Listener, server.Config.ErrorLog = healthCheckListener{server.Listener, server.Config.Handler}, log.New(io.Discard, "", 0)
+	server.StartTLS()
+	return server
+}
+
+type healthCheckListener struct {
+	net.Listener
+	handler http.Handler
+}
+
+func (l healthCheckListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &healthCheckConn{Conn: conn, handler: l.handler}, err
+}
+
+// healthCheckConn answers a health check in its first Read.
+type healthCheckConn struct {
+	net.Conn
+	handler http.Handler
+	isUsed  bool
+}
+
+func (c *healthCheckConn) Read(destination []byte) (int, error) {
+	count, err := c.Conn.Read(destination)
+	isFirst := !c.isUsed
+	if c.isUsed = true; !isFirst || !bytes.HasPrefix(destination[:count], []byte("GET /readyz")) {
+		return count, err
+	}
+	request, recorder := httptest.NewRequest(http.MethodGet, string(bytes.Fields(destination[:count])[1]), nil), httptest.NewRecorder()
+	c.handler.ServeHTTP(recorder, request)
+	return 0, cmp.Or(recorder.Result().Write(c.Conn), io.EOF)
 }
 
 // NewFakeGateway is httptest.NewServer by StartFakeGateway.

@@ -66,6 +66,8 @@ type Conn struct {
 	isUsed bool
 	// hasBegunHandshake is set by the first byte of a TLS connection.
 	hasBegunHandshake bool
+	// plainHealthCheck has the first bytes, if those were a health check in place of a handshake.
+	plainHealthCheck []byte
 	// isReadingHeader is set from a request's first byte to the end of its header.
 	isReadingHeader bool
 	// request is the object into which fasthttp parses every request of the connection, or nil before the first.
@@ -97,7 +99,7 @@ func newConn(accepted net.Conn, owner *listener) *Conn {
 	return conn
 }
 
-func (c *Conn) usesTLS() bool { return c.listener.options.TLS != nil }
+func (c *Conn) usesTLS() bool { return c.listener.options.TLS != nil && c.plainHealthCheck == nil }
 
 // GetConn returns the connection of a request that Serve received.
 func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn) }
@@ -156,7 +158,9 @@ func (c *Conn) Read(destination []byte) (int, error) {
 // response to its first request.
 func (c *Conn) readFirstBytes(destination []byte) (int, error) {
 	count, err := c.readUntil(destination[:min(len(destination), maxRetainedHeaderBytes)], c.readDeadline)
-	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+	if c.plainHealthCheck != nil && len(c.plainHealthCheck) <= len(destination) {
+		c.Conn, count, err = c.socket, copy(destination, c.plainHealthCheck), nil
+	} else if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
 		return 0, io.EOF
 	}
 	c.isUsed, c.readDeadline = true, time.Now().Add(c.listener.options.HeaderTimeout)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -251,7 +252,10 @@ func (s pacedSocket) Read(destination []byte) (int, error) {
 	count, err := s.owner.readSocket(destination)
 	if count > 0 && !s.owner.hasBegunHandshake {
 		s.owner.hasBegunHandshake = true
-		if s.owner.admitHandshake() != nil {
+		if s.owner.listener.options.startsHealthCheck(destination[:count]) {
+			s.owner.plainHealthCheck = slices.Clone(destination[:count])
+			return 0, io.EOF
+		} else if s.owner.admitHandshake() != nil {
 			return 0, io.EOF
 		}
 	}

@@ -107,10 +107,13 @@ func (p *pendingConns) countFree() int { return p.options.MaxConnections - p.cou
 func (p *pendingConns) inspectConns(now time.Time) {
 	for ; len(p.uninspected) > 0; p.uninspected = p.uninspected[1:] {
 		conn, queue, isUrgent := p.uninspected[0], &p.reads, false
-		if p.options.TLS != nil {
-			isUrgent = p.healthCheckers.allowConn(conn.GetPeerAddress())
+		if input := conn.PeekInput(p.requestLine[:]); p.options.TLS != nil {
+			if len(input) == 0 && now.Sub(conn.acceptedAt) < requestLineTimeout {
+				return
+			}
+			isUrgent = p.options.startsHealthCheck(input) || p.healthCheckers.allowConn(conn.GetPeerAddress())
 		} else {
-			method, target, hasMethod := bytes.Cut(conn.PeekInput(p.requestLine[:]), []byte(" "))
+			method, target, hasMethod := bytes.Cut(input, []byte(" "))
 			if !hasMethod && now.Sub(conn.acceptedAt) < requestLineTimeout {
 				return
 			}
@@ -126,6 +129,14 @@ func (p *pendingConns) inspectConns(now time.Time) {
 			queue.conns = append(queue.conns, conn)
 		}
 	}
+}
+
+// startsHealthCheck selects the only request that an HTTPS listener answers without TLS. A handshake would cost a balancer
+// ten times the check, and waits in an overload.
+func (o *Options) startsHealthCheck(input []byte) bool {
+	target, isRead := bytes.CutPrefix(input, []byte("GET "))
+	path, _, isComplete := bytes.Cut(target, []byte(" "))
+	return isRead && isComplete && o.IsHealthCheck(path)
 }
 
 func (o *Options) isUrgent(path []byte) bool {

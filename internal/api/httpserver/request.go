@@ -41,7 +41,7 @@ func (o *Options) handleRequest(request *fasthttp.RequestCtx) {
 		conn.socket.CorkOutput()
 	}
 	bypassWriteBuffer(request)
-	if !conn.hasRegularSlot || conn.listener.waitingCount.Load() > 0 {
+	if !conn.hasRegularSlot || conn.listener.waitingCount.Load() > 0 || conn.plainHealthCheck != nil {
 		request.SetConnectionClose()
 		conn.ExpectUnreadInput()
 	}

@@ -142,6 +142,35 @@ func TestHTTPSFollowsTheCertificateFiles(t *testing.T) {
 	})
 }
 
+func TestHTTPSListenerAnswersOnlyOneHealthCheckWithoutTLS(t *testing.T) {
+	t.Parallel()
+	certificateFile, keyFile := filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	writeCertificate(t, certificateFile, keyFile)
+	config, err := NewTLSConfig(certificateFile, keyFile, discardLogger)
+	require.NoError(t, err)
+	address := startServer(t, func(options *Options) {
+		options.TLS, options.IsHealthCheck = config, func(path []byte) bool { return string(path) == "/healthz" }
+		options.Handle = func(request *fasthttp.RequestCtx) { request.SetBodyString("served " + string(request.Path())) }
+	})
+	sendRequests := func(paths ...string) string {
+		conn, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		defer conn.Close()
+		var requests []byte
+		for _, path := range paths {
+			requests = fmt.Appendf(requests, "GET %s HTTP/1.1\r\nHost: test\r\n\r\n", path)
+		}
+		_, err = conn.Write(requests)
+		require.NoError(t, err)
+		responses, _ := io.ReadAll(conn) // a reset may end it
+		return string(responses)
+	}
+	require.Regexp(t, `served /healthz$`, sendRequests("/healthz", "/object"))
+	for _, path := range []string{"/object", "/healthz/../object", "/healthz?uploads"} {
+		require.Empty(t, sendRequests(path, "/healthz"))
+	}
+}
+
 func TestConnectionBeyondTheLimitWaitsForAnIdleOneToTimeOut(t *testing.T) {
 	t.Parallel()
 	url := "http://" + startServer(t, func(options *Options) { options.MaxConnections, options.IdleTimeout = 1, 300*time.Millisecond })
