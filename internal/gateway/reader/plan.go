@@ -15,7 +15,8 @@ import (
 const remoteAttempts = 2
 
 // A source's cost is the latency that a read accepts in order to avoid it. That of a healthy holder is zero until it
-// has stated its own.
+// has stated its own. These are the costs of a narrow stripe. They grow with the width, or busy holders would yield to decodes
+// that add more load than they avoid.
 const (
 	// degradedCost accounts for four seeks, or bytes on the link. The degraded path that is not preferred costs 50% more.
 	degradedCost = 50 * time.Millisecond
@@ -125,6 +126,11 @@ func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 	}
 	if allowed.isRemoteOnly {
 		plan = slices.DeleteFunc(plan, func(planned source) bool { return planned.kind != kindRemote })
+	}
+	if location.Stripe != nil {
+		for index := range plan { // which keeps their order
+			plan[index].cost = plan[index].cost * time.Duration(location.Stripe.GetWidth()) / cluster.NarrowWidth
+		}
 	}
 	sortSources(plan)
 	if allowed.distributor != nil {

@@ -165,3 +165,25 @@ func TestDecodeHedgesStopWhileTheyLoseAndResumeOnceTheyWin(t *testing.T) {
 		require.Less(t, site.runReads(t, 1, 0), slowSeekTime/2)
 	})
 }
+
+func TestHolderOfAWideStripeYieldsOnlyToADecodeThatIsWorthItsSeeks(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.width, site.first.predicted = cluster.WideWidth, 2*degradedCost
+		site.runReads(t, 1, 0)
+		require.Zero(t, site.countDegradedReads())
+
+		site.first.predicted = 3 * degradedCost
+		site.runReads(t, 1, 0)
+		require.EqualValues(t, 1, site.decoder.readCount.Load())
+	})
+}
+
+func TestEachCallOfAWideDecoderThatRefusesIsCharged(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.width, site.peers = cluster.WideWidth, nil
+		site.first.predicted, site.decoder.predicted = 4*degradedCost, 3*degradedCost
+		site.runReads(t, 1, 0)
+		require.EqualValues(t, 1, site.decoder.readCount.Load(), "the second call")
+		require.Equal(t, hedgeBurst-2*cluster.WideWidth, site.takeAllTokens())
+	})
+}

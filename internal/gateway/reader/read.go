@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
@@ -226,6 +227,9 @@ func (h *hedgedRead) reconsiderSource(refused source, latency time.Duration) {
 	if latency > h.getMaxLatency(refused) {
 		return
 	}
+	if refused.width > cluster.NarrowWidth {
+		refused.isCharged = false // one of its inputs has refused, but most others have been read
+	}
 	refused.cost, refused.hasRefused = max(refused.cost, latency), true
 	h.plan = append(h.plan, refused)
 }
@@ -257,7 +261,7 @@ func (h *hedgedRead) recordWinner(winner *attempt) {
 }
 
 // adjustDecodeDelay takes the attempt that has answered. A decode cannot beat a hard disk that is merely slow, and costs
-// four seeks, so later hedges wait as long as this holder took. A decode that wins indicates a pause, and halves that time.
+// a seek for each data fragment, so later hedges wait as long as this holder took. A decode that wins indicates a pause, and halves that time.
 func (h *hedgedRead) adjustDecodeDelay(winner *attempt) {
 	isDecodeHedge := func(a *attempt) bool { return a.kind == kindDecoder && a.isRedundant }
 	switch {

@@ -37,6 +37,8 @@ type fakeSite struct {
 	*Reader
 	first, second, decoder, remote fakeSource
 	isStriped, isUnrouted          bool
+	// width is that of the stripe.
+	width int
 	// query is that of runReads: a probe, or viralQuery.
 	query Query
 	peers []cluster.Node
@@ -92,7 +94,7 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 func runOnNewSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 	getViralRecord()
 	synctest.Test(t, func(t *testing.T) {
-		site := &fakeSite{isStriped: isStriped}
+		site := &fakeSite{isStriped: isStriped, width: cluster.NarrowWidth}
 		sources := map[string]*fakeSource{"first": &site.first, "second": &site.second, "decoder": &site.decoder, "remote": &site.remote}
 		for name, source := range sources {
 			source.record.Node = cluster.Node{Name: name, Endpoint: cluster.Endpoint{Address: name}}
@@ -138,7 +140,9 @@ func (s *fakeSite) LocateNeedle(cluster.NeedleKey) routes.Location {
 	if !s.isStriped {
 		return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record, &s.second.record}}
 	}
-	return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record}, Stripe: &cluster.Stripe{}, Fragments: []*metadata.NodeRecord{0: &s.first.record, 4: &s.decoder.record, 5: nil}}
+	stripe, fragments := &cluster.Stripe{}, make([]*metadata.NodeRecord, s.width+cluster.ParityFragments)
+	stripe.Bounds[s.width], fragments[0], fragments[s.width] = 1, &s.first.record, &s.decoder.record
+	return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record}, Stripe: stripe, Fragments: fragments}
 }
 
 func (s *fakeSite) LookupNeedle(key cluster.NeedleKey) (routes.Location, error) {
