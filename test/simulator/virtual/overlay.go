@@ -47,6 +47,9 @@ var runtimeCalls = []overlay.Mutation{
 	// A table of keys with one hash cannot be split.
 	{PathPrefix: mapsPackage, OldText: "const maxTableCapacity = 1024", NewText: "const maxTableCapacity = 8192"},
 	replaceText("select.go", "cheaprandn(", "drawSelectIndex("),
+	// A select would start its timers, each of which draws a number, in the order of their channels' addresses.
+	replaceText("select.go", "\tblockTimerChan(c)", ""),
+	replaceText("select.go", "// wait for someone to wake us up", "for _, index := range pollorder { if c := scases[index].c; c.timer != nil { blockTimerChan(c) } }"),
 	insertAfter("sema.go", "func internal_sync_nanotime() int64 {", "if bubble := getg().bubble; bubble != nil { return bubble.now }"),
 	// Growing the stacks of short-lived goroutines would take a tenth of the time.
 	replaceText("stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"),
