@@ -95,6 +95,9 @@ func TestImagesOutlastClipsOnFlashAndSurviveARacksFlashDisks(t *testing.T) {
 	// Each flash disk gets 0.8 MB of images and then 4.4 MB of clips on average, and keeps 4.8 MB.
 	enlargeFlash()
 	images, clips := uploadObjects(32, 100_000), uploadObjects(16, 1_100_000)
+	for _, id := range slices.Concat(images, clips) { // until the third replicas are removed
+		awaitTiers([]cluster.VolumeID{id}, "FF")
+	}
 	setFlashSize(12 * units.MiB)
 	awaitTiers(clips, "HHHHHH")
 	requireDataOnFlash(images)
