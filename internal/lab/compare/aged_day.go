@@ -51,7 +51,7 @@ func (t *testbed) loadAgedData(ctx context.Context) error {
 		}
 	}
 	if system, isHaystore := t.system.(*agedHaystore); isHaystore {
-		return system.startScrubbing(ctx)
+		return system.finishLoad(ctx)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/lab/bench"
 )
 
@@ -69,7 +70,7 @@ func (s *agedHaystore) loadColdData(ctx context.Context, generator *bench.Genera
 		return err
 	}
 	scale := s.getScale()
-	err := s.restartProcesses(ctx, slices.Concat(s.cluster.Sites[0].Directory, s.cluster.Sites[1].Directory), func(_ int, settings map[string]any) {
+	err := s.restartProcesses(ctx, s.listMembers(), func(_ int, settings map[string]any) {
 		getTOMLTable(settings, "directory")["volume_size"] = scale.getVolumeSize().String()
 	})
 	if err != nil {
@@ -78,8 +79,16 @@ func (s *agedHaystore) loadColdData(ctx context.Context, generator *bench.Genera
 	return s.restartNodes(ctx, s.addFlashDisk)
 }
 
-// startScrubbing follows the load. A restarted store knows no verification times, and so spreads its scrubs evenly.
-func (s *agedHaystore) startScrubbing(ctx context.Context) error {
+func (s *agedHaystore) listMembers() []clusterfile.Process {
+	return slices.Concat(s.cluster.Sites[0].Directory, s.cluster.Sites[1].Directory)
+}
+
+// finishLoad starts the scrubbing. A restarted store knows no verification times, and so spreads its scrubs evenly. A restarted
+// directory forgets the mean load of the reads from untimed disks, beside which every measured day would be one long peak.
+func (s *agedHaystore) finishLoad(ctx context.Context) error {
+	if err := s.restartProcesses(ctx, s.listMembers(), func(int, map[string]any) {}); err != nil {
+		return err
+	}
 	return s.restartNodes(ctx, func(_ int, settings map[string]any) {
 		getTOMLTable(settings, "jobs")["scrub_period"] = s.getScale().getScrubPeriod().String()
 	})
@@ -111,7 +120,7 @@ func (s *agedHaystore) getOldestUnerasedDeleteAge() (age time.Duration, err erro
 
 // countPurges sums the members' counters. A member that has completed no purge lacks the series.
 func (s *agedHaystore) countPurges() (purgeCount float64) {
-	for _, member := range slices.Concat(s.cluster.Sites[0].Directory, s.cluster.Sites[1].Directory) {
+	for _, member := range s.listMembers() {
 		if count, err := bench.ReadMetric(member.URL, s.cluster.AdminToken, `haystore_directory_jobs_total{purpose="purge",result="completed"}`); err == nil {
 			purgeCount += count
 		}

@@ -102,7 +102,7 @@ func (s fleetScale) getScrubPeriod() time.Duration {
 func (s fleetScale) listArguments() []string {
 	const week = 7 * 24 * time.Hour
 	return []string{
-		"--set=jobs.scrub_period=0s", // until agedHaystore.startScrubbing
+		"--set=jobs.scrub_period=0s", // until agedHaystore.finishLoad
 		fmt.Sprint("--set=directory.convert_after=", s.scaleDuration(week)),
 		fmt.Sprint("--set=directory.max_open_duration=", s.scaleDuration(week)),
 		fmt.Sprint("--set=directory.convert_min_size=", s.scaleSize(64*units.MiB)),
