@@ -114,6 +114,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [zero-copy](decisions/store/zero-copy.md) | When does a splice beat a copy, and how can the ring be reused under it? |
 | [checksum](decisions/store/checksum.md) | What do vector instructions save on CRC32C? |
 | [routing-by-id](decisions/store/routing-by-id.md) | How do the two sites come to keep different images on flash, and what does that cost? |
+| [seal-requests](decisions/store/seal-requests.md) | Why did flash disks fill, fail open volumes and lose their old images? |
 | [flash-cache](decisions/store/flash-cache.md) | What does a read cache on flash gain, and how is it erased? |
 | [flash-for-images](decisions/store/flash-for-images.md) | Which bytes stay on flash, and would a read cache do better? |
 | [peak-yielding](decisions/store/peak-yielding.md) | When does background work wait for the end of a peak? |
@@ -212,6 +213,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [where-the-time-goes](measurements/where-the-time-goes.md) | How far is the mix from the limit of one machine, and what stands in the way? |
 | [machine-tail](measurements/machine-tail.md) | Where does an upload spend its time between separate machines? |
 | [degraded-goodput](measurements/degraded-goodput.md) | What do a paused node and background work cost at the peak? |
+| [version-6-disks](measurements/version-6-disks.md) | What do the hard disks serve with a flash cache, routing and three write replicas? |
 | [background-budget](measurements/background-budget.md) | How much disk time do erasure and scrubbing take? |
 | [scaling-runs](measurements/scaling-runs.md) | How does goodput scale on separate machines, and does P4 hold at 1,000 nodes? |
 | [cluster-size-runs](measurements/cluster-size-runs.md) | What did each run on 2 x 56 and 2 x 500 nodes show? |
