@@ -1,5 +1,3 @@
-// Package objects stores, reads and deletes objects, whatever protocol the client speaks. It maps objects to needles,
-// and bounds the memory and the appends that requests use.
 package objects
 
 import (

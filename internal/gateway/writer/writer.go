@@ -1,8 +1,3 @@
-// Package writer chooses the volumes in which needles become durable. Package replication makes them so.
-//
-// Images and clips have separate volume pools. An active volume pool keeps two open volumes with no store in common: a primary,
-// which prefers this process's own store, and a spare. An append that is overdue on one volume is hedged to
-// the other. Only the last attempt can win, and its needle names the earlier ones, so that its stores can have them discarded.
 package writer
 
 import (

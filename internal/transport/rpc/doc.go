@@ -14,4 +14,24 @@
 //
 // A reply has no name. If its code is not zero, its message is the text of the error.
 // A request's code is zero, or its encoded timeout.
+//
+// # Connections
+//
+//   - One multiplexed, which two nodes of a site use in both directions: carries every call that finds no idle pooled
+//     connection; closed after an idle minute; between nodes, an hour.
+//   - Up to 32 pooled, with one more whenever the multiplexed one has carried 64 prompt reads or 64 MiB in 10 s (1 MiB
+//     across the link, or with plaintext): one read at a time; closed after a minute below half that rate.
+//   - One for each piece of a repair that is crossing the link: one piece at a time; closed after an idle minute.
+//   - Dedicated: appends, the pools to the relays, snapshots and the probes of the link; closed by their owner.
+//
+// Calls on a multiplexed connection have IDs, and large messages are interleaved in segments of 64 KiB. Raft messages
+// get no reply. Cancelling a call ends its handler, which on a pooled connection ends at the call's deadline instead.
+// It closes no connection and interrupts no dial, so a slow peer gets no extra handshakes. A process begins at most 500
+// handshakes a second with the nodes of its site, after a burst of 250.
+//
+// A node calls back on a connection only if it comes from the IP address that the other node advertises, and from the
+// commit of version 6. Otherwise each direction has its own. A node keeps connections to as many peers as fit at 80 KB
+// each into a sixteenth of memory_limit (3,200 at 4 GiB, at most 13,000) and a quarter of its descriptors, and evicts
+// the least recently used. A multiplexed connection is replaced after 3 s without TCP acknowledgements, or 30 s without
+// any frame. Between nodes, an idle one carries no frames and has no such timeout.
 package rpc
