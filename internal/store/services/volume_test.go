@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,12 +43,13 @@ func (c *testCluster) addRecord(contentLength int) {
 func (c *testCluster) addWriteReplica(site cluster.Site, count int) *testNode {
 	n := c.addNodes(site, 1)[0]
 	writeReplica := cluster.WriteReplica{Shard: cluster.NewRandomID[cluster.ShardID](), Disk: n.getDisk().ID, Process: n.store.GetNode().Process}
-	sink, err := n.store.OpenAppend(c.t.Context(), protocol.OpenAppendRequest{Volume: testVolume, Salt: testSalt, WriteReplica: writeReplica}, func(cluster.Sequence, error) {})
+	var acknowledgedCount atomic.Int64
+	sink, err := n.store.OpenAppend(c.t.Context(), protocol.OpenAppendRequest{Volume: testVolume, Salt: testSalt, WriteReplica: writeReplica}, func(end cluster.Sequence, _ error) { acknowledgedCount.Store(int64(end)) })
 	require.NoError(c.t, err)
 	for _, record := range c.records[:count] {
 		sink.Append(buffer.Ref{Bytes: record})
 	}
-	waittest.WaitUntil(c.t, "the records are appended", func() bool { return int(n.getShard().GetState().End) == count })
+	waittest.WaitUntil(c.t, "the records are acknowledged", func() bool { return int(acknowledgedCount.Load()) == count })
 	sink.Close()
 	waittest.WaitUntil(c.t, "the original is closed", func() bool {
 		return !n.getShard().GetState().IsOpen && len(n.listFiles()) == 2 && !slices.ContainsFunc(n.listFiles(), isPartial)

@@ -82,7 +82,7 @@ These rates hold under injected delays, and are far above those of CI. The rate 
 | Work outlasts the call that began it. | An accept that no quorum awaited refilled a reset register (2 in 41). So did a name lookup (2 in 41, twice) and the close of a listener (1 in 50). | The test waits for the work, or drops it. |
 | Two events share a virtual instant. | A call met the pool's sweep (10 in 44). Repairs overtook the first ping of a link budget (5 in 271). | Offsets of a microsecond fix the order. One failure in about 1,400 remains for the budget, only with injected yields. |
 | The product draws a random number. | One delete in 64 folds the tombstones, so a subscriber got more than the newest (7 in 248). | The test accepts the fold, and checks that a current cursor gets nothing. With every second delete folding, no other test failed. |
-| A fixture returns too early. | One site had not committed the cluster version, so a batch was retried and a write of history was counted (8 in 1,001). | The fixture waits for both sites. |
+| A fixture returns too early. | One site had not committed the cluster version, so a batch was retried and a write of history was counted (8 in 1,001). A write replica was closed between its last append and the acknowledgement (2 in 50). | The fixtures wait for both sites, and for the acknowledgement. |
 | Another test takes a closed port. | Found by reading. | `rpctest` keeps each port bound until the test ends. |
 
 Three failures were bugs outside the tests:
