@@ -1,4 +1,3 @@
-// Package audit decides whether a site's volumes are safe, from evidence about each shard. It performs no I/O.
 package audit
 
 import (

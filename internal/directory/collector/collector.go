@@ -1,8 +1,3 @@
-// Package collector deletes the parts that no live manifest names: those of an upload whose gateway died, and those of
-// an object whose manifest was unreadable when it was deleted.
-//
-// One gateway process writes a manifest and all of its parts. So the volumes of each process are marked and swept by
-// themselves, by the leader of its site. See journal/decisions/directory/part-collection.md.
 package collector
 
 import (

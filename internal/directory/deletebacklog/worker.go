@@ -1,6 +1,3 @@
-// Package deletebacklog does the work that follows a delete's commit: it lowers the usage, and folds the tombstones. The
-// leader reads the state on its own goroutines and commits the results, so that Raft's goroutine reads no tombstones.
-// See journal/decisions/directory/delete-backlog.md.
 package deletebacklog
 
 import (

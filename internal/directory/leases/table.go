@@ -1,10 +1,3 @@
-// Package leases serves the sessions through which stores follow tombstones and renew their leases.
-//
-// A session is a set of volumes, and for some of them a version after which the store lacks tombstones. A renewal
-// passes a read barrier, marks what the commits up to then have changed, and sends all that is marked. A session
-// that is current gets new tombstones from memory instead, so that a delete causes no read of the state. A new
-// session reads only the volumes that have changed since their cursors, and a repeated renewal reads nothing.
-// Between renewals, tombstones are pushed without a barrier: they are final, and a push grants nothing.
 package leases
 
 import (

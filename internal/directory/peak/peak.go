@@ -1,5 +1,3 @@
-// Package peak decides from the latency of clients' reads whether a site's hard disks are at their daily peak. It
-// performs no I/O. See journal/decisions/store/peak-yielding.md.
 package peak
 
 import "time"

@@ -1,4 +1,3 @@
-// Package placement chooses the disks for new shards. It performs no I/O.
 package placement
 
 import (

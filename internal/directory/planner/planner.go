@@ -1,4 +1,3 @@
-// Package planner decides what background work a volume needs in its site. It performs no I/O.
 package planner
 
 import (

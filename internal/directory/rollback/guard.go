@@ -1,9 +1,3 @@
-// Package rollback lets a directory find out that it has lost committed state, or has been replaced.
-//
-// The evidence is a mark: a version that the other site, a store or a diverged member has seen, and that the
-// directory's history lacks. Package replicated checks each mark that arrives. A Guard runs on every member. It fetches
-// the other site's marks before the member grants anything, and passes a finding to the leader. Without the other site,
-// the member needs a witness (witness.go) or an operator's confirmation.
 package rollback
 
 import (

@@ -1,8 +1,3 @@
-// Package scheduler is the leader's control loop. It asks the sealing and planner packages about the volumes that
-// may need work, and carries out their decisions.
-//
-// A volume is examined when its record, its tombstones, one of its disks or its writer changes, when a timer from
-// its last decision expires, and by a slow sweep. Only volumes with work ahead have an entry in memory.
 package scheduler
 
 import (

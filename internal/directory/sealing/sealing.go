@@ -1,11 +1,3 @@
-// Package sealing decides when a volume's write replicas are fenced, and what their answers say about its length.
-// It performs no I/O.
-//
-// A needle is acknowledged once two write replicas in each site have synced it. So a read quorum of one site (one of two
-// write replicas, or two of three) includes one that has every acknowledged needle, and its fences end the acknowledgements.
-// The count of a process that has run since the volume's creation covers all that it has confirmed, unless its VM was rolled
-// back with its memory. So a length is exact if the counts within it still include a read quorum without any one of them.
-// A restarted process may have an old or damaged file, so its count is only a lower bound.
 package sealing
 
 import (

@@ -1,10 +1,3 @@
-// Package sitesync exchanges sync records between the leaders of the two directories.
-//
-// Each leader pushes its outbox, which holds the sync records that arose in its site. A peer that has not imported this
-// site's state first gets a full scan, which begins after its incarnation is committed here. From then on its
-// predecessor is refused, so every acknowledged sync record is in the scan or reaches the peer through the outbox.
-//
-// Every request and response carries marks, against which its recipient checks its own history (package rollback).
 package sitesync
 
 import (

@@ -1,5 +1,3 @@
-// Package space accounts for the bytes of a site's disks, and decides how many of them each kind of work may take.
-// It performs no I/O.
 package space
 
 import "math"

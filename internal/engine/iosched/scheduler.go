@@ -1,9 +1,3 @@
-// Package iosched is the queue of one disk.
-//
-// Images and appends go to the kernel at once, so that the disk can reorder them. Clips and background work are cut
-// into pieces. One piece runs at a time, clips first, and only while no image or append is pending. So an image waits for
-// at most one piece, and a transfer that nothing interrupts stays sequential. No class starves. A scheduler has no
-// goroutine, and no timer unless a piece is waiting. See journal/decisions/store/disk-queue.md.
 package iosched
 
 import (

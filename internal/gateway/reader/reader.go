@@ -1,9 +1,3 @@
-// Package reader returns verified bytes of a needle from wherever they can be had soonest.
-//
-// A read is answered inline if the local store has the bytes in memory. Otherwise it uses the cache of popular
-// needles, or the loop in read.go over its sources: the local disk and the other holders, the degraded paths (decoding
-// at a parity holder, and the other site), and the directories, which may have a tombstone. Only errcode.ErrDeleted says
-// that the needle does not exist. Every other error is retryable.
 package reader
 
 import (

@@ -14,8 +14,10 @@
 // compares the attempt's header. The directory also links the two volumes for erasure-status. No upload waits for any
 // of this.
 //
+// The state of an open volume has these effects:
+//
 //   - Its oldest append is overdue: appends go to the volume that is least late.
-//   - Its last append was overdue: the same for a while: 30 s if it was 120 ms late, and much less after a shorter
+//   - Its last append was overdue: the same for a while, which is 30 s if it was 120 ms late, and much less after a shorter
 //     delay.
 //   - Overdue for 250 ms without a commit, or longer while all stores are slow: its appends are hedged without the
 //     budget, and another volume opens if none is free of the late stores.

@@ -1,14 +1,3 @@
-// Package jobs builds shards for the directory's repair, compaction and conversion jobs, and purges shards in place.
-//
-// Every job is the same pipeline. The coordinator plans the targets' indexes, reads each planned needle from
-// whichever shard has it intact (package source), lays the records out in windows and encodes parity. Each target
-// reserves its space, pulls its record area, reads it back, verifies it and mounts it:
-//
-//	sources --ReadShard--> coordinator: verify, lay out, encode --PullOutput--> targets: write, read back, mount
-//
-// No job changes or removes an existing shard. A target that fails, or loses its coordinator, removes its partial
-// file; one that finished before the job failed stays until the directory orders its removal. Each disk access
-// takes a permit from that disk's scheduler and bypasses the page cache.
 package jobs
 
 import (

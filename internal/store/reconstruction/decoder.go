@@ -1,5 +1,3 @@
-// Package reconstruction serves degraded reads: the holder of a parity fragment decodes a needle from three other
-// fragments and its own.
 package reconstruction
 
 import (

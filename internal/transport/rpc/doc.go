@@ -15,14 +15,14 @@
 // A reply has no name. If its code is not zero, its message is the text of the error.
 // A request's code is zero, or its encoded timeout.
 //
-// # Connections
+// # Lifetime of connections
 //
-//   - One multiplexed, which two nodes of a site use in both directions: carries every call that finds no idle pooled
-//     connection; closed after an idle minute; between nodes, an hour.
-//   - Up to 32 pooled, with one more whenever the multiplexed one has carried 64 prompt reads or 64 MiB in 10 s (1 MiB
-//     across the link, or with plaintext): one read at a time; closed after a minute below half that rate.
-//   - One for each piece of a repair that is crossing the link: one piece at a time; closed after an idle minute.
-//   - Dedicated: appends, the pools to the relays, snapshots and the probes of the link; closed by their owner.
+//   - The multiplexed connection closes after an idle minute, or between nodes after an hour.
+//   - A peer gets one more pooled connection, up to 32, whenever the multiplexed one has carried 64 prompt reads or 64
+//     MiB in 10 s (1 MiB across the link, or with plaintext). It closes after a minute below half that rate.
+//   - Each piece of a repair that is crossing the link has its own connection, which closes after an idle minute.
+//   - Appends, the pools to the relays, snapshots and the probes of the link have dedicated ones, which their owner
+//     closes.
 //
 // Calls on a multiplexed connection have IDs, and large messages are interleaved in segments of 64 KiB. Raft messages
 // get no reply. Cancelling a call ends its handler, which on a pooled connection ends at the call's deadline instead.
