@@ -11,4 +11,17 @@
 //
 // A member with an empty disk takes a new ID, joins as a learner and replaces the old ID of its name
 // (reconfiguration.go).
+//
+// # Keys
+//
+// DATA_DIR/snapshot holds a snapshot that is being received, and is removed at each start. These keys follow a zero
+// byte:
+//
+//   - version: the version of these keys.
+//   - identity: the member's cluster, site, name and Raft ID.
+//   - hardstate: Raft's term, vote and commit index.
+//   - applied: the last applied entry, the membership, and the entries at which the term jumped.
+//   - truncated: the entry before the first that the log keeps.
+//   - log/ index (8): a Raft entry in Protocol Buffers; a command in it is the cluster version (1) and the CBOR array
+//     [name, Unix time, fields].
 package consensus

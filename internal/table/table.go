@@ -1,11 +1,3 @@
-// Package table runs one process's replicas of the name table. docs/design/names.md and ranges.md explain the design.
-//
-// A range of keys belongs to a pair of Raft groups, one in each site. The leader in a name's home site orders its
-// writes (writes.go) and pushes them to the peer group (sender.go, receiver.go). Any member reads (reads.go), once
-// its group has verified that it lacks no acknowledged write (verification.go, loss.go).
-//
-// The table starts as one range in the directory members' processes, whose membership and leader it follows
-// (embedded.go). From the first table server or split on, each process follows the directory's orders (orders.go).
 package table
 
 import (

@@ -30,7 +30,7 @@ func (f shardFile) getPath() string {
 	return filepath.Join(f.directory, f.name.String()+volume.DataSuffix)
 }
 
-// indexContents scans the data files as docs/reference/formats.md describes them, so it also finds needles that no index has.
+// indexContents scans the data files as the comments of packages volume and needle describe them, so it also finds needles that no index has.
 func indexContents(shards map[siteVolume][]shardFile) (map[siteContent][]shardFile, error) {
 	const recordAlignment, needleHeaderSize = 512, 48
 	index := map[siteContent][]shardFile{}

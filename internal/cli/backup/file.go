@@ -1,8 +1,3 @@
-// Package backup saves the part of the directories that the stores cannot supply (keys, volumes and tombstones),
-// and restores it after both directories are lost. docs/operate/disaster-recovery.md has the runbook.
-//
-// A backup is a gzip stream, whose checksum and length reveal damage and truncation, of JSON values: one Header,
-// then any number of metadata.SyncRecords and of tablePage, then an endPage. Placement is not in it, because the stores report their shards.
 package backup
 
 import (

@@ -7,9 +7,9 @@
 //   - A volume is allocated: Its write replicas go to flash: the writer's own if possible, otherwise other nodes'.
 //   - No healthy flash disk has room, or each has a load of 32 volumes: They go to hard disks. If most stores have
 //     flash, the volume ends at 1 GiB.
-//   - A disk has room for only half a new volume; open volumes take half of a flash disk; a node's flash has room
-//     again: The store requests the seal of all that disk's volumes; the largest; those on its hard disks. The writer
-//     appends to them until their successors are open.
+//   - A disk has room for only half a new volume: The store requests the seal of all that disk's volumes. It does so
+//     for the largest once open volumes take half of a flash disk, and for those on its hard disks once its flash has
+//     room again. The writer appends to them until their successors are open.
 //   - A flash disk has less than flash_free_share free, or less than two new volumes: Shards of its sealed volumes are
 //     demoted: clips, then replicas of images, then their data fragments.
 //   - A repair, drain, spread, conversion or compaction: If at least half of the volume's replicas or data fragments

@@ -56,4 +56,41 @@
 //   - A gateway was down: The route feed keeps one bit for each dropped volume.
 //
 // An expired volume with linked copies stays while an absent disk may have it, because its drop deletes the links.
+//
+// # Details of the values
+//
+// test/formats/testdata/golden lists the field names. Integers in keys have 8 bytes. Further keys, and the values that
+// are not CBOR:
+//
+//   - s volume: summary of a dropped volume: salt (4), length (4), writer process (8), and Unix times of creation and
+//     sealing (4 each).
+//   - a volume: empty: the volume is unsealed or unconfirmed, has an unverified tail, a job or a surplus shard, or
+//     lacks shards or needles.
+//   - c disk, volume, shard: end (4), size (8) and flags (1) of a shard, by disk, and after a purge the count (4) and
+//     hash (4) of its purged needles.
+//   - t volume, version, Unix time (absent under cluster version 1): tombstones, as a portable Roaring bitmap; Pebble's
+//     optional block property haystore.tombstone-versions has the range of their versions.
+//   - i site, disk: a disk of either site: its node, whether it is destroyed, and how often it has returned after that;
+//     also the data_dir of a gateway without a store, whose ID is the first 8 bytes of the SHA-256 of "haystore gateway
+//     NAME", XOR a 32-bit generation.
+//   - C generation, expiry, tenant: a counter of objects and bytes; generation 2^62 has each tenant's uncertainty.
+//   - Y log ID: the time up to which a node's log of registers is synced.
+//   - h time, digest: a record of the delete history: token name, site, number, epoch, time, and IDs without their MACs
+//     (23 bytes each, or 27 with an expiry). From cluster version 6 it may have changed names, or ranges of uploaded
+//     needles, for the feeds.
+//   - Q site, number: the epoch and the key of that site's record, for the feed of deletes.
+//   - l time, volume, sequence: from cluster version 6, the pointer to an archive: its unsigned ID, site, epoch,
+//     numbers, times and tenants. The object is a CBOR map whose Records has up to 4,096 records, or about 4 MiB.
+//   - j object, copy (each a volume and a sequence number): the unsigned ID of a chunk or duplicate that has bytes of
+//     the object. Under the sequence number 2^25, it names a volume with earlier attempts of this one's needles.
+//   - j group, copy: the same for an unacknowledged upload. The group is the volume 2^32 and a checksum; 2^32 + 1 and a
+//     checksum, after confirm-in-use; or 2^32 + 2 and a tus upload. The unused parts of an S3 key are in the volume
+//     2^32 with a hash of the key, and a copy in 2^32 + 2 with media code 255 stands for that key's uploads. One with
+//     media code 2 has the size and checksum of a multipart object. The objects that were taken down under a name have
+//     2^33 plus the high half of its 64-bit hash, and the low half. A taken-down empty object has such a group for the
+//     hash of its row, which is also the copy, and one for the hash of empty NAME.
+//   - j 2^32 - 1, checksum, copy: a retry record, with the fields of attribute 4. The log copies/ has them as retry.
+//   - k site (1), name: a store that a restore skipped, and whether it has since reported or been removed.
+//     ~gateway/NAME is such a gateway, ~read/NAME one that was read, and ~interval/START/END the times that the others
+//     replay.
 package state

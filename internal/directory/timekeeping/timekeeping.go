@@ -1,4 +1,3 @@
-// Package timekeeping connects a member's sitetime.ElapsedTimeTracker to the leaders of both sites, and to Raft.
 package timekeeping
 
 import (

@@ -1,14 +1,3 @@
-// Package volume keeps the shards of volumes on one disk: it appends, reads, recovers, builds and verifies them.
-// It makes no network calls and knows nothing of tombstones or leases.
-//
-// A shard is two files, named VOLUME-Shard by its IDs:
-//
-//	.vol  superblock (padded to 4096) | record area | for a parity fragment: block checksums | four indexes
-//	.idx  a copy of the superblock, the list of bad needles, and the index
-//
-// The data file alone decides whether a shard exists, and it appears in one rename. The index file is derived from
-// it: mounting reads nothing else, and a lost one is rebuilt by a scan. All offsets in this package's API are
-// relative to the record area. docs/reference/formats.md describes the bytes.
 package volume
 
 import (

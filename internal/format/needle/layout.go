@@ -1,32 +1,3 @@
-// Package needle defines the record that holds one object, one part of a large object, or one manifest.
-// A record has the same bytes on the wire and in every copy, whatever its offset.
-//
-//	header (48) | chunk 0 | sum (4) | ... | chunk n | sum (4) | [media type | sum (4)] | [attributes | sum (4)] | zero padding to 512
-//
-// The content is cut into chunks of 64 KiB; empty content has one empty chunk. A chunk's sum is the CRC32C of
-// the content from its start to the end of that chunk, XORed with a hash of the volume, sequence number and
-// chunk index. One pass therefore yields every sum and the content's checksum, a range is verified from the sum
-// that precedes it, and bytes from another needle or offset do not verify. A media type that has no code is
-// stored after the content, with its own CRC32C bound in the same way. So are the attributes.
-//
-// The header, with little-endian integers:
-//
-//	offset size
-//	  0     3   magic "NDL"
-//	  3     1   format version (1)
-//	  4     1   kind
-//	  5     1   media-type code, or 0 if the type follows the content
-//	  6     1   length of the media type that follows the content
-//	  7     1   zero
-//	  8     8   volume ID
-//	 16     4   sequence number
-//	 20     4   content length
-//	 24     8   object size
-//	 32     4   object CRC32C
-//	 36     8   upload time, Unix milliseconds
-//	 44     4   CRC32C of bytes 0 to 43, continued from the volume's salt
-//
-// Version 2 adds an expiry, and version 3 the length of the attributes; see header.go.
 package needle
 
 // Sizes of the format.

@@ -1,9 +1,3 @@
-// Package tombstonefile is the file in which a disk keeps the tombstones of its volumes, and the position in the
-// directory's history up to which they are complete. docs/reference/formats.md describes the bytes.
-//
-// The file is a log of frames, each of whose checksums continues the previous one. Every prefix of the log is a true
-// statement about the cluster, whichever disk holds it. A torn, damaged, old or copied file therefore only makes the
-// store fetch more.
 package tombstonefile
 
 import (

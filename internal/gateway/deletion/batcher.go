@@ -1,4 +1,3 @@
-// Package deletion batches a gateway's tombstones into few directory calls.
 package deletion
 
 import (

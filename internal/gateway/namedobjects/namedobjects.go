@@ -1,5 +1,3 @@
-// Package namedobjects stores and reads the objects that have names. It joins the rows of package names to the bytes of
-// package objects, whatever protocol the client speaks.
 package namedobjects
 
 import (

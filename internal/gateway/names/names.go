@@ -1,10 +1,3 @@
-// Package names maps buckets and names to object IDs, through the name table (package table).
-//
-// A read is linearizable in the gateway's site, and sees every write that either site has acknowledged. A write returns
-// once both sites have committed it. After one of this package's errors, it has had no effect and never will. After any
-// other error its outcome is unknown, so the caller must not delete the objects that it tried to bind.
-//
-// An object ID is bound to one name only. The table queues the IDs that a write replaces or deletes.
 package names
 
 import (

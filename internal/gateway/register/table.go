@@ -1,6 +1,3 @@
-// Package register keeps small values for hours, each on three nodes of a site, and changes them atomically by
-// single-value Paxos. Every vote is durable. When the site's nodes change, the holders transfer their values to those
-// of the new epoch. See docs/design/registers.md.
 package register
 
 import (

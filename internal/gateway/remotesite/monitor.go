@@ -1,8 +1,3 @@
-// Package remotesite tells a gateway whether the other site answers, and keeps a small set of peers there.
-//
-// Detection must be timely in a process whose run queue is seconds long. So no goroutine waits for a probe's reply:
-// a poll reads the replies that the kernel holds, and any request runs a poll that is overdue. See
-// journal/decisions/gateway/link-monitor.md.
 package remotesite
 
 import (

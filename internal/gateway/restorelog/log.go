@@ -1,5 +1,3 @@
-// Package restorelog has a gateway's logs of deletes, takedowns, copy links, S3 writes and gateway removals. A restore
-// replays them on top of its backup.
 package restorelog
 
 import (

@@ -7,7 +7,7 @@
 //	file:  "haystore routes 1 " | the gateway's identity | "\n" | frame ...
 //	frame: body length (4) | CRC32C of the body (4) | body
 //	body:  CBOR protocol.FollowRoutesResponse without routes | route ...
-//	route: volume ID (8) | disk count, plus 0x80 for a stripe (1) | a stripe's five bounds (4 each) | disk IDs (8 each)
+//	route: volume ID (8) | disk count, plus 0x80 + 16 x (width - 4) for a stripe (1) | its width + 1 bounds (4 each) | disk IDs (8 each)
 package routes
 
 import (

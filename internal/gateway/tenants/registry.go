@@ -1,5 +1,3 @@
-// Package tenants keeps a gateway's copy of the tenants and their credentials, under a lease from either directory, and
-// authenticates requests of every API. Token files and objects of the default tenant need no lease. See docs/design/tenancy.md.
 package tenants
 
 import (

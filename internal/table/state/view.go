@@ -1,5 +1,3 @@
-// Package state is the state machine of one group of the name table. Its commands read no row but a bucket's: the leader has
-// evaluated conditions and compared versions before it proposes, so a cold cache does not block the Raft loop.
 package state
 
 import (

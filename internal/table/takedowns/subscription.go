@@ -1,4 +1,3 @@
-// Package takedowns tells a member of the name table which objects are taken down, through calls to its site's directory.
 package takedowns
 
 import (
