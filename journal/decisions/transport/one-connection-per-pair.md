@@ -50,6 +50,24 @@ only with 2 x 16 nodes, below. Three causes are left, all read in the code and n
 - Each new volume dials four append streams, and each new relay at least four connections. Slow stores and relays are replaced.
 - A node learns the cluster version from its first heartbeat. The connections that it dials before are not shared, and are replaced later.
 
+## What a cold start's handshakes are for
+
+2 x 64 nodes on three cores of a busy machine were not normal after 30 s. Handshakes took 52% of their CPU time in the first seconds, and 36% after ten. One run logged its 19,400:
+
+| connection | count | when |
+|---|---|---|
+| calls within a site | 5,400 | from 3 to 12 s, probably the readiness probes of stores without leases |
+| append streams | 4,800 | from 18 s on |
+| calls across the link | 3,000 | throughout |
+| relays | 2,400 | throughout |
+| probes of the link | about 2,400 | throughout |
+| directories | 1,300 | first 6 s |
+
+No kind dominates. Keeping the peers of the other site for 8 s after one had answered late changed no count by over 4% in one run, and was dropped.
+
+Four such clusters then ran side by side on a 32-core VM, which waited 180 to 530 CPU seconds for its host, and two of three runs reached their timeout. In the third, no cluster was normal after 32 s, not even one with eight cores.
+`c05bcf98` made 19,900 handshakes, `8e81a8db` 19,300, and 17,800 with that change and a readiness round that stops after four unreadable volumes. So no gain is established, and **the goal of 15 s is still missed.**
+
 ## Rejected
 
 | option | why |
