@@ -24,4 +24,33 @@
 //   - truncated: the entry before the first that the log keeps.
 //   - log/ index (8): a Raft entry in Protocol Buffers; a command in it is the cluster version (1) and the CBOR array
 //     [name, Unix time, fields].
+//
+// # Commits
+//
+// A leader keeps the log beyond log_size on its disk for a member that lags, if that member is live, is receiving a
+// snapshot or received one within five minutes. That archive takes at most a fifth of the free space. A new leader has
+// none, and sends another snapshot.
+//
+// The leader sends a small entry at once only to the two followers that are furthest ahead, which complete a quorum.
+// The other two get their entries with the next heartbeat, within 200 ms, and sync them together. If a commit makes no
+// progress for 10 ms, all followers get it, and the fastest two become the new pair. So a follower's failure delays one
+// commit by 10 ms. Routes and tombstones that a follower pushes may arrive up to 200 ms later.
+//
+// # Leader leases
+//
+// A leader reads without a read barrier while it has a lease:
+//
+//   - A heartbeat: The leader and each recipient grant a lease: they neither vote nor campaign for 0.8 election
+//     timeouts, or 0.8 s if that is less.
+//   - A quorum has granted it: The lease lasts for 90% of that time from the sending, on the clock that counts
+//     suspension. So a pause extends no lease.
+//   - A member starts: It withholds its vote for 0.8 s after it has its reports, because it has forgotten its grants.
+//   - A transfer of leadership: The leader revokes its leases first, and the successor passes that on with its requests
+//     for votes. An aborted transfer revokes no later lease.
+//
+// # Tests
+//
+//	go test ./internal/consensus -run RandomFaultSchedules -schedules 100000    # the default is 3,000
+//	go test ./internal/consensus -run RandomFaultSchedules -first-seed 7 -schedules 1 -v    # replay one, with logs
+//	go test ./internal/consensus -run Lease -schedules 100000                   # with drifting clocks, and four seeded bugs
 package consensus

@@ -1,9 +1,3 @@
-// Package sitetime keeps the elapsed time: a Unix time that monotonic clocks advance, and that stands still while no
-// process runs. It is therefore a lower bound of the true time. Only it ends an object's lifetime or its trash
-// retention; wall clocks can only postpone that.
-//
-// Each directory member has a ElapsedTimeTracker, each node a Clock, and Raft holds a Record. The package does no I/O.
-// docs/design/time.md explains the rules.
 package sitetime
 
 import (

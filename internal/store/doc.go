@@ -20,4 +20,19 @@
 // checksum is the CRC32C of the value of disks. The file keeps a node from formatting an empty mount point. An entry
 // with "added":true, and perhaps "flash":true, is a disk from admin add-disk that the settings do not list. If the file
 // is lost, such disks are missing until they are added again.
+//
+// # The tombstone file
+//
+// Each disk's tombstone file takes this I/O:
+//
+//   - Deletes: at most one append a second and one sync every 5 s (30 s on a hard disk), whatever their rate; no
+//     request waits for either.
+//   - Only other disks' volumes change: one unsynced append of 20 bytes every 30 to 60 s, and at a clean stop.
+//   - The file is missing, damaged, old or from another disk: the store fetches what it lacks, and replaces a damaged
+//     file.
+//   - A write fails: the file is rewritten 30 s later.
+//
+// After a start, the store also fetches each saved volume's whole set once, 16 volumes with each renewal of its lease.
+// When a directory has been rebuilt or rolled back, the store fetches each volume's whole set, and deletes again
+// whatever that lacks.
 package store

@@ -75,3 +75,21 @@ Reads of clips fill the tunnels, and [an upload waits behind them on each of its
 an upload p99 of 70 to 78 at 250 and of 101 at 500, and of 56 without clips. There, at 60 ms, 0.1% loss, 1,500-byte packets and 17 uploads/s, it had 88 to 94 against a limit of 110.
 
 In the first 30 s of load, which began 3 s after the cluster had become writable, the upload p99 at 250 was 105 and the read p99 28, over a floor of 74.
+
+## Summary of the latest runs
+
+[The link benchmark](../../docs/develop/benchmarking.md#the-link-benchmark) ran with a round trip of 60 ms on four to six cores, two to five times for each row. No upload failed. Latencies are in ms, and misses are bold.
+
+| loss, uploads/s | image p50 | image p99 | its target | clip p50 (240 without loss) | link bytes per byte |
+|---|---|---|---|---|---|
+| none, 2 | 65 to 66 | 81 to 89; **127 once** | 110 | **221 to 343** | 1.08 to 1.12 |
+| none, 17 | 64 to 66 | 85 to 86 | 110 | 157 to 163 | 1.06 |
+| 0.1%, 17 | 63 to 67 | 72 to 89 | 110 | 224 to 248 | 1.14 to 1.15 |
+| 0.1%, 50 | 64 to 67 | 131 to 153 | 230 | 213 to 234 | 1.14 to 1.19 |
+| 1%, 17 | 65 to 69 | 150 to 189 | 290 | 543 to 585 | 1.16 to 1.19 |
+
+When gateways offer three times a link's 200 Mbit/s, uploads fill 90 to 94% of it. The excess is refused once a gateway's queue [is long](../../docs/reference/failures.md#overload); images and clips count separately.
+
+- A competing CUBIC flow keeps **6.6** to 12.3%; the target is 6.7%. With a quarter of the buffer it keeps **1.9%**, because the window [cannot tell it](../decisions/transport/link-sharing.md#tcp-behind-a-short-buffer) from a rebuild on a lossy link.
+- Delays in the emulator look like a queue. When it delayed 25% of the packets, uploads were refused. The table omits runs above 7%.
+- On 2 x 5 separate machines with 4 cores, user-space tunnels and a 20 ms link, 250 requests/s for each server gave an upload p99 of **75 to 107**; the limit is 70. SeaweedFS 4.53 had 142 to 185.

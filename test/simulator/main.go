@@ -1,7 +1,3 @@
-// Command simulator runs both sites in one process on virtual time, under faults that a seed determines.
-// docs/develop/simulator.md describes it.
-//
-// It first builds itself with the runtime of package virtual, and then starts that binary once for each seed.
 package main
 
 import (

@@ -1,5 +1,3 @@
-// Package outcomes is the leader's part in recording the needles whose IDs may have reached no client. See
-// docs/design/upload-outcomes.md.
 package outcomes
 
 import (

@@ -1,4 +1,3 @@
-// Package registerlayout decides which nodes of a site hold registers. See docs/design/registers.md.
 package registerlayout
 
 import (

@@ -1,4 +1,3 @@
-// Package tenancy serves a directory's tenants, credentials and usage. See docs/design/tenancy.md.
 package tenancy
 
 import (

@@ -74,4 +74,17 @@
 // rot. The intact end is the first such bad needle. The index file of a version 1 data file keeps version 1.
 //
 // The engine assumes that a disk changes no 4 KiB block other than those being written.
+//
+// # Extents
+//
+// How a write replica grows depends on its disk:
+//
+//   - Flash: each append extends it.
+//   - Hard disk (15 of the last 16 syncs that extended a file took 8 ms or more): appends of up to 1 MiB overwrite an
+//     extent of 1 to 4 MiB of zeros, so the file system commits nothing; larger ones extend the file.
+//
+// The next extent is written between two appends if there is a pause, and otherwise together with an append. A closed
+// replica is trimmed to its last record. One that was open at a crash keeps its unused zeros until a job rewrites it.
+// Files are never recycled, so an extent cannot hold deleted bytes. Extents gain nothing on a copy-on-write file
+// system; use ext4 or XFS.
 package volume

@@ -1,4 +1,3 @@
-// Package trash deletes objects, and deals with deleted ones: their log, takedowns, recovery and the proof of erasure.
 package trash
 
 import (

@@ -8,7 +8,7 @@ import (
 	"github.com/mipic/haystore/internal/lab/bench"
 )
 
-// The fleet of the aged profiles, which takes 0.5 PB a day. docs/develop/aged-fleet.md explains the model.
+// The fleet of the aged profiles, which takes 0.5 PB a day. The package comment explains the model.
 const (
 	// Upload rates are per second and hard disk: 50,000 at the peak on 36,000 disks, and a third of that on average.
 	peakUploadRate    = 50_000.0 / 36_000

@@ -1,6 +1,3 @@
-// Package compare runs haystore, an older build and tuned SeaweedFS alternately under the same verified load,
-// and prints medians and ranges as a Markdown table. Its production subcommand measures them on emulated hard disks.
-// By itself it measures CPU cost with data in memory, with nginx and fio as limits.
 package compare
 
 import (

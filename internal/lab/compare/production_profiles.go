@@ -14,7 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/lab/bench"
 )
 
-// The fixed settings of the production benchmark. docs/develop/benchmarking.md explains them.
+// The fixed settings of the production benchmark. The package comment explains them.
 const (
 	// scaledVolumeSize lets volumes fill and leave for stripes within a run. unfilledVolumeSize is never reached.
 	scaledVolumeSize   = 128 * units.MiB

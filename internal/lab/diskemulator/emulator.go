@@ -1,10 +1,3 @@
-// Package diskemulator mounts ext4 file systems on emulated hard disks and flash disks. It needs root, FUSE, loop
-// devices, e2fsprogs and losetup.
-//
-// A FUSE server holds each disk's bytes in memory and delays each request as a hard disk would. A loop device with
-// direct I/O turns that file into a block device, so any program pays for the real file system's journal and flushes.
-// A flash disk has the latency of that path, and a bandwidth limit. No write is lost, flushed or not. docs/develop/benchmarking.md has the
-// model's parameters and its fio figures.
 package diskemulator
 
 import (

@@ -1,7 +1,3 @@
-// Package fleet runs the main job on many machines, or on one, and reports where its time goes.
-//
-// Each role is a subcommand that is started on its machine. They share a layout (layout.go) and a start time, and
-// never control each other. Each writes files (results.go), which the report merges by wall-clock time.
 package fleet
 
 import (

@@ -1,5 +1,3 @@
-// Package linkbench measures uploads across a packet-level link, for the binary of any release. It needs root.
-// docs/develop/benchmarking.md describes the cases and the columns.
 package linkbench
 
 import (

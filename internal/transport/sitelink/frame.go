@@ -1,22 +1,3 @@
-// Package sitelink carries object bytes across the link between the sites, which has a long round trip and may lose
-// packets. docs/design/link.md describes the design, and journal/decisions/transport/link-transport.md the measurements behind it.
-//
-// A Sender keeps a session, which is a pool of TCP connections, to each of two relays in the other site. A Stream is
-// an ordered sequence of messages. Each message is cut into pieces of about one initial congestion window, and the
-// pieces travel on different connections, so that neither slow start nor one lost packet delays it. One congestion
-// window bounds all connections together. A Receiver reassembles the messages.
-//
-// The sender writes frames, each a header and a run of pieces of one message. Integers are little-endian.
-//
-//	kind (1) | has parity (1) | stream (4) | message index (4) | message length (4) | first piece (2) | piece count (2)
-//
-// The receiver answers every frame on its connection, in order, with the byte replyAccepted or replyRefused. Between
-// those, any connection may carry the status of any stream:
-//
-//	replyStatus (1) | stream (4) | length (1) | status
-//
-// A status of stream 0, which a sender may ignore, tells for how long the next reply's frame has waited for the
-// receiver's CPU or for a status: one byte, in units of 2 ms.
 package sitelink
 
 import (

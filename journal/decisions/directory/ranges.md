@@ -79,3 +79,7 @@ Seeds of two virtual minutes. Only the two bugs that were found remain in `bugs.
 ## Since then
 
 [Recovery](range-recovery.md) covers all ranges, and [tombstones are trimmed](tombstone-trimming.md).
+
+## The pause, in summary
+
+With seven splits of 50,000 names and the moves that follow, no write failed. The longest took 1.2 to 2.1 s in five runs on three cores of an overloaded machine ([method](ranges.md#the-pause-of-a-split)).

@@ -49,3 +49,8 @@ The machine was fully loaded by other work, so the builds of each row ran at the
 The timer change first seemed to cost 25%. The seeds had drawn another request rate, because the load was drawn after the cluster's start. It is now drawn before.
 
 In the profile of a one-hour run, listing the live objects from the whole history took 11%. The list is now incremental.
+
+## Speed
+
+A default seed simulates 278 s in 14 s of CPU time. An hour (`-seed 2 -duration 1h`) takes 99 s on an idle AMD EPYC core; the target is 60 s.
+[The journal](simulator-coverage.md) describes the bugs that earlier seeds found, and [two issues](../../reviews/unexplained-failures.md#new-seeds-of-the-simulator) that failed 4 of 459.
