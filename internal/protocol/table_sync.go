@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
 )
@@ -148,6 +149,22 @@ type TablePage struct {
 	IsIncomplete bool `cbor:"IsIncomplete,omitempty"`
 	// TrimmedVersion is the sender's. The rows up to it that the page lacks are deleted.
 	TrimmedVersion uint64 `cbor:"TrimmedVersion,omitempty" since:"6"`
+	// VersionGaps are the sender's. They are exempt from TrimmedVersion while it merges too.
+	VersionGaps VersionGaps `cbor:"VersionGaps,omitempty" since:"6"`
+}
+
+// VersionGap has the row versions from Start up to, and excluding, End. A group has had no row with any of them.
+type VersionGap struct {
+	Start uint64 `cbor:"Start"`
+	End   uint64 `cbor:"End"`
+}
+
+// VersionGaps are disjoint and ascending.
+type VersionGaps []VersionGap
+
+// FindVersion returns the index of the gap that has version, or -1.
+func (g VersionGaps) FindVersion(version uint64) int {
+	return slices.IndexFunc(g, func(gap VersionGap) bool { return gap.Start <= version && version < gap.End })
 }
 
 // TablePushResponse confirms a TablePush.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus/pair"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -85,6 +86,7 @@ func (m *member) leadEpoch(term context.Context, previousCause error) error {
 		Ranges: protocol.AllHashRanges, Bounds: protocol.RangeBounds{FirstKey: m.firstKey, End: m.getOrder().End},
 		MinVersion: m.getWallVersion(), IsRolledBack: errors.Is(previousCause, errRolledBack), Split: m.proposeSplit(previousCause),
 	}
+	begin.OpensVersionGap = m.GetClusterVersion() >= cluster.Version6 && l.branchTerm != 0 && !m.machine.GetMeta().IsVerified(l.branchTerm)
 	meta, err := l.commitCommand(state.Command{BeginEpoch: &begin})
 	if err != nil {
 		wakeup.Sleep(term, commitRetryDelay)

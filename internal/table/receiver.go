@@ -108,7 +108,8 @@ func (l *leader) commitNewerRows(ctx context.Context, command state.Import, rows
 		meta, err := l.machine.ReadMeta(view)
 		for _, row := range distinctRows {
 			isSettled := row.Version <= meta.TrimmedVersion && (!row.IsDeleted || row.IsTrimmable) && !isRepair
-			if err == nil && !isSettled {
+			wasLost := command.Page != nil && meta.VersionGaps.FindVersion(row.Version) >= 0
+			if err == nil && (!isSettled || wasLost) {
 				err = addIfNewer(view, l.bounds, &command, row)
 			}
 		}

@@ -126,6 +126,7 @@ func (l *leader) fillPush(push *protocol.TablePush, readRows func(state.View, st
 		push.RowVersion, push.RequiredVersion = meta.RowVersion, max(meta.RequiredVersion, l.requiredVersion.Load())
 		if push.NeedsLog = push.Page == nil; push.Page != nil {
 			push.Page.IsIncomplete, push.Page.TrimmedVersion = !meta.IsMerged() && !meta.HasKnownLoss, meta.TrimmedVersion
+			push.Page.VersionGaps = meta.VersionGaps
 		} else if l.checkHistory(meta) == nil {
 			push.ConfirmedVersion = l.confirmedVersion.Load()
 		}

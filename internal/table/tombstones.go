@@ -89,14 +89,17 @@ func (l *leader) deleteTrimmedRows(ctx context.Context, push protocol.TablePush)
 	if meta := l.machine.GetMeta(); meta.IsMerged() || !bytes.Equal(meta.MergePosition, push.Page.Start) {
 		return state.ErrEpochEnded
 	}
-	peerKeys := map[string]bool{}
+	page, peerKeys := *push.Page, map[string]bool{}
+	if push.Sender.Incarnation != 0 { // a merged peer lacks no write that this group has acknowledged
+		page.VersionGaps = nil
+	}
 	for _, row := range push.Rows {
 		peerKeys[string(row.Key)] = true
 	}
 	for position, hasMore := push.Page.Start, true; hasMore && err == nil; hasMore = position != nil {
 		command := state.Import{Sender: protocol.TableMark{Epoch: push.Sender.Epoch}}
 		err = l.viewState(func(view state.View) (err error) {
-			command.Rows, position, err = view.FindTrimmedRows(*push.Page, peerKeys, position, pair.MaxPageBytes)
+			command.Rows, position, err = view.FindTrimmedRows(page, peerKeys, position, pair.MaxPageBytes)
 			return err
 		})
 		for _, deletion := range command.Rows {

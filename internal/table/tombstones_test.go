@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -107,4 +108,42 @@ func TestTombstoneStaysWhileThePeerLacksItOrALaterWriteNeedsIt(t *testing.T) {
 		require.True(t, f.hasTombstone(cluster.SiteA, tabletest.MakeObjectKey(migrated.Name, "key")))
 		require.True(t, f.hasTombstone(cluster.SiteA, append(binary.BigEndian.AppendUint64([]byte("u"), f.bucket.ID), "aborted\x00"...)), "of the upload group")
 	})
+}
+
+func TestCurrentDisksKeepTheirWritesAfterAnUnnoticedLossAndATrim(t *testing.T) {
+	for name, isRebuilt := range map[string]bool{"other site rolled back": false, "other site rebuilt": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithTrimming(t, func(t *testing.T, f *fixture) {
+				writeNames := func(putNames, deletedNames []string) {
+					client := tabletest.NewClients(f.Pair)[cluster.SiteA] // has seen no lost write
+					for _, name := range putNames {
+						require.NoError(t, client.PutObject(t.Context(), f.bucket, names.Object{Name: name, ETag: name}, names.Condition{}))
+						f.expectedETags[name] = name
+					}
+					for _, name := range deletedNames {
+						require.NoError(t, client.DeleteObject(t.Context(), f.bucket, name, names.Condition{}))
+						delete(f.expectedETags, name)
+					}
+					time.Sleep(trimDuration)
+				}
+				writeNames([]string{"kept", "deleted before the loss", "deleted after it"}, nil)
+				oldDisks := [2]*vfs.MemFS{f.cloneDisk(cluster.SiteA), f.cloneDisk(cluster.SiteB)}
+				writeNames([]string{"lost-1", "lost-2", "lost-3"}, []string{"deleted before the loss"})
+				f.StopSite(cluster.SiteB)
+				currentDisk := f.restartOnDisk(cluster.SiteA, oldDisks[cluster.SiteA])
+				f.restartOnDisk(cluster.SiteB, oldDisks[cluster.SiteB])
+				if f.AwaitService(); isRebuilt {
+					f.BootstrapSite(cluster.SiteB)
+					f.AwaitService()
+				}
+				writeNames([]string{"later-1", "later-2", "later-3"}, []string{"deleted after it"})
+				require.False(t, f.hasTombstone(cluster.SiteB, tabletest.MakeObjectKey(f.bucket.Name, "deleted after it")))
+
+				f.restartOnDisk(cluster.SiteA, currentDisk)
+				f.requireLossError()
+				f.acceptLoss()
+				f.requireNamesInEachSite()
+			})
+		})
+	}
 }

@@ -38,6 +38,8 @@ type BeginEpoch struct {
 	MinVersion uint64 `cbor:"MinVersion"`
 	// IsRolledBack stops all service until the peer's rows have been merged again.
 	IsRolledBack bool `cbor:"IsRolledBack,omitempty"`
+	// OpensVersionGap is set if the group may be on old disks.
+	OpensVersionGap bool `cbor:"OpensVersionGap,omitempty" since:"6"`
 }
 
 // AcceptPeer replaces Meta.PeerMark by Mark, if it equals Checked.
@@ -158,7 +160,9 @@ func (t *transaction) beginEpoch(epoch uint64, c BeginEpoch) {
 	if c.IsRolledBack && t.meta.HasCoverage() && t.meta.IsMerged() {
 		t.meta.HasKnownLoss = t.meta.RowVersion < t.meta.RequiredVersion
 	}
-	t.meta.Version = max(t.meta.Version, c.MinVersion)
+	if t.meta.Version = max(t.meta.Version, c.MinVersion); c.OpensVersionGap && t.meta.IsMerged() {
+		t.openVersionGap()
+	}
 	if t.meta.Mark.Epoch = epoch; c.IsRolledBack {
 		t.meta.Mark.Incarnation, t.meta.MergePosition, t.meta.VerifiedBranch, t.meta.IsNew = 0, nil, nil, false
 	}
@@ -211,6 +215,11 @@ func (t *transaction) applyImport(c Import) bool {
 	}
 	if !t.advancePeerMark(c.Sender) {
 		return false
+	}
+	if c.Page != nil && len(c.Page.End) == 0 { // the group now has the peer's history
+		if t.meta.VersionGaps = nil; c.Sender.Incarnation != 0 {
+			t.meta.VersionGaps = c.Page.VersionGaps
+		}
 	}
 	for _, row := range c.Rows {
 		t.storeRow(row)

@@ -141,6 +141,7 @@ func (t *transaction) storeRow(row protocol.TableRow) {
 		return
 	}
 	t.meta.Version, t.meta.RowVersion = max(t.meta.Version, row.Version), max(t.meta.RowVersion, row.Version)
+	t.splitVersionGap(row.Version)
 	if !t.meta.Bounds.OwnsRow(row) { // from the peer's outbox of before a split
 		t.storeRowVersion()
 		return

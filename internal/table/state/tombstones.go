@@ -50,7 +50,8 @@ func (v View) FindTrimmedRows(page protocol.TablePage, peerKeys map[string]bool,
 		return nil, nil, err
 	}
 	next, err = readPage(v, start, end, maxBytes, func(key []byte, row protocol.TableRow) {
-		if row.Key = key[1:]; row.Version <= page.TrimmedVersion && !peerKeys[string(row.Key)] && meta.Bounds.OwnsRow(row) {
+		isTrimmed := row.Version <= page.TrimmedVersion && page.VersionGaps.FindVersion(row.Version) < 0
+		if row.Key = key[1:]; isTrimmed && !peerKeys[string(row.Key)] && meta.Bounds.OwnsRow(row) {
 			deletions = append(deletions, protocol.TableRow{Key: bytes.Clone(row.Key), Version: row.Version, HashRange: row.HashRange, IsDeleted: true, IsTrimmable: true})
 		}
 	})

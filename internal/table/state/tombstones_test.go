@@ -40,3 +40,16 @@ func TestMergeStartsOverOnceThePeerHasTrimmedFurther(t *testing.T) {
 	require.True(t, tx.applyImport(Import{Page: &protocol.TablePage{Start: []byte("rc"), TrimmedVersion: 6}}))
 	require.Empty(t, tx.meta.MergePosition)
 }
+
+func TestVersionGapsExcludeEveryStoredRow(t *testing.T) {
+	tx := newTestTransaction(t)
+	tx.meta.Mark = protocol.TableMark{Incarnation: 1, Epoch: 1}
+	tx.storeRow(protocol.TableRow{Key: []byte("before"), Version: 5})
+	for _, minVersion := range []uint64{1e6, 2e6} { // two restarts without a write
+		tx.beginEpoch(minVersion, BeginEpoch{MinVersion: minVersion, OpensVersionGap: true})
+	}
+	for _, version := range []uint64{6, 8, 1e6, 2e6 + 1} { // the peer's epoch may have begun earlier
+		tx.storeRow(protocol.TableRow{Key: []byte("after"), Version: version})
+	}
+	require.Equal(t, protocol.VersionGaps{{Start: 9, End: 1e6}, {Start: 1e6 + 1, End: 2e6 + 1}}, tx.meta.VersionGaps)
+}

@@ -70,6 +70,8 @@ type Meta struct {
 	MergeRequiredVersion uint64 `cbor:"MergeRequiredVersion,omitempty" since:"6"`
 	// The state has the outcome of every write up to TrimmedVersion, and may lack their tombstones.
 	TrimmedVersion uint64 `cbor:"TrimmedVersion,omitempty" since:"6"`
+	// VersionGaps are exempt from TrimmedVersion in a merge. See version_gaps.go.
+	VersionGaps protocol.VersionGaps `cbor:"VersionGaps,omitempty" since:"6"`
 	// MergedTrimmedVersion is that of all pages of the current merge.
 	MergedTrimmedVersion uint64 `cbor:"MergedTrimmedVersion,omitempty" since:"6"`
 	// MinReceiptSequence is the least protocol.WriteBase.Sequence whose receipts are kept.

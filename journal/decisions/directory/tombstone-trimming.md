@@ -27,6 +27,13 @@ A migration reads marker rows and no tombstone, but its deletes keep theirs anyw
 
 If both groups merge at once, the one with the higher trimmed version could ignore the other's old rows, or take their union.
 The union revives deleted names in the documented recovery, where current disks return to a peer that has merged from old ones (`TestCurrentDisksIgnoreTheTrimmedNamesOfAnOutdatedPeer`).
-Ignoring them drops writes that both sites had lost, if the table went on and trimmed before those disks returned. That needs an accepted or an unnoticed loss, so it was chosen.
+Ignoring them drops writes that both sites had lost, if the table went on and trimmed before those disks returned. That needs an accepted or an unnoticed loss, so it was chosen at first.
+
+[A review](../../reviews/version-6-range-recovery.md) showed that the runbook covers the unnoticed case, and that the returning disks lost their writes for good. *Version gaps* tell the two cases apart.
+Each epoch starts at the wall time, so lost writes lie between the old disks' last row and their first epoch. A group records that interval at each restart that may have lost entries, and removes every version that it stores later.
+Only a merge uses the gaps, and a group deletes a row in one unless its peer merges too. So the rollback of one site works as before.
+
+A group keeps eight gaps, since each command rewrites them. A merge takes those of a current peer, and otherwise drops them, as in a loss that marks reveal at once.
+A gap needs 0.1 s of the wall time, so there is none while the versions are ahead of it, as after a clock that was stepped forward.
 
 The rate of trimming is bounded at about 70,000 tombstones a second for each range, by the pages' pacing (computed). Its cost was not measured.
