@@ -14,6 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/gateway/namedobjects"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/tabletest"
@@ -45,10 +46,12 @@ func (f *fixture) listAllProcesses() []*tabletest.Member {
 	return slices.Concat(f.Members[0], f.Members[1], f.Servers[0], f.Servers[1])
 }
 
-// requireNoAbsence polls name with new clients, and returns the last error.
+// requireNoAbsence polls name with new clients, which share only their connections, and returns the last error.
 func (f *fixture) requireNoAbsence(name string, duration time.Duration) (err error) {
-	for count, startedAt := 0, time.Now(); time.Since(startedAt) < duration; count++ {
-		_, _, err = tabletest.NewClients(f.Pair)[count%2].GetObject(f.t.Context(), f.bucket.Name, name)
+	directories := [2][2]*rpc.DirectoryClient{f.NewDirectoryClients(cluster.SiteA), f.NewDirectoryClients(cluster.SiteB)}
+	for site, startedAt := cluster.SiteA, time.Now(); time.Since(startedAt) < duration; site = site.GetPeer() {
+		client := names.NewClient(names.Options{Directory: directories[site][site], PeerDirectory: directories[site][site.GetPeer()], Clock: &f.Clock})
+		_, _, err = client.GetObject(f.t.Context(), f.bucket.Name, name)
 		require.NotErrorIs(f.t, err, names.ErrObjectNotFound)
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -177,6 +180,9 @@ func TestBucketThatIsCreatedAgainAfterItsLossHasNoNameOfTheLostOne(t *testing.T)
 		f.requireNames(cluster.SiteB)
 		_, _, err = tabletest.NewClients(f.Pair)[1].GetObject(t.Context(), f.bucket.Name, "7/7")
 		require.ErrorIs(t, err, names.ErrObjectNotFound)
+		service := namedobjects.Service{Table: f.clients[0]}
+		require.ErrorIs(t, service.PutObject(t.Context(), f.bucket, names.Object{Name: "7/7"}, names.Condition{IfETag: "lost"}), names.ErrObjectNotFound)
+		require.NoError(t, service.PutObject(t.Context(), f.bucket, names.Object{Name: "7/7"}, names.Condition{IfAbsent: true}))
 		require.ErrorIs(t, f.clients[0].DeleteBucket(t.Context(), f.bucket), names.ErrBucketNotEmpty)
 		_, err = f.clients[0].ListObjects(t.Context(), lost, names.ListQuery{Limit: 100})
 		require.ErrorContains(t, err, "deleted and created again")

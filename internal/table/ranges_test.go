@@ -294,12 +294,7 @@ func TestDirectoriesRevealARollbackOfAllTableServers(t *testing.T) {
 				require.NoError(t, f.clients[0].PutObject(t.Context(), f.bucket, names.Object{Name: "lost"}, names.Condition{}))
 				time.Sleep(2 * time.Second)
 				rollBack()
-				var err error
-				for startedAt := time.Now(); time.Since(startedAt) < time.Minute; time.Sleep(100 * time.Millisecond) {
-					_, _, err = tabletest.NewClients(f.Pair)[rand.N(2)].GetObject(t.Context(), f.bucket.Name, "lost")
-					require.NotErrorIs(t, err, names.ErrObjectNotFound)
-				}
-				require.ErrorIs(t, err, protocol.ErrNamesLost)
+				require.ErrorIs(t, f.requireNoAbsence("lost", time.Minute), protocol.ErrNamesLost)
 				for _, key := range [][]byte{nil, tabletest.MakeObjectKey(f.bucket.Name, "5")} {
 					_, err := tabletest.CallRange(f.Pair, cluster.SiteA, key, protocol.AcceptNameLoss, protocol.RangeKey{Key: key})
 					require.NoError(t, err)

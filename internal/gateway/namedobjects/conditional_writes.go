@@ -88,6 +88,8 @@ func (s *Service) checkCurrentContent(ctx context.Context, bucketName, name stri
 		if err = s.CheckContent(ctx, bucketName, current); errors.Is(err, names.ErrObjectNotFound) {
 			return err
 		}
+	} else if errors.Is(err, names.ErrObjectNotFound) && current.Version != 0 { // an earlier bucket's row could meet the condition
+		return err
 	}
 	if err == nil || isRefusal(err) {
 		return nil
@@ -113,6 +115,10 @@ func (s *Service) writeName(ctx context.Context, bucketName, name string, condit
 			return writeErr
 		}
 		if err = write(names.NewUnchangedCondition(current)); !errors.Is(err, names.ErrObjectNotFound) {
+			return err
+		}
+	} else if current.Version != 0 { // an earlier bucket's row
+		if err = write(names.Condition{IfVersion: current.Version}); !errors.Is(err, names.ErrObjectNotFound) {
 			return err
 		}
 	}

@@ -42,7 +42,7 @@ func (c *Client) GetObject(ctx context.Context, bucketName, name string) (Bucket
 	case err != nil:
 		return Bucket{}, Object{}, err
 	case result.row.Version == 0, result.bucketID != result.bucket.ID: // a loss in one range can leave an earlier bucket's rows
-		return result.bucket, Object{}, ErrObjectNotFound
+		return result.bucket, Object{Version: result.row.Version}, ErrObjectNotFound
 	}
 	object, row := result.object, result.row
 	if object.Name, object.Version = name, row.Version; len(object.IDs) == 0 {

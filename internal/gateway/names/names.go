@@ -204,7 +204,8 @@ type Table interface {
 	// DeleteBucket requires that the bucket has no objects. It aborts MaxPageSize of the bucket's uploads, and queues the abort of the others.
 	DeleteBucket(ctx context.Context, bucket Bucket) error
 
-	// GetObject normally reads only the range of name. With ErrObjectNotFound it returns the bucket too.
+	// GetObject normally reads only the range of name. With ErrObjectNotFound it returns the bucket too, and the Version of
+	// a row that an earlier bucket has left.
 	GetObject(ctx context.Context, bucketName, name string) (Bucket, Object, error)
 	// TakesOffers reports whether WithOffer is permitted, and would save time.
 	TakesOffers() bool
