@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -98,16 +99,21 @@ func TestAcceptedLossOmitsOnlyTheWritesOfItsOwnRange(t *testing.T) {
 	require.Equal(t, []protocol.TableRow{lower}, filter.omitAbandonedRows([]protocol.TableRow{lower, upper}))
 }
 
+func startTrimmingPair(t *testing.T) (directoryPair, [2]*loggingGateway, *names.Client, names.Bucket) {
+	p, gateways, client, bucket := startLoggingPair(t)
+	p.Config.TrimInterval = units.Duration(5 * time.Second)
+	for site := range cluster.Site(2) {
+		p.StopSite(site)
+		p.StartSite(site)
+		p.heartbeatSenders[metadata.SkippedStore{Site: site, Name: fmt.Sprint("gateway-", site)}]()
+		p.AwaitService()
+	}
+	return p, gateways, client, bucket
+}
+
 func TestRestoreRevivesNoNameWhoseTombstoneIsTrimmed(t *testing.T) {
 	waittest.RunInVirtualTime(t, func(t *testing.T) {
-		p, gateways, client, bucket := startLoggingPair(t)
-		p.Config.TrimInterval = units.Duration(5 * time.Second)
-		for site := range cluster.Site(2) {
-			p.StopSite(site)
-			p.StartSite(site)
-			p.heartbeatSenders[metadata.SkippedStore{Site: site, Name: fmt.Sprint("gateway-", site)}]()
-			p.AwaitService()
-		}
+		p, gateways, client, bucket := startTrimmingPair(t)
 		for _, name := range []string{"kept", "deleted"} {
 			require.NoError(t, client.PutObject(t.Context(), bucket, names.Object{Name: name}, names.Condition{}))
 		}
@@ -123,5 +129,51 @@ func TestRestoreRevivesNoNameWhoseTombstoneIsTrimmed(t *testing.T) {
 		}
 		client, _ = p.restoreAndAcceptLoss(RestoreOptions{File: bytes.NewReader(file)})
 		require.Equal(t, map[string]string{"kept": ""}, listETags(t, client, bucket))
+	})
+}
+
+// hookedWriter calls beforeFirstWrite once.
+type hookedWriter struct {
+	io.Writer
+	beforeFirstWrite func()
+}
+
+func (w *hookedWriter) Write(buffer []byte) (int, error) {
+	if hook := w.beforeFirstWrite; hook != nil {
+		w.beforeFirstWrite = nil
+		hook()
+	}
+	return w.Writer.Write(buffer)
+}
+
+func TestBackupThatSpansASplitAndATrimRestoresEveryName(t *testing.T) {
+	waittest.RunInVirtualTime(t, func(t *testing.T) {
+		p, _, client, bucket := startTrimmingPair(t)
+		ctx, expectedETags := t.Context(), map[string]string{}
+		for index := range 56 { // two pages
+			name := fmt.Sprintf("%03d", index)
+			require.NoError(t, client.PutObject(ctx, bucket, names.Object{Name: name, Attributes: make([]byte, 10_000)}, names.Condition{}))
+			expectedETags[name] = ""
+		}
+		var file bytes.Buffer
+		own := p.newClient(cluster.SiteB, cluster.SiteB)
+		totals, err := Save(ctx, own, p.newClient(cluster.SiteB, cluster.SiteA), &file)
+		require.NoError(t, err)
+		_, err = AppendNames(ctx, own, totals.ClusterVersion, &hookedWriter{&file, func() {
+			p.SplitRange(bucket.Name, "010")
+			for _, name := range []string{"005", "015", "055"} {
+				require.NoError(t, errors.Join(client.DeleteObject(ctx, bucket, name, names.Condition{}), client.PutObject(ctx, bucket, names.Object{Name: name + "-new"}, names.Condition{})))
+				delete(expectedETags, name)
+				expectedETags[name+"-new"] = ""
+			}
+			time.Sleep(20 * time.Second) // the halves' leaders know of no backup
+		}})
+		require.NoError(t, errors.Join(err, AppendEnd(&file, nil)))
+		header, _, err := Describe(bytes.NewReader(file.Bytes()))
+		require.NoError(t, err)
+		require.Len(t, header.listRanges(), 2)
+		p.replaceDirectories()
+		require.NoError(t, p.restoreBackup(bytes.NewReader(file.Bytes())))
+		require.Equal(t, expectedETags, listETags(t, p.finishRestore(), bucket))
 	})
 }
