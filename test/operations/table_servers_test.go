@@ -72,5 +72,10 @@ func TestRunbookAddTableServers(t *testing.T) {
 	shell.RequireRefusal("BUCKET/KEY", "admin", "table", "split", "photos")
 	earlier, err := filepath.Glob(filepath.Join(c.Sites[cluster.SiteA].TableServers[1].DataDirectory, "directory-*"))
 	require.NoError(t, err)
-	require.Len(t, earlier, 2, "the replicas of the destroyed directory stay")
+	require.Len(t, earlier, 2)
+	for _, directory := range earlier {
+		replicas, err := filepath.Glob(filepath.Join(directory, "table*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, replicas, "the replicas of the destroyed directory stay")
+	}
 }
