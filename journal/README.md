@@ -261,4 +261,5 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [version-6-write-replicas](reviews/version-6-write-replicas.md) | Does a lagging third replica lose a needle, or make `erased` or an audit wrong? |
 | [version-6-registers](reviews/version-6-registers.md) | How many duplicates do upload tokens leave, and do batched registers and their compaction keep one object under faults? |
 | [version-6-ranges](reviews/version-6-ranges.md) | Do table servers, moves and splits lose a name, a listing or a backup? |
+| [version-6-range-recovery](reviews/version-6-range-recovery.md) | Do trimming, automatic splits and the recovery of ranges revive or lose a name? |
 | [version-6-puts](reviews/version-6-puts.md) | Does a PUT in one round trip lose an object or a name, or give a wrong answer? |
