@@ -1,8 +1,3 @@
-// Package client is the Go client for haystore.
-//
-// Reads go straight to a server that holds the object, are hedged when it is slow, resume when a download breaks,
-// and fail over to the other site. Uploads and whole-object reads are checked against the checksum in the object's ID,
-// so corruption anywhere between the two applications is detected. For a whole program, see examples/go.
 package client
 
 import (

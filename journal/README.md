@@ -25,6 +25,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [design](decisions/system/design.md) | What does the system start from, and which designs were rejected? |
 | [cluster-versions](decisions/system/cluster-versions.md) | How do builds of two releases run together, and when can they roll back? |
 | [old-versions](decisions/system/old-versions.md) | How was the support for running beside versions 1 to 4 removed? |
+| [manual-size](decisions/system/manual-size.md) | What belongs in the manual, and what in package comments? |
 | [layers](decisions/system/layers.md) | How were the packages grouped and the terms renamed? |
 | [memory-limit](decisions/system/memory-limit.md) | How does a node stay within a small machine's memory? |
 | [memory-budget](decisions/system/memory-budget.md) | How do all roles of a node share one memory limit without a deadlock? |

@@ -53,4 +53,39 @@
 //	go test ./internal/consensus -run RandomFaultSchedules -schedules 100000    # the default is 3,000
 //	go test ./internal/consensus -run RandomFaultSchedules -first-seed 7 -schedules 1 -v    # replay one, with logs
 //	go test ./internal/consensus -run Lease -schedules 100000                   # with drifting clocks, and four seeded bugs
+//
+// # The disk at a start
+//
+// What a member starts with decides what happens:
+//
+//   - Its disk, current or old: It catches up from the leader's log or from a snapshot.
+//   - An empty disk: It joins as a learner, which does not vote, under a new ID, replaces the old ID of its name and
+//     then votes. It never creates a group.
+//   - A disk that another has replaced: The same, keeping its log.
+//   - Entries that the group has lost: It gives the leader its keys, volumes and tombstones, and then joins as an empty
+//     disk does.
+//   - A new address: It is accepted once the old address has been silent for 3 s.
+//   - A copy of a live member's disk, or its name: It is refused, and exits after 6 s.
+//   - A disk of another cluster, site or name: It does not open.
+//   - A disk of an earlier group of this site: It is refused, and exits after 6 s.
+//   - A name that was removed: It exits.
+//   - A name that was never added: It takes the name under which its address was added. Without one it waits, and logs
+//     a warning every 10 s.
+//
+// Any recovery that may branch the history raises Raft's term by a random amount of up to 67 million. Members on
+// different branches recognize that by the terms, and exchange no Raft messages.
+//
+// # When the leader fails
+//
+// Each fault of the leader has this result:
+//
+//   - SIGTERM: It transfers leadership first.
+//   - Killed, paused or cut off from the members: The others elect a leader.
+//   - Hung disk: The same. The member stops answering as leader once its Raft loop has been blocked for 1.5 s. It drops
+//     the Raft messages that find no room in 250 ms.
+//   - Slow disk: It transfers leadership after three consecutive appends of 0.5 s or more, at most once in 10 minutes.
+//   - A read of its database gives EIO: It transfers leadership, at most once in 10 s.
+//   - Cut off from its nodes only, or from the other site only: It transfers leadership to a member that reaches them.
+//   - Cut off, in either direction, from the other site's leader or from a tenth of its nodes: It transfers leadership
+//     to a member that has been better connected for 2 s; for nodes, at most once in 10 minutes.
 package consensus

@@ -205,7 +205,7 @@ and were converted after 20 s. Four nodes per site got `flash_disks` at the upgr
 
 | phase | checked | result |
 |---|---|---|
-| 95 s: `973e8bc` fills the cluster, which is [upgraded](../../docs/operate/upgrades.md#from-cluster-version-1-or-2) under load | 4,490 uploads | no violation, except the old build's `Content-Security-Policy` for one video type |
+| 95 s: `973e8bc` fills the cluster, which is [upgraded](../../CHANGELOG.md#from-cluster-versions-1-to-4) under load | 4,490 uploads | no violation, except the old build's `Content-Security-Policy` for one video type |
 | 430 s: power loss of each directory's leader, two gateways, a site and all servers; pauses of 6 and 15 s | 26,019 uploads | no violation of P1 or P2 |
 | in that time, two nodes reach only their clients for 72 s | 9,578 deletes in all, and 47,163 reads over 60 s after one | no violation of P3; those nodes served a deleted object for at most 37 s |
 | in that time, a link cut of 50 s, a one-way cut of 13 s, and the site without power for 40 s | 13,384 writes, 33,645 reads | each write refused within 1.1 s; no read failed |

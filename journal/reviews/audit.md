@@ -293,7 +293,7 @@ and were converted after 20 s. Four nodes per site got `flash_disks` at the upgr
 
 | phase | uploads acknowledged | result |
 |---|---|---|
-| 130 s: `973e8bc` fills the cluster, which is then [upgraded](../../docs/operate/upgrades.md#from-cluster-version-1) | 9,509 | no violation, except the old build's `Content-Security-Policy` for one video type |
+| 130 s: `973e8bc` fills the cluster, which is then [upgraded](../../CHANGELOG.md#from-cluster-versions-1-to-4) | 9,509 | no violation, except the old build's `Content-Security-Policy` for one video type |
 | 370 s, with expiring, repeated and resumed uploads: power loss of two single machines, a site, and twice all servers; a pause; link cuts of 50 s and, one way, 12 s; a lost machine | 23,135 | no violation, with `--partition` and `--availability` for the cuts and the dark site |
 | the same faults through `deploy/haproxy.cfg` | 4,769 | no violation of P1 to P3. **8 writes in flight at a crash got no reply in 100 s.** HAProxy's own 503 has no `Retry-After`. |
 | every object read from each site, then from one site without the other and one of its machines | | no violation; `admin audit --wait` had passed 14 s after `remove-node` |

@@ -1,5 +1,21 @@
 // Package model_test explores every state of one small volume in two sites. The directories' decisions and record
 // changes are the real code of the packages sealing, planner, audit and state. Stores, disks and jobs are modelled.
+//
+// The faults are a crash, a lost, rolled-back or cloned disk, an old disk or memory under a running process, a flipped
+// bit, a file that does not open, a removed node, a delete, a new leader, a cut link, a lost or rolled-back directory,
+// and a lost site. Machines, files and the link may return at any point, or never.
+//
+// It checks these properties:
+//
+//   - Removal: each acknowledged needle that was intact in a removed shard has full redundancy in that site.
+//   - Audit: if both sites' audits pass, every acknowledged needle has full redundancy in both, apart from flips that
+//     nothing has read yet.
+//   - Healing: the system's own steps always end, with every obtainable needle repaired, and deleted needles and
+//     surplus shards gone.
+//
+// The audit has two exceptions: all four write replicas are lost, rolled back or given up, and no length is exact; or a
+// replica was shortened under its process, and is not sealed yet. A removal is one step in the model. In reality, a
+// fault within its 5 s can leave a needle with one shard less.
 package model_test
 
 import (

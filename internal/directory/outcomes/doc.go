@@ -34,4 +34,17 @@
 // acknowledged, to the current incarnation of its directory. Otherwise the delete history must have a client's request
 // for it, and it must have no discard mark. A gateway proposes no needle that is older than those 80%. A rebuilt or
 // rolled-back directory keeps the records, but not the pending discards.
+//
+// # Retry records
+//
+// A retry record goes to both directories. If that takes over 500 ms, the gateway answers, and repeats the commit before it
+// settles the needle. The needle has the record too, for the leader's scan after a crash, and for admin erase, which
+// commits it first if the needle is unsettled. Each leader resolves its own copy, through the directory of the named
+// process:
+//
+//   - Runs: by a claim.
+//   - Runs, but cannot decide the claim: in the headers of its volumes, from a minute before that time to three minutes
+//     after.
+//   - Has been gone for 16 s since the leader saw the record: likewise, once those volumes are sealed. A first attempt
+//     therefore has only 10 s if the heartbeats had a gap of 10 s.
 package outcomes

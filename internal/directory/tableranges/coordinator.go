@@ -1,5 +1,3 @@
-// Package tableranges is a directory leader's work for the name table's ranges in its site: it records each range's
-// group and marks, leases its replicas, places them, and replaces a lost group. docs/design/ranges.md explains the rules.
 package tableranges
 
 import (

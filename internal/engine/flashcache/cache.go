@@ -1,10 +1,3 @@
-// Package flashcache keeps the most read records of one hard disk in a ring on flash.
-//
-// Each record is encrypted under a secret of its own, which only the key table on the hard disk has. The flash disk
-// alone therefore reveals nothing, erasing a record takes no access to it, and a stale or damaged ring fails
-// authentication and counts as a miss. Only erasures are synced. See journal/decisions/store/flash-cache.md.
-//
-// The cache knows nothing of leases and tombstones.
 package flashcache
 
 import (

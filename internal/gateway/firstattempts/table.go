@@ -1,5 +1,3 @@
-// Package firstattempts remembers the uploads that have skipped their registers in this process, so that a retry
-// gets the ID of its first attempt. See docs/design/upload-tokens.md.
 package firstattempts
 
 import (

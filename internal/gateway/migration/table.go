@@ -1,7 +1,3 @@
-// Package migration moves a bucket from another S3 service while it serves. docs/design/migration.md explains it.
-//
-// A name belongs to the bucket's source until it has a row or a deletion marker. The source takes no writes, so each
-// answer needs the name's state at only one moment. A copy binds its name on the condition that it is still unwritten.
 package migration
 
 import (

@@ -1,6 +1,3 @@
-// Package readiness decides what a gateway tells its load balancer.
-//
-// It judges by probes and not by requests, because a gateway that has withdrawn gets none, and would return at once.
 package readiness
 
 import (
