@@ -70,7 +70,10 @@ func BenchmarkPutsUnderLifecycleRules(b *testing.B) {
 		for index := range rules {
 			rules[index] = names.LifecycleRule{Prefix: fmt.Sprintf("%d/", ruleCount-1-index), ExpiryDays: 30}
 		}
-		require.NoError(b, client.SetLifecycle(b.Context(), c.CreateBucket(client, fmt.Sprint("rules-", ruleCount)), rules))
+		sendRequest("PUT", fmt.Sprint(c.Sites[0].Nodes[0].URL, "/rules-", ruleCount), nil)
+		bucket, err := client.GetBucket(b.Context(), fmt.Sprint("rules-", ruleCount))
+		require.NoError(b, err)
+		require.NoError(b, client.SetLifecycle(b.Context(), bucket, rules))
 	}
 	time.Sleep(20 * time.Second) // for the sweeps
 	for run := range 3 {

@@ -56,7 +56,6 @@ func countMembers(status admin.Status, site cluster.Site, states ...admin.Member
 	return count
 }
 
-// No file of settings changes, so that in the end none has the address of a running member of site a.
 var panickingBuild = harness.NewBuggyBuild(harness.Mutation{
 	PathPrefix: "internal/directory/state/",
 	OldText:    "func (c SetDraining) applyTo(t *transaction) error {",

@@ -103,6 +103,7 @@ func TestRunbookMoveSite(t *testing.T) {
 	oldProcesses := slices.Concat(oldNodes, c.Sites[0].Directory)
 	delayResponses(c, oldProcesses, newNodes)
 	delayResponses(c, newNodes, oldProcesses)
+	firstIndex := len(c.GetEvents())
 	runUnderLoad(c, oldNodes[0], func() {
 		for _, flags := range [][]string{nil, {"--wait"}} {
 			for _, node := range oldNodes {
@@ -118,9 +119,7 @@ func TestRunbookMoveSite(t *testing.T) {
 			shell.RunCommand("admin", "remove-node", node.Name)
 		}
 	})
-	events := c.GetEvents()
-	failures := slices.DeleteFunc(slices.Clone(events), func(event history.Event) bool { return event.Reply.Status < 429 && event.Reply.TransportError == "" })
-	t.Logf("%d of %d requests have failed: %v", len(failures), len(events), failures)
+	c.RequireNoFailedRequests(firstIndex)
 	c.DestroyProcesses(oldNodes...)
 	c.Sites[0].Nodes = newNodes
 

@@ -317,6 +317,25 @@ func TestTimersFollowChangedRulesSplitsAndStoppedWorkersWithoutRescans(t *testin
 	})
 }
 
+func TestNewRuleEmptiesAFullTable(t *testing.T) {
+	runWithBucket(t, func(t *testing.T, f *fixture) {
+		f.putObjects("stories/", 10)
+		f.StopSite(cluster.SiteB)
+		f.Config.MaxSize = 1
+		f.StartSite(cluster.SiteB)
+		f.AwaitService()
+		time.Sleep(time.Second)
+		require.ErrorIs(t, f.table.PutObject(t.Context(), f.getBucket(), names.Object{Name: "new"}, names.Condition{}), names.ErrTableFull)
+		f.setRules(names.LifecycleRule{ExpiryDays: 1})
+		f.startWorkers()
+		f.advanceTo(day)
+		require.Len(t, f.listNames(""), 10)
+		f.advanceTo(2 * day)
+		require.Empty(t, f.listNames(""))
+		f.requireNoTimers(nil)
+	})
+}
+
 func TestRulesCoverTheUncopiedKeysOfASource(t *testing.T) {
 	t.Run("rules first", func(t *testing.T) { checkUncopiedKeys(t, false) })
 	t.Run("source first", func(t *testing.T) { checkUncopiedKeys(t, true) })

@@ -39,6 +39,34 @@ A health check of HAProxy took 0.8 ms. With 1,500 gateways in each site that wou
 Neither program has a timeout for the TCP connection alone, so a gateway that is merely paused now fails the connect timeout. That rose from 50 to 100 ms for reads, and for writes from 100 to 300 ms in nginx and from 200 to 500 ms in HAProxy.
 An overloaded gateway delays handshakes, and cannot send `Haystore-Overloaded` before one. The effect on goodput was not measured.
 
+## Second version: windows, health checks and the retry budget
+
+These runs used one fake gateway behind the same kind of proxy, and three cores at a load average of 105 to 130.
+
+| upload of 4 MB, ms, 5 runs | HTTP/1.1 | HTTP/2, first version | HTTP/2, 4 MiB |
+|---|---|---|---|
+| HAProxy | 259 to 293 | 1,566 to 1,583 | 340 to 375 |
+| nginx | 256 to 292 | 909 to 922 | 345 to 381 |
+
+One round trip remains, also for 150 KB: on a new connection the client sends only 64 KiB before the server's settings, and nginx gives each stream only that at first.
+Raising `http2_body_preread_size` would save it on later requests, but nginx repeats a `PUT` that fits into it. For the same reason a larger body buffer is safe in HTTP/2, whatever the length.
+nginx allocates that buffer, so 512 uploads get it and the others 64 KiB. HAProxy's window takes no memory of its own.
+
+The guess that a small window protects HAProxy's other streams was wrong. Behind a stalled upload of 40 MB, a read waited for the end of the stall with either window (1,588 and 1,603 ms), and 82 or 83 ms behind one of 4 MB. nginx took 87 ms for both.
+
+| HAProxy's health checks | CPU time for each | cores | lines with `DOWN` in its log |
+|---|---|---|---|
+| 300 gateways, TLS | 0.75 ms, 96% resumed | 0.53 | 384 in the first 9 s |
+| the same, buffers of 16 KiB | 0.76 ms | 0.56 | 456 |
+| 300 gateways, no TLS | 0.06 ms | 0.06 | 0 |
+| 3,000 gateways, no TLS | 0.04 ms | 0.36 | 0 |
+
+The first handshakes exceeded the connect timeout, so a start took healthy gateways out. An overloaded gateway also recognizes a TLS check only by its address, which the balancer's requests share.
+Fewer checks would have kept both problems and delayed each failover, and a second port would need a setting. So an HTTPS listener answers one plain health check on a connection. The price is that a check no longer verifies the certificate; each request does.
+
+A connect timeout now includes the handshake that an overload delays, so HAProxy sent such reads to the other site without a limit. Beyond the budget it now refuses them, if the site has answered within about 0.2 s.
+That needs a new internal connection for each read without a lookup, because HAProxy closes a reused one in place of an error. A read that waits for its holder waits for the handshake too.
+
 ## What HTTP/2 broke
 
 | finding | fix |
@@ -48,7 +76,7 @@ An overloaded gateway delays handshakes, and cannot send `Haystore-Overloaded` b
 
 ## Tests
 
-`BALANCER_TLS=1` runs the balancers' tests with TLS on both sides, and with the same assertions. 38 of 39 passed in HTTP/2 and in HTTP/1.1; those that write raw requests use HTTP/1.1 in both runs.
-`TestHAProxiesOfALargeSiteUploadThroughTheSameFewGateways` did not finish: the checks of its 576 gateways saturate three cores.
+`BALANCER_TLS=1` runs the balancers' tests with TLS on both sides, and with the same assertions. Those that write raw requests use HTTP/1.1.
+In the first version, the checks of the 576 gateways of `TestHAProxiesOfALargeSiteUploadThroughTheSameFewGateways` saturated three cores. In the second, all 39 pass, that one in 8 s.
 
 CI runs them without TLS and with the new timeouts, since a pause of a test during a handshake looks like a dark gateway. `TestBalancersServeHTTP2ThroughTLS` covers the files as shipped, with long timeouts.

@@ -32,9 +32,15 @@ A multipart upload and a recovered key were dated by the gateway's own clock, so
 | 20,000 | 5.6 s | 2.3 s | 2,000 |
 | 200,000 | 42.1 s | 6.0 s | 20,000 |
 
-The sweep runs at its limit of 5,000 names a second for each range. The objects are empty, so the figures omit the deletes of their bytes. The cost of a timer for a PUT was not measured.
+The sweep runs at its limit of 5,000 names a second for each range. The objects are empty, so the figures omit the deletes of their bytes. [The review](../../reviews/version-6-lifecycle-and-balancers.md) has the cost for a PUT.
 
-The tests fail if the delete lacks the row's version or the bucket's fence, if a write sets or clears no timer, or if the gateway uses the wall time. The simulator has no kind for lifecycle rules, and no test restores a backup with timers.
+The tests fail if the delete lacks the row's version or the bucket's fence, if a write sets or clears no timer, or if the gateway uses the wall time.
+
+## After a loss of names
+
+A rollback of both sites undid the removal of a rule, which was in force again once the loss was accepted. Disabling the rules from `accept-name-loss` would race with the timers.
+So a read of a bucket gets its range's last accepted loss, and a row from before that has disabled rules. The next write of the row stores them so, and no format changes.
+A complete restore disables them too, as it makes buckets private: an old copy of a gateway's log shows no gap. A loss in another range alone can still undo the removal of a tag.
 
 ## ceph/s3-tests
 
