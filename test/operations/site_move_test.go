@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -73,8 +74,10 @@ func moveDirectoryMembers(c *harness.Cluster, shell harness.Shell) {
 		shell.StartServer(c.GetFilePath(name+".log"), "directory", "--config", c.GetConfigPath(member.Name), "--name", fmt.Sprint("host-", index),
 			"--set", "data_dir="+c.GetFilePath(name), "--set", "rpc_listen="+address, "--set", fmt.Sprint("http_listen=127.0.0.1:", firstPort+10+index),
 			"--set", "directory_members="+seed)
-		shell.WaitForStatus(name+" votes", func(status admin.Status) bool {
-			return countMembers(status, cluster.SiteA, admin.MemberLeader, admin.MemberFollower) == 5
+		shell.WaitForStatus(name+" votes in the directory and in the name table", func(status admin.Status) bool {
+			site := status.Sites[cluster.SiteA]
+			return countMembers(status, cluster.SiteA, admin.MemberLeader, admin.MemberFollower) == 5 && site.Directory.Names != nil &&
+				!slices.ContainsFunc(site.Warnings, func(warning admin.Warning) bool { return strings.Contains(warning.Text, "name table") })
 		})
 		if index == 0 { // the link's emulator admits only the addresses that a process of the local cluster has saved
 			waitUntilSiteBHasSaved(c, address)
