@@ -2,6 +2,7 @@ package diskemulator
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -13,6 +14,16 @@ import (
 func TestSyncedAppendsPayForTheJournal(t *testing.T) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil || unix.Access("/dev/loop-control", unix.W_OK) != nil {
 		t.Skip("needs root, FUSE and loop devices")
+	}
+	// A mount namespace that another test creates would copy the mounts of a shared one, and keep the disk in use.
+	const namespaceVariable = "DISKEMULATOR_HAS_MOUNT_NAMESPACE"
+	if os.Getenv(namespaceVariable) == "" {
+		child := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.v", "-test.run=^"+t.Name()+"$")
+		child.Env, child.SysProcAttr = append(os.Environ(), namespaceVariable+"=1"), &unix.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS: "+t.Name())
+		return
 	}
 	directory := Directory(t.TempDir())
 	emulator, err := Mount(t.Context(), directory, []Disk{{Name: "hard", Size: MinDiskSize}})

@@ -31,9 +31,11 @@ func RequireCachingResolver(t *testing.T, dial func(ctx context.Context, network
 	defer listener.Close()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	previousCount := lookupCount.Load()
-	connection, err := dial(t.Context(), "tcp", "localhost:"+port)
-	require.NoError(t, err)
-	require.NoError(t, connection.Close())
-	// A dial of a known name does not wait for a slow lookup.
-	waittest.WaitUntil(t, "hostdial.Default looks the name up", func() bool { return lookupCount.Load() > previousCount })
+	// A dial may join an earlier lookup, and does not wait for a slow one of a known name.
+	waittest.WaitUntil(t, "hostdial.Default looks the name up", func() bool {
+		connection, err := dial(t.Context(), "tcp", "localhost:"+port)
+		require.NoError(t, err)
+		require.NoError(t, connection.Close())
+		return lookupCount.Load() > previousCount
+	})
 }

@@ -69,8 +69,9 @@ In virtual time, goroutines yield at random at those points. A quarter of the pr
 | before | in virtual time | none | 117,897 | 16 | 3 |
 | after the first fixes | on real time, with the race detector | 0.6 s | 27,914 | 0 | 0 |
 | after the first fixes | on real time | 1.5 s | 68,526 | 43 | 28 |
-| after all fixes | the 83 last moved to virtual time | none | 13,153 | 0 | 0 |
-| after all fixes | 266 new or changed ones | 1 s | 20,730 | 0 | 0 |
+| after further fixes | the 83 last moved to virtual time | none | 13,153 | 0 | 0 |
+| after further fixes | 266 new or changed ones | 1 s | 20,730 | 0 | 0 |
+| after further fixes | those, with the race detector | 0.6 s | 4,501 | 1 | 1 |
 
 These rates hold under injected delays, and are far above those of CI. The rate of whole CI runs after the fixes has not been measured.
 
@@ -83,6 +84,7 @@ These rates hold under injected delays, and are far above those of CI. The rate 
 | Two events share a virtual instant. | A call met the pool's sweep (10 in 44). Repairs overtook the first ping of a link budget (5 in 271). | Offsets of a microsecond fix the order. One failure in about 1,400 remains for the budget, only with injected yields. |
 | The product draws a random number. | One delete in 64 folds the tombstones, so a subscriber got more than the newest (7 in 248). | The test accepts the fold, and checks that a current cursor gets nothing. With every second delete folding, no other test failed. |
 | A fixture returns too early. | One site had not committed the cluster version, so a batch was retried and a write of history was counted (8 in 1,001). A write replica was closed between its last append and the acknowledgement (2 in 50). | The fixtures wait for both sites, and for the acknowledgement. |
+| Another test's mount namespace copies a mount. | The disk emulator's disk stayed in use, once. The cause is from reading the code. | That test has a mount namespace of its own. |
 | Another test takes a closed port. | Found by reading. | `rpctest` keeps each port bound until the test ends. |
 
 Three failures were bugs outside the tests:
