@@ -107,11 +107,12 @@ func (l *leader) lookupRows(ctx context.Context, request protocol.TableLookup) (
 	} else if err := l.drainWrites(ctx); err != nil {
 		return response, err
 	}
+	requiredVersion := max(request.RequiredVersion, l.requiredVersion.Load()) // loaded first, so that a current view has reached it
 	err := l.viewState(func(view state.View) error {
 		meta, err := view.GetMeta()
 		if err != nil {
 			return err
-		} else if !meta.IsMerged() || checkRowVersion(meta, max(request.RequiredVersion, l.requiredVersion.Load())) != nil {
+		} else if !meta.IsMerged() || checkRowVersion(meta, requiredVersion) != nil {
 			return protocol.ErrNamesLost
 		}
 		if response.Receiver = meta.Mark; meta.Mark.Epoch != l.epoch { // a split may have followed

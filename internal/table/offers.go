@@ -92,12 +92,13 @@ func (l *leader) drainWrites(ctx context.Context) error {
 func (l *leader) delegateWrite(ctx context.Context, request protocol.TableWrite) (response protocol.TableWriteResponse, _ error) {
 	release, isReserved := l.reservations.tryLockKey(uint64(request.Hash))
 	var meta state.Meta
+	requiredVersion := l.loadRequirement(request)
 	err := l.viewWithPermit(ctx, func(view state.View) (err error) {
 		if meta, err = l.machine.ReadMeta(view); err != nil {
 			return err
 		} else if meta.Mark.Epoch != l.epoch {
 			return errcode.ErrNotLeader
-		} else if err := checkRowVersion(meta, max(selectRequirement(l.bounds, request.WitnessedKey, request.RequiredVersion), l.requiredVersion.Load())); err != nil {
+		} else if err := checkRowVersion(meta, requiredVersion); err != nil {
 			return err
 		}
 		return l.checkCatchUp(meta)

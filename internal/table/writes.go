@@ -117,7 +117,7 @@ func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch, del
 		return state.Write{}, meta, err
 	}
 	defer unlock()
-	requiredVersion := max(selectRequirement(l.bounds, request.WitnessedKey, request.RequiredVersion), l.requiredVersion.Load()) // loaded first, so that a current view has reached it
+	requiredVersion := l.loadRequirement(request)
 	write, hasReceipt := state.Write{ID: request.ID}, false
 	err = l.viewWithPermit(ctx, func(view state.View) (err error) {
 		switch meta, err = l.machine.ReadMeta(view); {
@@ -155,6 +155,11 @@ func (l *leader) commitWrite(ctx context.Context, batch protocol.TableBatch, del
 		l.awaited.removeWrite(write.ID)
 	}
 	return write, meta, err
+}
+
+// loadRequirement precedes the view that it applies to, because a later push can require a version that the view lacks.
+func (l *leader) loadRequirement(request protocol.TableWrite) uint64 {
+	return max(selectRequirement(l.bounds, request.WitnessedKey, request.RequiredVersion), l.requiredVersion.Load())
 }
 
 func (l *leader) viewWithPermit(ctx context.Context, read func(state.View) error) error {
