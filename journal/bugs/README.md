@@ -9,6 +9,7 @@ Models found, fixed and checked all of these.
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)
 - [One restart beside a dead holder refuses unknown idempotency keys for 75 minutes](uploads/restart-beside-dead-holder-refuses-keys.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](directory/large-upload-needs-directory.md)
+- [After the loss of two racks, the repair of wide stripes can fill a site and stop uploads](directory/wide-repairs-fill-the-site.md)
 - [A stripe that stays after `accept-loss` keeps deleted bytes](deletes/kept-stripe-holds-deleted-bytes.md)
 - [A directory that is lost in a new cluster's first second declares the site's registers lost](directory/rebuild-before-first-layout-refuses-keys.md)
 - [Beyond its retry budget, nginx leaves a dark site after 0.8 to 0.9 s instead of 0.5 s](balancers/nginx-leaves-dark-site-late.md)

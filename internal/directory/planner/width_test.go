@@ -11,7 +11,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/space"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 const wideAge = 180 * day
@@ -196,4 +198,19 @@ func TestNarrowStripeIsKeptWhileTheWideOneHasFewerSpareFragments(t *testing.T) {
 	s.isFull = true
 	s.requireJobs()
 	require.Len(t, s.getVolume().Shards, cluster.NarrowFragments+cluster.WideFragments)
+}
+
+func TestRepairsOfUnreadableWideStripesLeaveTheSpaceOfUploads(t *testing.T) {
+	s := newWideSite(t, 14, 7)
+	for _, disk := range s.getVolume().GetRoute().Disks[:cluster.ParityFragments+1] {
+		s.editDisk(disk, func(disk *planner.Disk) { disk.Availability = planner.Lost })
+	}
+	s.input.LostVolumesExceedSpace = true
+	job := s.decideNext().Job
+	require.Equal(t, planner.UrgencyUnreadable, job.Urgency)
+	knownbug.ExpectFailure(t, "wide-repairs-fill-the-site", func(t require.TestingT) {
+		for ; job != nil; job = job.Fallback {
+			require.Equal(t, space.Background, job.Placement.Priority)
+		}
+	})
 }

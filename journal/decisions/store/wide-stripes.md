@@ -22,6 +22,10 @@ The last column stands for 12+3. It is a temporary build of 12+2, which reads as
 With three cores on a machine whose load average was above 100, wide stripes suffered far more. In two runs each, the degraded p99 was 65 and 170 for 4+2, 241 and 397 for 10+2, and 78 and 588 for twelve. During the repair the
 p99 was 120 and 249; 172 and failed reads; 253 and 1,053. A first trial of 10+2, which shared its cores with another cluster, also had failed reads. A decode costs calls and CPU time in proportion to the width.
 
+Part of that was the gateway's policy, which priced every decode at four seeks. A holder with a queue of 55 ms yielded to a decoder, which read nine busy disks, was refused by the tenth, and was then called again free of charge.
+The costs of a plan now grow with the width, and each call of a wide decoder is charged. With 235 reads/s and 18 busy loops on three cores, the worst p99 of any 3 s of the repair fell from 686 and 901 to 404 and 252, and the refused
+decodes in its first 6 s from 155 and 280 to 56 and 42. One run of 4+2 had 158 and 12. The two changes were not measured apart. No read failed, even with 60 loops before the change, where the p99 reached 1.5 s.
+
 **10+2 wins.** It is no slower than twelve, and only it leaves a margin below 2.6. Two parity fragments also keep the purge protocol and its model as they are, and eleven bounds fill the superblock's 24 spare bytes exactly.
 12+3 would survive a third loss within the site. We give that up because the other site has a whole stripe too: P1 asks for a site and one machine, and 10+2 survives a site and a rack.
 Against 4+2, a stripe has eleven times as many fatal triples of machines in its site, and survives a rack and a further machine only where each fragment has its own rack.
