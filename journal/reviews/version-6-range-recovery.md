@@ -16,6 +16,7 @@ The machine had a load average of 150 to 270, so no time below is a measurement.
 |---|---|
 | a backup with a split, deletes and a trim between its pages, and its restore (`TestBackupThatSpansASplitAndATrimRestoresEveryName`) | every name as acknowledged |
 | real processes without table servers or faults, 102,478 recorded requests, 23 splits by load, trimming every 2 s | no wrong S3 answer, also after the loss of a site. The cores were saturated, and 4,700 S3 writes got 503, as native ones did. |
+| the same at a third of the rate, 47,282 requests, 24 splits, 20 backups | no wrong S3 answer, and every backup complete. Up to the 15th split, **one of 3,061 PUTs and deletes got 503, and two completions did after 5 s,** at a split whose upper half took 4 s to reach its peer. Later the cores were saturated. |
 | the rolling upgrade from cluster version 5 and its rollback, in a build that splits at one lookup a second and trims each second | no request failed; three splits under load after the commit |
 | `directory recover` of two ranges in the directory members, without the other site | every name. A range that was split 2 s before the failure had no witness yet, and needed `confirm-disks`. |
 | 22 simulator seeds of `trimming` with `migration`, `s3-puts`, `splits`, `returning-disks`, `rollback-ranges`, `restore`, `substitute-site`, `lost-directory` and `cut-link`; 12 of them after the fixes | no failure, but most seeds had only 1 to 7 faults |
@@ -40,4 +41,4 @@ Sixteen seeded changes of the product each failed the test that should catch the
 
 ## Not tried
 
-A split at the default sizes, a restore of more than a few megabytes, a release's backup with trimming on real processes, and a stuck directory with several ranges.
+Automatic splits on an idle machine, a split at the default sizes, a restore of more than a few megabytes, a release's backup with trimming on real processes, and a stuck directory with several ranges.
