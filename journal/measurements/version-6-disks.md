@@ -117,3 +117,12 @@ by what else their disk did meanwhile. The second row includes the second day's 
 - A store adds 0.7 ms to the drive's time. The clients' share above 25 ms equals the stores' share above 22.2 to 22.4 ms, so the rest of the path adds about 2.7.
 - At the end of that day, flash had 19% free and 10% that could leave, and demotion then ran in the next peak. Probably the whole day counted as a peak, because the load's reads from untimed disks had lowered the directory's mean.
   That would also explain the purges at earlier peaks. The benchmark now restarts the directories after the load. Two runs on three saturated cores neither confirmed nor refuted the cause.
+
+### After a holder's death, and without the options
+
+Three clusters of `58b37305`'s store ran side by side on ten vCPUs each, with [the workload of a holder's death](../decisions/store/background-seeks.md#after-a-holders-death). No read failed.
+The cold reads' p99s were 50, 44 and 49 ms when healthy, 63, 68 and 72 in the 5 s after the kill, and 63, 65 and 59 during the repair. **That meets the target of twice the healthy p99.** Nothing in that path has changed:
+on three cores, a trace put most slow reads within 0.3 s of the kill, while the disks were as fast as before. So the earlier 133 ms were probably a wait for the CPU.
+
+One day of `aged-steep` at 40 followed. The vCPUs waited 1,149 s in 412 for their host, and the dispatch lag of 3.0 and 4.8 ms rejects its image p99s of 29.3 and 34.0.
+At its peak 18.7% of the images reached hard disks, against about 16% before, which is unexplained. The dark-site profiles and SeaweedFS were not run.
