@@ -72,8 +72,10 @@ In virtual time, goroutines yield at random at those points. A quarter of the pr
 | after further fixes | the 83 last moved to virtual time | none | 13,153 | 0 | 0 |
 | after further fixes | 266 new or changed ones | 1 s | 20,730 | 0 | 0 |
 | after further fixes | those, with the race detector | 0.6 s | 4,501 | 1 | 1 |
+| after further fixes | the 512 slowest in virtual time | none | 31,588 | 0 | 0 |
+| last | on real time | 0.6 s | 54,304 | 3 | 2 |
 
-These rates hold under injected delays, and are far above those of CI. The rate of whole CI runs after the fixes has not been measured.
+The tests that failed in the last passes have been fixed since. These rates hold under injected delays, and are far above those of CI. The rate of whole CI runs after the fixes has not been measured.
 
 | kind | tests, with failures and runs before | fix |
 |---|---|---|
