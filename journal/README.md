@@ -221,6 +221,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [failure-runs](measurements/failure-runs.md) | What did clients see in each run under a failure or overload? |
 | [link-runs](measurements/link-runs.md) | What did each run across the link show, beside earlier builds? |
 | [version-4-runs](measurements/version-4-runs.md) | Which runs are behind the sizing figures? |
+| [version-5-figures](measurements/version-5-figures.md) | Which figures did the manual give up to cluster version 5? |
 | [version-5-runs](measurements/version-5-runs.md) | What did the fixes of cluster version 5 cost in each run? |
 | [lifetime](measurements/lifetime.md) | What grows in five simulated years? |
 | [past-scaling-runs](measurements/past-scaling-runs.md) | How did earlier builds scale? |

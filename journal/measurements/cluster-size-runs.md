@@ -61,7 +61,7 @@ Each row is three consecutive closed loops of the same build after a warm-up, wi
 | 2 x 40 | 2 x 8 | 2,993, 3,028 and 3,193/s | 189/s | **69%** |
 | 2 x 8 | 2 x 8 | 5,018, 4,694 and 4,841/s | 303/s | **43%** |
 
-The [two causes above](../../docs/reference/scaling.md#goodput-by-cluster-size) probably apply here too, and a machine with five nodes has five times the connections and idle traffic. This run did not separate them.
+The [two causes above](version-5-figures.md#goodput-by-cluster-size) probably apply here too, and a machine with five nodes has five times the connections and idle traffic. This run did not separate them.
 
 **No rate met the limits of 25 ms for reads and 70 ms for uploads.** The p99 of image reads and uploads was 45 and 87 ms at 2 requests/s for each node, 65 and 136 ms at
 10, and 282 and 596 ms at 20. On 2 x 8 such machines it was 29 and 62 ms at 2 requests/s, and 35 and 93 ms at 10.

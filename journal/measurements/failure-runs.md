@@ -41,7 +41,7 @@ The p99 of a run is its twelfth slowest upload, so a few more delayed uploads ch
 
 **The targets do not hold while the healthy nodes lack CPU.** The table leaves out 12 runs with a paused or killed store, during which the host withheld
 the cores. No request failed in them, but 11 had an image over 250 ms, and the slowest took 5.5 s. [The journal](../decisions/gateway/gray-store.md) has the causes, and runs in which
-a lack of CPU made requests fail. [performance.md](../../docs/reference/performance.md#hard-disks) has these faults on hard disks.
+a lack of CPU made requests fail. [performance.md](version-5-figures.md#hard-disks) has these faults on hard disks.
 
 ## A paused node and background work
 

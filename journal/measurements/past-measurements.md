@@ -234,7 +234,7 @@ Drains, racks, trash and `accept-loss` are not modelled.
 
 ## Where the disk time went
 
-This explains [the manual's older table](../../docs/reference/performance.md#other-rates-and-faults), and [the rows that have left it](version-5-runs.md#replaced-figures).
+This explains [the manual's older table](version-5-figures.md#other-rates-and-faults), and [the rows that have left it](version-5-runs.md#replaced-figures).
 
 All rows but the last ran on one machine within half an hour, at commit `04b493e`. SeaweedFS's four runs shared one loaded cluster, between haystore's first and second.
 `dark-site` ran at `b6a13d1`. The margin at 21 is thin: one run of `dc3e562` on another machine had a read p99 of 25.3 ms. Flash takes 1.08 bytes per byte stored at the peak; the target is 1.1.

@@ -94,7 +94,7 @@ None of the eighteen runs at 110 on the three VMs met the 40 ms for reads.
 
 ## `45d35b1d` against `1808a778`
 
-The mix ran twice in each of the three rounds that [the manual](../../docs/reference/performance.md#cost-of-cluster-version-5) describes. Each cell has the median, then every run in order; latencies are in ms.
+The mix ran twice in each of the three rounds that [the manual](version-5-figures.md#cost-of-cluster-version-5) describes. Each cell has the median, then every run in order; latencies are in ms.
 The first run of `45d35b1d` had 1,327 misses, whose cause was not recorded; they count as infinite latency.
 
 | load | figure | `45d35b1d` | `1808a778` |
