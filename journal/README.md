@@ -266,3 +266,4 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [version-6-range-recovery](reviews/version-6-range-recovery.md) | Do trimming, automatic splits and the recovery of ranges revive or lose a name? |
 | [version-6-puts](reviews/version-6-puts.md) | Does a PUT in one round trip lose an object or a name, or give a wrong answer? |
 | [version-6-lifecycle-and-balancers](reviews/version-6-lifecycle-and-balancers.md) | Do lifecycle rules delete only what they select, and do the TLS balancers and the move of a site hold? |
+| [version-6-wide-stripes](reviews/version-6-wide-stripes.md) | Do wide stripes, seal requests and the relay's replica keep the promises under faults, and within a small node's memory? |
