@@ -266,18 +266,36 @@ func (g *Group) Close() error {
 // errcode.Overloaded or errcode.Invalid the command is not applied; after any other error it may be. A command
 // whose ctx derives from AwaitLeadership's commits in that term or not at all. The caller must not modify command.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	return g.ProposeWithCallback(ctx, command, func() {})
+	return g.ProposeWithCallbacks(ctx, command, ProposalCallbacks{})
 }
 
-// ProposeWithCallback is Propose, and calls onQueued once no later proposal can precede command in the log.
-func (g *Group) ProposeWithCallback(ctx context.Context, command []byte, onQueued func()) (any, error) {
+// ProposalCallbacks let a caller order overlapping proposals. Each may be nil, and must not block.
+type ProposalCallbacks struct {
+	// OnQueued is called once no later proposal can precede the command in the log. The command is still dropped if its
+	// context ends before it is appended.
+	OnQueued func()
+	// OnFailure is called if the queued command is refused or its term ends, before any later one is appended.
+	OnFailure func()
+}
+
+// ProposeWithCallbacks is Propose with callbacks.
+func (g *Group) ProposeWithCallbacks(ctx context.Context, command []byte, callbacks ProposalCallbacks) (any, error) {
 	if len(command) == 0 || len(command) > MaxCommandBytes {
 		return nil, errcode.Errorf(errcode.Invalid, "command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
 	}
 	start, reply := time.Now(), make(outcomeChannel, 1)
+	onFailure := callbacks.OnFailure
+	complete := func(result any, err error) {
+		if err != nil && onFailure != nil {
+			onFailure()
+		}
+		reply.sendOutcome(result, err)
+	}
 	select {
-	case g.proposals <- queuedProposal{ctx, proposal{command, reply.sendOutcome}}:
-		onQueued()
+	case g.proposals <- queuedProposal{ctx, proposal{command, complete}}:
+		if callbacks.OnQueued != nil {
+			callbacks.OnQueued()
+		}
 	default:
 		return nil, errOverloaded
 	}

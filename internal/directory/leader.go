@@ -75,7 +75,7 @@ type leader struct {
 	ranges             *tableranges.Coordinator
 	rangeMap           *rangemap.Plain
 
-	pushSequencer sitesync.PushSequencer
+	pushSequencer *sitesync.PushSequencer
 	// loggedProcesses has a cluster.ProcessID by the name of each gateway that logGatewayRegistrations has logged.
 	loggedProcesses sync.Map
 }
@@ -148,6 +148,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
+	l.pushSequencer = sitesync.NewPushSequencer(term)
 	l.deleteBacklog = deletebacklog.NewWorker(d.state, options.Logger)
 	l.deleteHistory = deletehistory.Service{
 		State: d.state, MaxBytes: int64(config.DeleteHistorySize), Logger: options.Logger,

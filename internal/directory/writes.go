@@ -153,7 +153,7 @@ func (l *leader) importSyncRecords(ctx context.Context, request metadata.SyncBat
 	if err := l.upgrades.FollowPeer(ctx, request.ClusterVersion); err != nil {
 		return protocol.PushSyncRecordsResponse{}, err
 	}
-	response, added, err := sitesync.ImportSyncRecords(ctx, l.state, &l.pushSequencer, request)
+	response, added, err := sitesync.ImportSyncRecords(ctx, l.state, l.pushSequencer, request)
 	response.PlacementProblem, response.IsDeleteBacklogFull = l.getLastingPlacementProblem(), l.deleteBacklog.IsFull()
 	if err == nil && request.IsRepair && len(added.Tombstones) > 0 {
 		l.options.Logger.Error("restored tombstones that only the other site had", "volume_count", len(added.Tombstones))

@@ -31,8 +31,8 @@ Sixteen seeded changes of the product each failed the test that should catch the
 
 ## Leads
 
-- **Every consumer of the feed of deletes got `feed_gap` in the saturated run,** around elections of both directories, although no disk was lost. It is not diagnosed.
-  `consensus` drops a queued proposal whose context has expired, after `sitesync.PushSequencer` has released its successor. That would reorder the records.
+- **Every consumer of the feed of deletes got `feed_gap` in the saturated run,** around elections of both directories, although no disk was lost.
+  `consensus` dropped a queued proposal whose context had expired, after `sitesync.PushSequencer` had released its successor. A test reproduces that, and it is [fixed](../bugs/deletes/reordered-pushes-break-feed.md). The run was not repeated, so it may have had another cause too.
 - A delimiter listing of a new bucket still shows the common prefixes of a lost bucket's rows, which may be another tenant's.
 - Only the objects' rows count towards `table.range_size`. A range that is mostly versions reaches `table.max_size` without a split.
 - Ranges never merge, so a hot spot that moves every minute adds ranges without a limit, also in the directory members. One hot key adds none.

@@ -1,6 +1,7 @@
 package deletehistory
 
 import (
+	"context"
 	"math"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
 )
@@ -29,12 +31,12 @@ func TestFeedHasNoGapAfterReorderedPushes(t *testing.T) {
 	}
 	proposals := make(chan state.ImportSyncRecords, len(pushes))
 	synctest.Test(t, func(t *testing.T) {
-		var sequencer sitesync.PushSequencer
+		sequencer := sitesync.NewPushSequencer(t.Context())
 		for _, push := range slices.Backward(pushes) {
 			go func() {
-				assert.NoError(t, sequencer.CommitPush(t.Context(), metadata.SyncBatch(push), 0, func(onQueued func()) error {
+				assert.NoError(t, sequencer.CommitPush(t.Context(), metadata.SyncBatch(push), 0, func(_ context.Context, callbacks consensus.ProposalCallbacks) error {
 					proposals <- push
-					onQueued()
+					callbacks.OnQueued()
 					return nil
 				}))
 			}()

@@ -164,17 +164,17 @@ func (s *State) AddObserver(observer Observer) (remove func()) {
 
 // Propose commits a command. It returns a rejection as an error.
 func (s *State) Propose(ctx context.Context, command state.Command) (state.Result, error) {
-	return s.ProposeWithCallback(ctx, command, func() {})
+	return s.ProposeWithCallbacks(ctx, command, consensus.ProposalCallbacks{})
 }
 
-// ProposeWithCallback is Propose, and calls onQueued once no later proposal can precede command in the log.
-func (s *State) ProposeWithCallback(ctx context.Context, command state.Command, onQueued func()) (state.Result, error) {
+// ProposeWithCallbacks is Propose with callbacks.
+func (s *State) ProposeWithCallbacks(ctx context.Context, command state.Command, callbacks consensus.ProposalCallbacks) (state.Result, error) {
 	command, commandTime := s.dateCommand(command)
 	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, commandTime)
 	if err != nil {
 		return state.Result{}, err
 	}
-	applied, err := s.Group.ProposeWithCallback(ctx, entry, onQueued)
+	applied, err := s.Group.ProposeWithCallbacks(ctx, entry, callbacks)
 	if err != nil {
 		return state.Result{}, fmt.Errorf("commit %T: %w", command, err)
 	}

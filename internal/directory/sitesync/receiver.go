@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -45,8 +46,8 @@ func ImportSyncRecords(ctx context.Context, local *replicated.State, sequencer *
 }
 
 func commitBatch(ctx context.Context, local *replicated.State, sequencer *PushSequencer, request metadata.SyncBatch, summary state.HistorySummary) error {
-	return sequencer.CommitPush(ctx, request, summary.FeedHeads[request.Sender.Incarnation.GetSite()].Sequence, func(onQueued func()) error {
-		_, err := local.ProposeWithCallback(ctx, state.ImportSyncRecords(request), onQueued)
+	return sequencer.CommitPush(ctx, request, summary.FeedHeads[request.Sender.Incarnation.GetSite()].Sequence, func(ctx context.Context, callbacks consensus.ProposalCallbacks) error {
+		_, err := local.ProposeWithCallbacks(ctx, state.ImportSyncRecords(request), callbacks)
 		return err
 	})
 }

@@ -72,7 +72,7 @@ func (s *Sender) OpenSession(ctx context.Context) (session pair.Session, _ error
 	if err != nil {
 		return session, err
 	}
-	if _, _, err := ImportSyncRecords(ctx, s.local, &PushSequencer{}, metadata.SyncBatch{Sender: response.Receiver}); err != nil {
+	if _, _, err := ImportSyncRecords(ctx, s.local, NewPushSequencer(ctx), metadata.SyncBatch{Sender: response.Receiver}); err != nil {
 		return session, fmt.Errorf("accept the other site's directory: %w", err)
 	}
 	peer, position, announcer := response.Receiver, response.Imported, &gatewayAnnouncer{Sender: s}
