@@ -72,5 +72,8 @@ func (l *leader) addMember(ctx context.Context, request protocol.AddDirectoryMem
 }
 
 func (l *leader) removeMember(ctx context.Context, request protocol.NameRequest) (protocol.Empty, error) {
+	if err := l.checkTableQuorumWithout(ctx, request.Name); err != nil {
+		return protocol.Empty{}, err
+	}
 	return protocol.Empty{}, l.state.Group.RemoveMember(ctx, request.Name)
 }

@@ -221,6 +221,28 @@ func TestGroupFollowsTheDirectoryToNewMembers(t *testing.T) {
 	})
 }
 
+func TestMemberIsNotRemovedWhileTheTableNeedsItForAQuorum(t *testing.T) {
+	for name, hasRanges := range map[string]bool{"one group": false, "ranges": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithPair(t, 3, func(t *testing.T, f *fixture) {
+				if f.writeNames(7); hasRanges {
+					f.SplitRange(f.bucket.Name, "m")
+					f.AwaitRanges()
+				}
+				leaderName := f.getStatus(cluster.SiteA).Directory.Leader
+				followers := slices.DeleteFunc(slices.Clone(f.Members[cluster.SiteA]), func(member *tabletest.Member) bool { return member.Name == leaderName })
+				removeMember := func(member *tabletest.Member) error {
+					_, err := rpc.CallDirectory(t.Context(), f.directories[cluster.SiteA], protocol.RemoveDirectoryMember, protocol.NameRequest{Name: member.Name})
+					return err
+				}
+				require.NoError(t, removeMember(followers[0]))
+				// The directory would have 1 of 1 voters, and the table 1 of 2 or 3, because a removed member exits at once.
+				require.ErrorContains(t, removeMember(followers[1]), "voters of the name table would be live, which is no quorum")
+			})
+		})
+	}
+}
+
 func TestCorruptTableIsReplacedWithoutStoppingTheDirectory(t *testing.T) {
 	runWithPair(t, 3, func(t *testing.T, f *fixture) {
 		f.writeNames(7)

@@ -36,7 +36,7 @@ A move with 7 nodes, 3 table servers, 2 ranges and stripes failed none of 1,006 
 
 | changed test | second reading |
 |---|---|
-| `TestRunbookMoveSite` | It has every step of the test that it replaces. It only logged failed requests, and now requires none. In 1 of 14 runs with pauses it left the name table without a quorum, because it skipped the runbook's wait for that group, which it now has. `remove-member` itself does not check that group. |
+| `TestRunbookMoveSite` | It has every step of the test that it replaces. It only logged failed requests, and now requires none. In 1 of 14 runs with pauses it left the name table without a quorum, because it skipped the runbook's wait for that group, which it now has. `remove-member` now refuses a live member that this group or a range needs for its quorum (`TestMemberIsNotRemovedWhileTheTableNeedsItForAQuorum`). It counts the voters that are live in the directory, so that the table's elections cause no refusal. |
 | HAProxy's client that disconnects | As strict: a FIN ends `io.Copy` without an error, which fails the test. |
 | the injected cut and `IsWritable` | It only selects which goroutine writes. A cut that begins between that call and the write can still block the caller. |
 | the flash test | It only adds a wait. |

@@ -103,6 +103,22 @@ func (c *Coordinator) RemoveServer(name string) error {
 	return err
 }
 
+// ListVoterNames returns the recorded voters of each range.
+func (c *Coordinator) ListVoterNames() (groups [][]string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, r := range c.ranges {
+		var names []string
+		for _, member := range r.record.Members {
+			if member.IsVoter {
+				names = append(names, member.Name)
+			}
+		}
+		groups = append(groups, names)
+	}
+	return groups
+}
+
 // ListRestartBlockers takes the names of the processes to stop, and those that count as stopped already. A node also stands
 // for the directory member of its name, and for the table servers of its name or machine.
 func (c *Coordinator) ListRestartBlockers(names, reservedNames []string) (reasons []string) {

@@ -3,6 +3,7 @@ package tabletest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/gateway/names"
 	"github.com/mipic/haystore/internal/node"
@@ -229,7 +231,13 @@ func (m *Member) Start() {
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { assert.NoError(p.t, directoryMember.Run(ctx)) })
+	running.Go(func() {
+		if err := directoryMember.Run(ctx); errors.Is(err, consensus.ErrRemoved) {
+			cancel() // as the process exits
+		} else {
+			assert.NoError(p.t, err)
+		}
+	})
 	running.Go(func() { tableMember.Run(ctx) })
 	m.latestTable.Store(tableMember)
 	m.Table, m.Stop = tableMember, sync.OnceFunc(func() {
