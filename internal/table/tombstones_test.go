@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/table/state"
 	"github.com/mipic/haystore/internal/table/tabletest"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -110,40 +111,55 @@ func TestTombstoneStaysWhileThePeerLacksItOrALaterWriteNeedsIt(t *testing.T) {
 	})
 }
 
+// returnCurrentDiskAfterATrim loses the writes of lostNames in both sites without notice, and deletes "deleted after it".
+func (f *fixture) returnCurrentDiskAfterATrim(isRebuilt bool, lostNames ...string) {
+	writeNames := func(putNames, deletedNames []string) {
+		client := tabletest.NewClients(f.Pair)[cluster.SiteA] // has seen no lost write
+		for _, name := range putNames {
+			require.NoError(f.t, client.PutObject(f.t.Context(), f.bucket, names.Object{Name: name, ETag: name}, names.Condition{}))
+			f.expectedETags[name] = name
+		}
+		for _, name := range deletedNames {
+			require.NoError(f.t, client.DeleteObject(f.t.Context(), f.bucket, name, names.Condition{}))
+			delete(f.expectedETags, name)
+		}
+		time.Sleep(trimDuration)
+	}
+	writeNames([]string{"kept", "deleted before the loss", "deleted after it"}, nil)
+	oldDisks := [2]*vfs.MemFS{f.cloneDisk(cluster.SiteA), f.cloneDisk(cluster.SiteB)}
+	writeNames(lostNames, []string{"deleted before the loss"})
+	f.StopSite(cluster.SiteB)
+	currentDisk := f.restartOnDisk(cluster.SiteA, oldDisks[cluster.SiteA])
+	f.restartOnDisk(cluster.SiteB, oldDisks[cluster.SiteB])
+	if f.AwaitService(); isRebuilt {
+		f.BootstrapSite(cluster.SiteB)
+		f.AwaitService()
+	}
+	writeNames([]string{"later-1", "later-2", "later-3"}, []string{"deleted after it"})
+	require.False(f.t, f.hasTombstone(cluster.SiteB, tabletest.MakeObjectKey(f.bucket.Name, "deleted after it")))
+
+	f.restartOnDisk(cluster.SiteA, currentDisk)
+	f.requireLossError()
+	f.acceptLoss()
+}
+
 func TestCurrentDisksKeepTheirWritesAfterAnUnnoticedLossAndATrim(t *testing.T) {
 	for name, isRebuilt := range map[string]bool{"other site rolled back": false, "other site rebuilt": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithTrimming(t, func(t *testing.T, f *fixture) {
-				writeNames := func(putNames, deletedNames []string) {
-					client := tabletest.NewClients(f.Pair)[cluster.SiteA] // has seen no lost write
-					for _, name := range putNames {
-						require.NoError(t, client.PutObject(t.Context(), f.bucket, names.Object{Name: name, ETag: name}, names.Condition{}))
-						f.expectedETags[name] = name
-					}
-					for _, name := range deletedNames {
-						require.NoError(t, client.DeleteObject(t.Context(), f.bucket, name, names.Condition{}))
-						delete(f.expectedETags, name)
-					}
-					time.Sleep(trimDuration)
-				}
-				writeNames([]string{"kept", "deleted before the loss", "deleted after it"}, nil)
-				oldDisks := [2]*vfs.MemFS{f.cloneDisk(cluster.SiteA), f.cloneDisk(cluster.SiteB)}
-				writeNames([]string{"lost-1", "lost-2", "lost-3"}, []string{"deleted before the loss"})
-				f.StopSite(cluster.SiteB)
-				currentDisk := f.restartOnDisk(cluster.SiteA, oldDisks[cluster.SiteA])
-				f.restartOnDisk(cluster.SiteB, oldDisks[cluster.SiteB])
-				if f.AwaitService(); isRebuilt {
-					f.BootstrapSite(cluster.SiteB)
-					f.AwaitService()
-				}
-				writeNames([]string{"later-1", "later-2", "later-3"}, []string{"deleted after it"})
-				require.False(t, f.hasTombstone(cluster.SiteB, tabletest.MakeObjectKey(f.bucket.Name, "deleted after it")))
-
-				f.restartOnDisk(cluster.SiteA, currentDisk)
-				f.requireLossError()
-				f.acceptLoss()
+				f.returnCurrentDiskAfterATrim(isRebuilt, "lost-1", "lost-2", "lost-3")
 				f.requireNamesInEachSite()
 			})
 		})
 	}
+}
+
+func TestCurrentDisksReviveNoNameThatWasDeletedAfterAnUnnoticedLoss(t *testing.T) {
+	runWithTrimming(t, func(t *testing.T, f *fixture) {
+		f.returnCurrentDiskAfterATrim(false, "deleted after it", "lost")
+		f.AwaitService()
+		page, err := f.clients[cluster.SiteA].ListObjects(t.Context(), f.bucket, names.ListQuery{Prefix: "deleted", Limit: names.MaxPageSize})
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "returning-disks-revive-trimmed-name", func(t require.TestingT) { require.Empty(t, page.Items) })
+	})
 }

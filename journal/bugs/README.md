@@ -4,6 +4,7 @@ Models found, fixed and checked all of these.
 
 ## Open
 
+- [Disks that return after an unnoticed loss revive a name that was deleted since](names/returning-disks-revive-trimmed-name.md)
 - [A duplicate outlives its winner's delete after a rollback or rebuild of one directory](uploads/rollback-keeps-duplicate.md)
 - [The chunks of a tus upload stay if it completes as the link fails, and its site is then lost](uploads/cut-completion-keeps-tus-chunks.md)
 - [An access key confirms a guess of its token](access/access-key-reveals-hash-prefix.md)

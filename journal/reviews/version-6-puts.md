@@ -26,6 +26,12 @@ Two cases remain. A write is lost if the sender's table is lost within 2 s of th
 | A repair push has no position, and made a leader count as caught up. | Read in the code; no test |
 | A write that a split had repeated could answer `NotLeader`, after which a decline would free a bound needle. | Read in the code; no test |
 
+Another model read these three fixes (`4ecfad96`, `8ee1224b`), ran nothing, and found them right:
+
+- The gateway takes only `NotLeader` and `ErrRangeNotHeld` for attempts without an effect. A repeated write now returns neither, since only the search for its leader gives the second.
+- Only the comparison sends repairs, and it sets the flag.
+- The order of the two loads is that of an ordinary write. `checkWriteMarks`, trimming and a split still load the version last, which can only delay a check, a pass or a verification.
+
 ## Runs
 
 All ran on three cores of a machine with a load of 100 to 260. The recorder checks necessary conditions of linearizability for each key.

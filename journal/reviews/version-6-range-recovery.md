@@ -29,6 +29,12 @@ An older backup needs no refusal. It has its own tombstones, and incomplete logs
 Sixteen seeded changes of the product each failed the test that should catch them. They cover the tests of trimming, witnesses, `--give-up-replicas`, splits by load and the restore of ranges, but not `TestLostGroupsAreReplacedAtTheSameTime` or `TestBackupWithoutTheFirstRangeFailsAndHasTheOthers`.
 `TestStatusSaysThatSeveralRangesHaveNoBackup` went with its warning. `TestRunbookAddTableServers` had stopped checking that the earlier directory's replicas stay, and does so again. It passed 8 runs with random pauses.
 
+## Second reading of the version gaps
+
+Another model read `b6280aec`. It keeps the lost writes in either order in which the two merges end, also if one starts over, and only cluster version 6 opens a gap.
+It has one cost that was not recorded: [a lost write revives its key](../bugs/names/returning-disks-revive-trimmed-name.md) if that was deleted and trimmed after the loss. A test shows it. That is better than losing every such write, so the change stays.
+Gaps beside a split or a restore were not run. A backup has the trimmed version and no gaps, so by the code its restore replays no lost write below that version.
+
 ## Leads
 
 - **Every consumer of the feed of deletes got `feed_gap` in the saturated run,** around elections of both directories, although no disk was lost.
