@@ -18,6 +18,8 @@ type Config struct {
 	RangeSize units.Bytes `toml:"range_size"`
 	RangeLoad int         `toml:"range_load"`
 	// TrimInterval separates the passes that remove the tombstones which both sites have. Zero means never.
+	// Trimming frees 40 bytes for each delete. It is off because it can revive a deleted name after an unnoticed rollback of
+	// both sites; turn it on if tombstones fill the disks. See journal/decisions/directory/tombstone-trimming.md.
 	TrimInterval units.Duration `toml:"trim_interval"`
 	// CacheSize bounds the block cache that the process's replicas share.
 	CacheSize units.Bytes `toml:"cache_size"`
@@ -28,7 +30,7 @@ type Config struct {
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
-		MaxSize: 64 * units.GiB, RangeSize: 32 * units.GiB, RangeLoad: 20_000, TrimInterval: units.Duration(10 * time.Minute),
+		MaxSize: 64 * units.GiB, RangeSize: 32 * units.GiB, RangeLoad: 20_000,
 		CacheSize: 512 * units.MiB, GarbageDelay: units.Duration(time.Hour),
 	}
 }

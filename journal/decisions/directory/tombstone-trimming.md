@@ -37,3 +37,8 @@ A group keeps eight gaps, since each command rewrites them. A merge takes those 
 A gap needs 0.1 s of the wall time, so there is none while the versions are ahead of it, as after a clock that was stepped forward.
 
 The rate of trimming is bounded at about 70,000 tombstones a second for each range, by the pages' pacing (computed). Its cost was not measured.
+
+## The default
+
+It is off. With the gaps, returning disks can [revive a deleted name](../../bugs/names/returning-disks-revive-trimmed-name.md), and without them they lose their writes. Untrimmed tombstones have neither fault,
+and since ranges split, they cost only disk space. A fix has to keep the tombstones from after a gap until no current disks can return.
