@@ -50,7 +50,7 @@ type call struct {
 	queue    *callQueue
 	hasSlot  bool
 	queuedAt time.Time
-	// hasOutageSlot is set while the call has one of linkHealth.slots.
+	// hasOutageSlot is set while the call has a slot of linkHealth.
 	hasOutageSlot bool
 }
 

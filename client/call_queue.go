@@ -223,6 +223,12 @@ func (q *callQueue) startRoundLocked(now time.Time, limit int) {
 	q.grantSlotsLocked()
 }
 
+// hasShortDeadline reports whether the caller prefers an early refusal to a long wait.
+func hasShortDeadline(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && time.Until(deadline) <= maxRefusedTimeout
+}
+
 // acquireSlot takes a slot of the call's queue, unless it has one or needs none. Its hedges and redirects share that slot.
 func (c *call) acquireSlot(ctx context.Context) error {
 	if c.hasSlot || c.queue == nil {
@@ -231,8 +237,7 @@ func (c *call) acquireSlot(ctx context.Context) error {
 	c.queuedAt = time.Now()
 	queued := c.queue.takeOrEnqueue(c.queuedAt, func() bool {
 		// A retry is not refused, because an upload that may be stored needs it to learn the ID.
-		deadline, hasDeadline := ctx.Deadline()
-		return len(c.usedURLs) == 0 && hasDeadline && deadline.Sub(c.queuedAt) <= maxRefusedTimeout && !hasBatchPriority(ctx)
+		return len(c.usedURLs) == 0 && hasShortDeadline(ctx) && !hasBatchPriority(ctx)
 	})
 	if queued != nil {
 		if err := c.queue.waitForSlot(ctx, queued); err != nil {

@@ -122,7 +122,7 @@ func New(options Options) (*Client, error) {
 		c.direct[site] = newDirectReads()
 	}
 	c.gateways.sortURLs()
-	c.reads, c.link.slots = newCallQueue(cmp.Or(options.MaxRequestsInFlight, defaultMaxReadCount)), make(semaphore, outageWriteCount)
+	c.reads = newCallQueue(cmp.Or(options.MaxRequestsInFlight, defaultMaxReadCount))
 	if err := c.addReadRouting(); err != nil {
 		return nil, err
 	}

@@ -30,7 +30,8 @@
 // # Retry budget
 //
 // Retries after overloaded add at most 20% to the answered requests, after a burst of 100. Once link_down has lasted
-// for a second, at most 64 writes wait for the link; for 20 s afterwards, that bound holds while reads are queued.
+// for a second, at most 64 writes wait for the link, or 1,024 if their deadline is absent or over a minute away. For
+// 20 s afterwards, that bound holds while reads are queued.
 // Beyond these budgets a call fails at once with ErrUnavailable.
 //
 // # Batch traffic

@@ -15,6 +15,7 @@ const (
 	minOutageTime = time.Second
 	outageExpiry  = 5 * time.Second
 	// While a lasting outage has been reported within maxReportAge, at most outageWriteCount writes wait for its end.
+	// Without a short deadline the bound is defaultMaxWriteCount, since a job's workers would otherwise fail all of its items at once.
 	maxReportAge     = 500 * time.Millisecond
 	outageWriteCount = 64
 )
@@ -24,13 +25,11 @@ var errWritesResuming = finalError{fmt.Errorf("%w: the write was not sent, becau
 // linkHealth bounds the writes during an outage of the link, and after it. Their retries would take the reads' CPU time, and
 // then overload both sites, since a retry costs several first attempts. See journal/decisions/tools/site-failover.md.
 type linkHealth struct {
-	// slots has outageWriteCount elements.
-	slots semaphore
-
 	mutex sync.Mutex
-	// report is the latest refusal, or nil after a successful write.
-	report                                   *StatusError
-	firstReportAt, lastReportAt, recoveredAt time.Time
+	// report is the latest refusal, which came at refusedAt, or nil after a successful write.
+	report                                              *StatusError
+	firstReportAt, lastReportAt, refusedAt, recoveredAt time.Time
+	usedSlotCount                                       int
 }
 
 func (h *linkHealth) isLastingLocked() bool {
@@ -50,7 +49,7 @@ func (h *linkHealth) recordWrite(err error) (hasRecovered bool) {
 		if h.report == nil || now.Sub(h.lastReportAt) > outageExpiry {
 			h.firstReportAt = now
 		}
-		h.report, h.lastReportAt = status, now
+		h.report, h.lastReportAt, h.refusedAt = status, now, now
 	}
 	return hasRecovered
 }
@@ -66,11 +65,30 @@ func (h *linkHealth) getOutage() (report *StatusError, isResuming bool) {
 }
 
 // prolongOutage follows a write that has found all slots taken. Gateways stop their reports once the other site's nodes answer,
-// which after a restart is seconds before a write can succeed. The writes that have the slots find that out.
+// which after a restart is seconds before a write can succeed. The writes that have the slots find that out, unless all are long transfers.
 func (h *linkHealth) prolongOutage() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.lastReportAt = time.Now()
+	if time.Since(h.refusedAt) < rampDuration {
+		h.lastReportAt = time.Now()
+	}
+}
+
+// takeSlot fails if maxCount are in use.
+func (h *linkHealth) takeSlot(maxCount int) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.usedSlotCount >= maxCount {
+		return false
+	}
+	h.usedSlotCount++
+	return true
+}
+
+func (h *linkHealth) releaseSlot() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.usedSlotCount--
 }
 
 // admitWrite returns the error of a new write that exceeds the budget. After an outage, the writes have to open
@@ -97,13 +115,17 @@ func (c *call) takeOutageSlot(ctx context.Context) bool {
 	if hasBatchPriority(ctx) {
 		return true
 	}
-	c.hasOutageSlot = c.hasOutageSlot || c.client.link.slots.tryAcquire()
+	maxCount := defaultMaxWriteCount
+	if hasShortDeadline(ctx) {
+		maxCount = outageWriteCount
+	}
+	c.hasOutageSlot = c.hasOutageSlot || c.client.link.takeSlot(maxCount)
 	return c.hasOutageSlot
 }
 
 func (c *call) releaseOutageSlot() {
 	if c.hasOutageSlot {
 		c.hasOutageSlot = false
-		c.client.link.slots.release()
+		c.client.link.releaseSlot()
 	}
 }

@@ -26,6 +26,8 @@ type cutFleet struct {
 	// The delays are added to each read, and to each write that succeeds.
 	readDelay, writeDelay atomic.Int64
 	store                 *client.Client
+	// callTimeout is that of each call of offerDeletes.
+	callTimeout time.Duration
 
 	mutex       sync.Mutex
 	writeCounts map[string]int
@@ -60,7 +62,7 @@ func (f *cutFleet) RoundTrip(r *http.Request) (*http.Response, error) {
 func runOnCutFleet(t *testing.T, test func(*testing.T, *cutFleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // probes have to end within the test
-		fleet := &cutFleet{writeCounts: map[string]int{}}
+		fleet := &cutFleet{writeCounts: map[string]int{}, callTimeout: time.Minute}
 		options := listFleetURLs(gatewaysPerSite)
 		options.Transport, options.MaxRequestsInFlight = fleet, 256
 		var err error
@@ -76,6 +78,8 @@ func (f *cutFleet) offerDeletes(t *testing.T, ctx context.Context, rate int, dur
 	var failureCount atomic.Int64
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Second / time.Duration(rate)) {
 		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, f.callTimeout)
+			defer cancel()
 			if err := f.store.Delete(ctx, acceptedID); err != nil && assert.ErrorIs(t, err, client.ErrUnavailable) {
 				failureCount.Add(1)
 			}
@@ -149,6 +153,38 @@ func TestOutageFailsNoWriteThatIsFewOrEarlyOrBatch(t *testing.T) {
 	}
 }
 
+func TestWritesWithoutAShortTimeoutOutlastACut(t *testing.T) {
+	runOnCutFleet(t, func(t *testing.T, fleet *cutFleet) {
+		fleet.isCut.Store(true)
+		var workers sync.WaitGroup
+		for range 300 {
+			workers.Go(func() { assert.NoError(t, fleet.store.Delete(t.Context(), acceptedID)) })
+		}
+		time.Sleep(4 * time.Second)
+		fleet.isCut.Store(false)
+		workers.Wait()
+
+		fleet.isCut.Store(true)
+		fleet.callTimeout = time.Hour
+		countFailures := fleet.offerDeletes(t, t.Context(), 500, 4*time.Second)
+		fleet.isCut.Store(false)
+		require.EqualValues(t, 2000-1024, countFailures())
+	})
+}
+
+func TestSlowWritesDoNotProlongAnOutageUntilTheyEnd(t *testing.T) {
+	runOnCutFleet(t, func(t *testing.T, fleet *cutFleet) {
+		fleet.isCut.Store(true)
+		defer fleet.offerDeletes(t, t.Context(), 100, 3*time.Second)()
+		fleet.writeDelay.Store(int64(50 * time.Second))
+		fleet.isCut.Store(false)
+		defer fleet.offerDeletes(t, t.Context(), 10, 5*time.Second)()
+		fleet.writeDelay.Store(0)
+		defer fleet.offerDeletes(t, t.Context(), 10, 17*time.Second)()
+		require.Zero(t, fleet.offerDeletes(t, t.Context(), 10, time.Second)())
+	})
+}
+
 func TestOutageIsForgottenWhileNoWriteIsRefused(t *testing.T) {
 	runOnCutFleet(t, func(t *testing.T, fleet *cutFleet) {
 		fleet.isCut.Store(true)
@@ -156,6 +192,17 @@ func TestOutageIsForgottenWhileNoWriteIsRefused(t *testing.T) {
 		fleet.isCut.Store(false)
 		time.Sleep(time.Second)
 		require.Zero(t, fleet.offerDeletes(t, t.Context(), 100_000, 2*time.Millisecond)())
+	})
+}
+
+func TestShortOutageIsNotPartOfAnEarlierOne(t *testing.T) {
+	runOnCutFleet(t, func(t *testing.T, fleet *cutFleet) {
+		fleet.isCut.Store(true)
+		require.Positive(t, fleet.offerDeletes(t, t.Context(), 100, 5*time.Second)())
+		time.Sleep(time.Minute)
+		countFailures := fleet.offerDeletes(t, t.Context(), 500, 900*time.Millisecond)
+		fleet.isCut.Store(false)
+		require.Zero(t, countFailures())
 	})
 }
 

@@ -29,6 +29,7 @@ Gateways were avoided for up to 16 s after the outage, so the first few to pass 
 | all writes wait in the client for a probe | rejected by argument: that keeps the backlog at the return |
 | 10 new writes a second after the first second | run 1 below. That second's writes kept retrying for five, at 1,700 attempts/s. |
 | **64 writes wait, after the first second** | chosen. A short outage, a closed loop of up to 64 and batch traffic lose nothing. |
+| **1,024 for writes without a deadline within a minute** | added after [a review](../../reviews/version-6-client.md): a job with 300 workers lost 1,808 uploads in a cut of 3 s, and none with `6e95e61a`. The call queue refuses by the same rule. The runs below have deadlines of 5 s. |
 
 The bound is for each client, so it does little for thousands of clients with a few writes a second each. Balancers and S3 clients have none.
 
