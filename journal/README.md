@@ -254,6 +254,7 @@ describe the code as it was when they were written; [the manual](../docs/README.
 | [version-6-fleet](reviews/version-6-fleet.md) | What did the tests of read budgets, shared connections and the removal of old versions find? |
 | [version-5-testers](reviews/version-5-testers.md) | What did the tests of version 5's fixes cover, and which leads remain? |
 | [version-6-upload-tokens](reviews/version-6-upload-tokens.md) | Do upload tokens and the Go client's hedged writes lose an object or leave a duplicate? |
+| [version-6-client](reviews/version-6-client.md) | Does the Go client keep the promises through outages, and do earlier programs outlast a cut? |
 | [version-6-rollbacks](reviews/version-6-rollbacks.md) | Do the refusals after rollbacks, rebuilds and restores close their bugs, and block no ordinary operation? |
 | [version-6-deletes](reviews/version-6-deletes.md) | What did the tests of the delete backlog and the history's archives cover? |
 | [version-6-names](reviews/version-6-names.md) | Do leases, the bucket cache and the properties of S3 objects keep the promises? |
