@@ -44,8 +44,8 @@ func (s *Service) NewNamedService() *namedobjects.Service {
 func (s *Service) newNameClient() *names.Client {
 	return names.NewClient(names.Options{
 		Directory: s.Directory, PeerDirectory: s.PeerDirectory, Witness: s.NameWitness, RetriesLinkDown: true, CommitLinks: s.deletion.CommitLinks,
-		GetTime: func() time.Time { return s.Objects.ExpiryClock.GetUploadTime() },
-		Clock:   &s.Clock, GetClusterVersion: func() cluster.Version { return s.Objects.GetClusterVersion() }, GetLinkRoundTrip: s.Link.GetRoundTrip,
+		GetTime: func() time.Time { return s.Objects.ExpiryClock.GetUploadTime() }, MaxQueueDelay: s.Config.MaxQueueDelay.Get(),
+		Clock: &s.Clock, GetClusterVersion: func() cluster.Version { return s.Objects.GetClusterVersion() }, GetLinkRoundTrip: s.Link.GetRoundTrip,
 	})
 }
 

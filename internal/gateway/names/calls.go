@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rangemap"
@@ -38,9 +39,10 @@ type group struct {
 	// leaderAnsweredAt is when a write last got its answer, or nil.
 	leaderAnsweredAt atomic.Pointer[time.Time]
 	// base is the latest protocol.WriteBase.
-	base    atomic.Pointer[protocol.WriteBase]
-	route   *lookupRoute
-	batcher lookupBatcher
+	base          atomic.Pointer[protocol.WriteBase]
+	route         *lookupRoute
+	batcher       lookupBatcher
+	lookupLimiter *limiter.Limiter
 	// continuity is that of the latest protocol.TableWriteResponse.
 	continuity atomic.Pointer[protocol.Continuity]
 }
@@ -54,7 +56,7 @@ type groupMap = rangemap.Map[*group]
 
 // newGroup keeps the leader of predecessor, which usually leads both halves of a split.
 func newGroup(members *rpc.DirectoryClient, predecessor **group) *group {
-	g := &group{members: members, route: newLookupRoute(members)}
+	g := &group{members: members, route: newLookupRoute(members), lookupLimiter: newLookupLimiter()}
 	g.readerIndex.Store(int64(rand.Int32()))
 	g.recordPosition(protocol.TableWriteResponse{})
 	if predecessor != nil {
@@ -87,6 +89,8 @@ type callPlan struct {
 	retriesLinkDown  bool
 	// isLookup makes the lookupRoute select the first member in groups.
 	isLookup bool
+	// recordLatency, unless nil, takes key and the latency of the attempt that has answered.
+	recordLatency func([]byte, time.Duration)
 }
 
 // isRetryable reports whether another member, or a later attempt, may answer better than with code.
@@ -214,6 +218,9 @@ func callGroup[Request any, Response boundedResponse](ctx context.Context, plan 
 			startedAt := time.Now()
 			result := outcome{groups: rotation.groups, endpoint: endpoint, recordSuccess: func() {
 				rotation.recordAnswer(index)
+				if plan.recordLatency != nil {
+					plan.recordLatency(plan.key, time.Since(startedAt))
+				}
 				if plan.policy != nil {
 					plan.policy.RecordLatency(time.Since(startedAt))
 				} else {

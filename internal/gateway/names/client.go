@@ -57,6 +57,8 @@ type Options struct {
 	GetTime func() time.Time
 	// GetLinkRoundTrip, unless nil, enables the calls that save a round trip on a long link.
 	GetLinkRoundTrip func() time.Duration
+	// MaxQueueDelay is how long the lookup of a name may wait for a saturated group. Zero refuses none.
+	MaxQueueDelay time.Duration
 }
 
 // Client implements Table. It caches only buckets.
@@ -67,6 +69,7 @@ type Client struct {
 	witness                  *Witness
 	lookupPolicy, scanPolicy hedge.Policy
 	lookups, scans, writes   *semaphore.Weighted
+	maxQueueDelay            time.Duration
 	retriesLinkDown          bool
 	commitLinks              func(context.Context, []metadata.CopyLink) error
 	getClusterVersion        func() cluster.Version
@@ -86,7 +89,7 @@ func NewClient(options Options) *Client {
 		lookupPolicy:    hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 10 * time.Millisecond, Percent: 5, Burst: 20},
 		scanPolicy:      hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: 100 * time.Millisecond, Percent: 5, Burst: 5},
 		retriesLinkDown: options.RetriesLinkDown, commitLinks: options.CommitLinks, getClusterVersion: options.GetClusterVersion,
-		getLinkRoundTrip: options.GetLinkRoundTrip,
+		getLinkRoundTrip: options.GetLinkRoundTrip, maxQueueDelay: options.MaxQueueDelay,
 	}
 	c.groups[c.site], c.groups[c.site.GetPeer()] = rangemap.New(options.Directory, newGroup), rangemap.New(options.PeerDirectory, newGroup)
 	if options.Clock != nil {
@@ -110,9 +113,9 @@ func (c *Client) readRange(ctx context.Context, ownerKey []byte, request protoco
 func (c *Client) readGroups(ctx context.Context, groups, fallback *groupMap, ownerKey []byte, request protocol.TableRead) (protocol.TableReadResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	permits, plan := c.lookups, callPlan{key: ownerKey, groups: groups, fallback: fallback, policy: &c.lookupPolicy, isLookup: true}
+	permits, plan := c.lookups, callPlan{key: ownerKey, groups: groups, fallback: fallback, policy: &c.lookupPolicy, isLookup: true, recordLatency: c.recordLookupLatency}
 	if request.Scan != nil {
-		permits, plan.policy, plan.isLookup = c.scans, &c.scanPolicy, false
+		permits, plan.policy, plan.isLookup, plan.recordLatency = c.scans, &c.scanPolicy, false, nil
 	}
 	if err := permits.Acquire(ctx, 1); err != nil {
 		return protocol.TableReadResponse{}, fmt.Errorf("wait to read the name table: %w", err)

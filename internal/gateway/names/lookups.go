@@ -65,6 +65,11 @@ func (c *Client) GetBucketOfName(ctx context.Context, bucketName, name string) (
 
 // lookUpName reads objectKeys, which is ownerKey or nothing, and the bucket as it was at that moment.
 func (c *Client) lookUpName(ctx context.Context, bucketName string, ownerKey []byte, objectKeys [][]byte) (none lookupResult, err error) {
+	admitted, err := c.admitLookup(ctx, ownerKey)
+	if err != nil {
+		return none, err
+	}
+	defer admitted.Release(1)
 	home, cache := protocol.HashTableKey(ownerKey).GetHomeSite(), c.getBucketCache()
 	var entry *bucketEntry
 	if cache != nil {
