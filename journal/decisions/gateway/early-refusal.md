@@ -85,6 +85,32 @@ In the last run of "after" the VM waited 300 CPU seconds for its host. A closed 
 Clients without the Go client's limit gain latency, but no goodput: in two of three pairs they lost 4 to 27%. The backfill's tail is not attributed; in a local run its generator lagged by 82 ms.
 A cold CDN was not measured.
 
+## The mix through S3
+
+On 2 x 16 machines the mix served 20,000 requests/s, but 6,700 of 40,000. It was reproduced with the roles of `haystore-lab fleet` on loopback addresses, without a link delay:
+2 x 3 nodes, one range, sizes divided by 32, and four generators on their own cores. For a saturated table, all ten members share one core with busy loops.
+
+A gateway kept up to 256 calls of 32 lookups in flight, and queued the rest in order, within the same timeout of 5 s. The members refuse only beyond 4,096 calls, so nothing refused early.
+Once a lookup took over 300 ms it was repeated without a budget, at followers, which ask the leader, and in the other site. The logs showed up to 10 attempts. The push to the other site starved,
+each read of a recent row decoded a growing outbox (45% of one leader's samples), and the groups lost their leaders. The waiting requests also took all of the gateways' connection slots.
+
+Now a `limiter.Limiter` for each range bounds a gateway's lookups of names, by the latency of the attempts that answer. PUTs and DELETEs begin with a lookup, so they are refused before they store anything.
+A stall gives no sample and lowers no limit while it lasts. Fixed smaller limits were not tried: their sum grows with the fleet.
+
+Single runs on a busy machine. The capacity is that of 256 clients in a closed loop, just before the overload.
+
+| saturated; offered requests/s | before: capacity; goodput | after |
+|---|---|---|
+| the table, beside two busy loops; 7,000 | 2,024; 584, and most failures are timeouts | 1,989; 1,988, and the failures are 503s |
+| the table, beside four | 1,992; 369 of 16,000 | 1,116; 1,285 of 8,000 |
+| the gateways, all on one core; 12,000 | 4,531; 3,771 | 4,629; **3,696** |
+| a model of 200 lookups/s; 600 | 45% answered within 3 s | 103%, with the backlog's end |
+
+- **Saturated gateways miss the target of 95%**, at 80 to 85%, but do not collapse. Their core is full, and a right answer costs 255 µs instead of 210, with the refusals' connections.
+- The earlier 420 to 910 of 6,000 requests/s had nodes and members on the same cores, and starved generators. That arrangement was not rerun.
+- The generators hold a connection for each request in flight, and spend four times the CPU time on each right answer in an overload. The report marked them as starved in several overloads. Descriptors were not among the most frequent errors.
+- Writes have no adaptive limit of their own, so a load of only PUTs is shed only once it delays lookups. A request with two lookups can be refused at the second.
+
 ## Wrong guesses
 
 - That the gateway's weights keep the mix. They apply only while two classes have waiters, and on shared cores the queue is the kernel's.
