@@ -106,7 +106,16 @@ Single runs on a busy machine. The capacity is that of 256 clients in a closed l
 | the gateways, all on one core; 12,000 | 4,531; 3,771 | 4,629; **3,696** |
 | a model of 200 lookups/s; 600 | 45% answered within 3 s | 103%, with the backlog's end |
 
-- **Saturated gateways miss the target of 95%**, at 80 to 85%, but do not collapse. Their core is full, and a right answer costs 255 µs instead of 210, with the refusals' connections.
+Then `9367aff7` against itself with this change, in three alternating runs on a 32-core EPYC VM, with the three clusters side by side. The VM waited 112 to 318 CPU seconds for its host in each run of 35 s,
+and the report marked the generators as starved in every overload. The capacities were lower than planned, so the load was 7 to 13 times the capacity, and not two to three.
+
+| saturated; offered requests/s | before: goodput; % of the capacity | after |
+|---|---|---|
+| the table; 20,000 | 215; 185; 235: 11; 9; 16% | 1,879; 1,579; 2,139: **91**; **94**; 102% |
+| the table, beside two busy loops; 7,000 | 95; 180; 162: 9; 18; 21% | 797; 420; 987: **80**; **69**; 96% |
+| the gateways; 15,000 | 561; 996; 729: 44; 53; 60% | 988; 808; 958: **58; 64; 58%** |
+
+- **Saturated gateways miss the target of 95%**, with 80 to 85% at about three times their capacity, before and after. Their core is full, and a right answer costs 255 µs instead of 210, with the refusals' connections.
 - The earlier 420 to 910 of 6,000 requests/s had nodes and members on the same cores, and starved generators. That arrangement was not rerun.
 - The generators hold a connection for each request in flight, and spend four times the CPU time on each right answer in an overload. The report marked them as starved in several overloads. Descriptors were not among the most frequent errors.
 - Writes have no adaptive limit of their own, so a load of only PUTs is shed only once it delays lookups. A request with two lookups can be refused at the second.
