@@ -125,4 +125,42 @@ The cold reads' p99s were 50, 44 and 49 ms when healthy, 63, 68 and 72 in the 5 
 on three cores, a trace put most slow reads within 0.3 s of the kill, while the disks were as fast as before. So the earlier 133 ms were probably a wait for the CPU.
 
 One day of `aged-steep` at 40 followed. The vCPUs waited 1,149 s in 412 for their host, and the dispatch lag of 3.0 and 4.8 ms rejects its image p99s of 29.3 and 34.0.
-At its peak 18.7% of the images reached hard disks, against about 16% before, which is unexplained. The dark-site profiles and SeaweedFS were not run.
+At its peak 18.7% of the images reached hard disks, against about 16% before, which the next runs examine.
+
+## Beside version 5 and SeaweedFS
+
+`589dc17b`, `6e95e61a` and conda-forge's SeaweedFS 4.18 ran **concurrently** on 32 vCPUs, which waited 938 s in 579 for their host. The `haystore-lab` of `589dc17b` drove all three.
+They were loaded together, and began their days 20 s apart. SeaweedFS's days took 73 to 106 s, so its peaks may have met the others'. It cannot run a dark site.
+
+```sh
+compare="sudo unshare -m haystore-lab compare production --dir /dev/shm --repeats 1 --max-dispatch-lag 0 --base-port PORT --start-file FILE"
+days=aged-steep@40,aged-steep@40,aged-steep@40
+$compare --haystore BINARY --profiles $days,aged-steep-dark-site,aged-f4-dark-site
+$compare --systems seaweedfs --seaweedfs weed/bin/weed --profiles $days
+```
+
+**Each row is one day.** Latencies are p99s in ms, and pairs are the peak and off-peak. A dispatch lag above 3 ms in either phase rejects the day's latencies.
+
+| `aged-steep` at 40 | day | image | % above 25 ms | clip | upload | dispatch lag | % on hard disks: reads; images | TB a year | % of flash used: before the peak; at the end |
+|---|---|---|---|---|---|---|---|---|---|
+| `589dc17b` | 1 | 26.7; 28.4 | 1.46; 1.72 | 157; 196 | 47.5; 47.5 | 1.6; 1.9 | 22.0; **21.4** | 428 | 68.6; 72.2 |
+| | 2 | 25.7; 25.7 | 1.19; 1.20 | 178; 174 | 40.4; 38.9 | 1.7; 1.2 | 18.3; **17.7** | 438 | 69.6; 71.7 |
+| | 3, rejected | 402; 147 | 9.59; 7.78 | 587; 604 | 497; 350 | 78.7; 45.5 | 17.2; 15.0 | 413 | 72.3; 72.5 |
+| `6e95e61a` | 1 | 24.3; 29.0 | 0.75; 1.84 | 141; 164 | 51.5; 136 | 1.4; 2.4 | 16.2; 15.9 | 372 | 67.9; 71.3 |
+| | 2, rejected | 24.9; 91.9 | 0.97; 6.00 | 138; 359 | 45.7; 185 | 1.5; 15.3 | 15.8; 14.7 | 446 | 71.4; 73.1 |
+| | 3, rejected | 44.8; 27.6 | 3.25; 1.61 | 234; 214 | 89.0; 78.1 | 7.8; 3.0 | 15.9; 15.3 | 441 | 72.8; 70.4 |
+| SeaweedFS | 1 | 28.0; 27.7 | 1.57; 1.60 | 190; 182 | 27.6; 85.4 | 1.7; 2.4 | 18.7 | 541 | |
+| | 2, rejected | 37.5; 31.4 | 3.97; 2.33 | 186; 197 | 76.0; 159 | 3.7; 2.9 | 19.3 | 294 | |
+| | 3, rejected | 30.1; 26.2 | 1.95; 1.30 | 164; 171 | 59.6; 49.5 | 3.02; 2.7 | 17.3 | 290 | |
+
+| dark site at 43, limit 50 ms | build | image | % above 50 ms | clip | dispatch lag | % on hard disks: reads; images |
+|---|---|---|---|---|---|---|
+| `aged-steep-dark-site` | `589dc17b` | 26.1 | 0.02 | 138 | 2.9 | 17.6; 15.2 |
+| | `6e95e61a` | 24.7 | 0.03 | 196 | 1.7 | 18.0; 14.8 |
+| `aged-f4-dark-site` | `589dc17b` | 44.7 | 0.54 | 261 | 2.5 | 61.7; 61.6 |
+| | `6e95e61a` | 46.9 | 0.75 | 292 | 1.5 | 61.5; 63.3 |
+
+No request of haystore failed. One of SeaweedFS failed off-peak on its first day; its logged failures were deletes with status 500.
+
+- **Both dark-site profiles meet every target.**
+- **No system met 25 ms over a whole day at 40.**
