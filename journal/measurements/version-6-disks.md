@@ -164,3 +164,30 @@ No request of haystore failed. One of SeaweedFS failed off-peak on its first day
 
 - **Both dark-site profiles meet every target.**
 - **No system met 25 ms over a whole day at 40.**
+
+### The share on hard disks after a load
+
+To explain the first day's 21.4%, three clusters of `589dc17b` ran five days of `aged-steep` at 40 in the same way. The vCPUs waited 1,142 s in 613. No request failed.
+
+| setting, load time | day | image | % above 25 ms | clip | upload | dispatch lag | % of images on hard disks | TB a year | oldest unerased delete, % of the deadline |
+|---|---|---|---|---|---|---|---|---|---|
+| defaults, 247 s | 1 | 25.2; 26.1 | 1.05; 1.30 | 140; 201 | 40.9; 45.5 | 1.4; 1.6 | 18.0 | 479 | 57 |
+| | 2 | 24.4; 25.5 | 0.79; 1.12 | 147; 168 | 50.2; 43.4 | 1.9; 2.2 | 15.7 | 377 | 71 |
+| | 3 | 24.6; 25.4 | 0.87; 1.07 | 144; 191 | 48.6; 40.4 | 1.9; 1.5 | 14.6 | 431 | 85 |
+| | 4 | 25.1; 27.6 | 1.04; 1.62 | 225; 162 | 50.3; 103 | 2.3; 2.98 | 14.1 | 416 | 83 |
+| | 5, rejected | 24.8; 174 | 0.93; 9.57 | 180; 949 | 63.8; 191 | 2.5; 27.1 | 13.9 | 447 | 86 |
+| `directory.write_replicas_per_site=2`, 204 s | 1 | 27.5; 26.5 | 1.81; 1.46 | 227; 205 | 45.3; 38.8 | 1.9; 1.6 | 22.7 | 499 | 67 |
+| | 2 | 25.3; 27.5 | 1.08; 1.64 | 169; 177 | 39.8; 48.2 | 1.5; 2.3 | 18.1 | 412 | 67 |
+| | 3 | 25.0; 26.9 | 1.01; 1.50 | 159; 171 | 43.3; 49.4 | 1.6; 2.3 | 16.1 | 423 | 80 |
+| | 4, rejected | 24.5; 27.3 | 0.84; 1.53 | 198; 214 | 43.0; 51.3 | 1.3; 3.6 | 14.9 | 464 | 87 |
+| | 5, rejected | 35.1; 243 | 2.85; 12.9 | 276; 1,254 | 70.9; 520 | 7.5; 49.7 | 14.4 | 432 | 72 |
+| `store.flash_cache_share=0`, 225 s | 1 | 28.0; 27.8 | 1.75; 1.85 | 237; 158 | 37.5; 39.2 | 2.0; 1.7 | 25.6 | 441 | 52 |
+| | 2 | 27.2; 28.0 | 1.54; 1.84 | 118; 151 | 46.0; 49.4 | 1.8; 2.5 | 21.4 | 437 | 66 |
+| | 3 | 25.6; 29.0 | 1.13; 2.07 | 146; 150 | 35.3; 41.5 | 1.2; 2.6 | 19.6 | 424 | 80 |
+| | 4, rejected | 25.7; 29.5 | 1.15; 2.29 | 152; 171 | 44.4; 63.0 | 1.5; 4.4 | 17.9 | 431 | 88 |
+| | 5, rejected | 27.0; 312 | 1.59; 14.1 | 157; 830 | 72.6; 292 | 3.8; 61.8 | 17.1 | 446 | 71 |
+
+- **The first day is a regression, and its cause is unknown.** With defaults, three loads gave 18.0, 18.7 and 21.4%, against 15.9% for `6e95e61a`. The share falls each day, and on the third it is 14.6 to 15.0%, against 15.3.
+- **The third replica and the cache were the wrong suspects.** Without either, the first day was worse. Each setting had one load, and loads with defaults differ by 3.4 points, so neither gain is established.
+- The decline suggests that the load, which is far faster than a real day, leaves young images on hard disks, where they age out of the reads. A real burst of uploads might do the same. The volumes' tiers were not inspected.
+- On the six accepted days with defaults, the image p99 was 24.4 to 26.7 ms at the peak, and 25.4 to 28.4 off-peak. **None met 25 ms in both phases.** One missed the uploads' limit off-peak.
